@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "kademlia/layout.h"
+
+namespace holdfast::core {
+
+using Placement = absl::InlinedVector<Rank, kMaxCopies>;
+
+// The one placement rule: the eligible ranks closest to the range, closest first, on distinct
+// nodes and with no domain above its share. Fewer than layout.copies() only if nodes run out.
+Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible);
+
+}  // namespace holdfast::core

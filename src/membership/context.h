@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <string_view>
+
+#include "membership/view.h"
+#include "wire/message.h"
+#include "wire/stats.h"
+
+namespace holdfast::core {
+
+struct Settings {
+  uint32_t link_budget = 384;
+  uint64_t memory_budget = uint64_t{1} << 30;
+  // Under the promised 2 s by enough for a busy machine to wake the caller.
+  Duration call_deadline = std::chrono::milliseconds(1800);
+  // How long a range that still serves waits for a silent holder before copying elsewhere.
+  Duration repair_delay = std::chrono::seconds(30);
+  // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.
+  uint64_t repair_rate = uint64_t{32} << 20;
+};
+
+using CallId = uint64_t;
+
+// Everything that leaves the protocol. No method may call back into it.
+class Host {
+ public:
+  virtual ~Host() = default;
+  // Queues a message on lane_of(it), connecting if need be. `to` is never the sender itself.
+  virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
+  virtual void complete(CallId call, Outcome&& outcome) = 0;
+  // An event of the whole job. One rank reports each.
+  virtual void log(std::string_view line) = 0;
+  // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
+  virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
+};
+
+// What the parts of one rank's state machine share.
+struct Context {
+  Member self;
+  Settings settings;
+  Host& host;
+  ViewPtr view;
+  Time now;
+  std::minstd_rand random;
+  Stats stats;
+  std::map<std::string_view, uint64_t> events;
+
+  [[nodiscard]] const Layout& layout() const { return view->layout(); }
+
+  // Drops a message for a replaced incarnation, whose address is gone from the view.
+  void send(Member to, Message&& message) {
+    if (!view->is_current(to) || to == self) return;
+    ++stats.messages_sent;
+    host.send(to, view->state(to.rank).address, {view->epoch(), std::move(message)});
+  }
+  void send(Rank to, Message&& message) { send(view->member(to), std::move(message)); }
+
+  // Counts a rare path, so that tests can prove that they reach it. `name` is a literal.
+  void count(std::string_view name) { ++events[name]; }
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "membership/context.h"
+#include "membership/membership.h"
+
+namespace holdfast::core {
+
+class Table;
+
+// One rank's whole protocol, as a deterministic state machine. Messages, calls and time go in
+// here; messages and outcomes come out through the Host. It is not thread-safe.
+//
+// A driver repeats: set_time, any number of submit, receive and link_lost, then flush.
+class Peer {
+ public:
+  // `self` is current in `view`: view 0 at launch, or what Op::kJoin returned after a restart.
+  Peer(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed);
+  ~Peer();
+
+  void set_time(Time now);  // Never backwards.
+  // Host::complete follows exactly once, perhaps at once. The caller checks key and value sizes.
+  void submit(CallId id, Call&& call);
+  void receive(Member from, Envelope&& envelope);
+  void link_lost(Member peer, LinkLoss loss);
+  // Sends what has been batched and runs due timers. Returns when to flush again at the latest.
+  Time flush();
+
+  [[nodiscard]] const View& view() const;
+  [[nodiscard]] Stats stats() const;
+  // The lasting links, which a driver may open ahead of use.
+  [[nodiscard]] std::vector<Rank> neighbours() const;
+  // This rank's copy of a range, without its uncommitted tail; null if it has none.
+  [[nodiscard]] const Table* table(RangeId range) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace holdfast::core

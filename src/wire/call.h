@@ -1,0 +1,101 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "wire/types.h"
+#include "wire/value.h"
+
+namespace holdfast::core {
+
+// What a rank can be asked to do. Compound inputs and results are encoded in a `value`.
+enum class Op : uint8_t {
+  // Reads of `key`.
+  kGet,
+  kWait,  // Until its version is above `argument`; kTimeout after `timeout`.
+  // Writes of `key`. Outcome::version is the new version, or the current one with kConflict.
+  kPut,
+  kPutIf,    // `argument` is the expected version.
+  kErase,    // kNotFound if there was nothing to erase.
+  kEraseIf,  // `argument` is the expected version.
+  kAdd,      // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
+  kRestore,  // A put that keeps the version in `argument`.
+  kSettle,   // The outcome of the write whose ticket is `argument`, or kCancelled.
+  // Reads of range `target`, from the position in `argument` (0 at first). They return a Page.
+  kScan,    // Keys that start with `key`, and their versions.
+  kExport,  // The same, with values.
+  // Asks the host of range `target`'s primary about the snapshot described by `key`.
+  kSnapshot,
+  // Questions about the job.
+  kStats,   // The Stats of rank `target`.
+  kView,    // The ViewImage that this rank holds.
+  kLocate,  // The Location of `key`.
+  // Membership.
+  kJoin,     // `value` is a Join; returns a ViewImage that includes it.
+  kRecover,  // `value` is a Recovery; returns once a view includes it.
+  kClose,    // Returns once the view is closing; kTimeout after `timeout`.
+  kLast = kClose,
+};
+
+constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }
+constexpr bool names_key(Op op) { return op <= Op::kRestore; }
+
+enum class Status : uint8_t {
+  kOk,
+  kNotFound,
+  kTimeout,
+  kConflict,
+  kUnavailable,  // No safe answer in time. A write did not happen and never will.
+  kUnknown,      // A write may have happened; settle Outcome::ticket.
+  kCancelled,    // The settled write did not happen and never will.
+  kFull,
+  kInvalid,  // For kAdd: the value is not 8 bytes long, or the sum overflows.
+  kClosed,   // The job has closed, or a restart of this rank has replaced this process.
+  kLast = kClosed,
+};
+
+struct Call {
+  Op op = Op::kGet;
+  std::string key;
+  Value value;
+  uint64_t argument = 0;
+  uint32_t target = 0;
+  Duration timeout{};  // For kWait and kClose. Other calls have Settings::call_deadline.
+  HOLDFAST_FIELDS(op, key, value, argument, target, timeout)
+};
+
+struct Outcome {
+  Status status = Status::kOk;
+  Version version = 0;
+  int64_t number = 0;
+  Value value;
+  uint64_t ticket = 0;
+  HOLDFAST_FIELDS(status, version, number, value, ticket)
+};
+
+struct Item {
+  std::string key;
+  Version version = 0;
+  Value value;
+  HOLDFAST_FIELDS(key, version, value)
+};
+
+// Part of a range. Positions hold across failovers, so pages never skip or repeat a key.
+struct Page {
+  std::vector<Item> items;
+  uint64_t next = 0;
+  bool last = false;
+  HOLDFAST_FIELDS(items, next, last)
+};
+
+struct Location {
+  RangeId range;
+  Generation generation;
+  std::vector<Member> holders;  // Closest first.
+  std::vector<Rank> route;      // The ranks that a request really passed, from the asker on.
+  std::vector<Rank> closest;    // What a FIND_NODE lookup of the range's ID found.
+  HOLDFAST_FIELDS(range, generation, holders, route, closest)
+};
+
+}  // namespace holdfast::core

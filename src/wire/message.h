@@ -1,0 +1,38 @@
+#pragma once
+
+#include <variant>
+
+#include "wire/membership_messages.h"
+#include "wire/replication_messages.h"
+#include "wire/request_messages.h"
+#include "wire/routing_messages.h"
+
+namespace holdfast::core {
+
+using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyAsk,
+                             CopyPage, RoutingMessage, MembershipMessage>;
+
+// Every message carries its sender's epoch, so that a rank that missed a view finds out.
+struct Envelope {
+  Epoch epoch;
+  Message message;
+  HOLDFAST_FIELDS(epoch, message)
+};
+
+// Two ranks have a connection for each lane that they use. A lane keeps its order, and loses
+// messages only when its connection breaks or its queue is full.
+enum class Lane : uint8_t { kSmall, kBulk, kLast = kBulk };
+
+inline Lane lane_of(const Message& message) {
+  if (const auto* request = std::get_if<Request>(&message)) {
+    return request->value.large() ? Lane::kBulk : Lane::kSmall;
+  }
+  if (const auto* reply = std::get_if<Reply>(&message)) {
+    return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
+  }
+  const bool bulk =
+      std::holds_alternative<Stage>(message) || std::holds_alternative<CopyPage>(message);
+  return bulk ? Lane::kBulk : Lane::kSmall;
+}
+
+}  // namespace holdfast::core

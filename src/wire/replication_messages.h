@@ -1,0 +1,133 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/call.h"
+
+namespace holdfast::core {
+
+// The range and generation that a replication message belongs to. Any other generation ignores it.
+struct Term {
+  RangeId range;
+  Generation generation;
+  HOLDFAST_FIELDS(range, generation)
+};
+
+struct WriteId {
+  Member origin;
+  uint64_t number = 0;
+
+  auto operator<=>(const WriteId&) const = default;
+  HOLDFAST_FIELDS(origin, number)
+};
+
+struct WriteResult {
+  Status status = Status::kOk;
+  Version version = 0;
+  int64_t number = 0;
+  HOLDFAST_FIELDS(status, version, number)
+};
+
+enum class Effect : uint8_t { kNone, kStore, kStoreStaged, kErase, kLast = kErase };
+
+// An ordered write. It holds the effect, not the operation, so applying it needs no earlier state.
+struct Entry {
+  Generation generation;  // In which it was ordered. With the sequence, this identifies it.
+  WriteId id;
+  uint64_t released = 0;
+  WriteResult result;
+  Effect effect = Effect::kNone;
+  std::string key;
+  Value value;  // Left out of an Append for kStoreStaged: it travels in a Stage.
+  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value)
+};
+
+// Primary to follower: entries from `first` on, and a round to confirm.
+struct Append {
+  Term term;
+  uint64_t round = 0;
+  Sequence committed = 0;
+  Sequence inherited = 0;  // The end of the primary's log when the generation began.
+  Sequence first = 0;
+  std::vector<Entry> entries;
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries)
+};
+
+enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
+
+struct Appended {
+  Term term;
+  uint32_t copy = 0;  // The learner's copy; 0 from a holder.
+  uint64_t round = 0;
+  Sequence matched = 0;
+  Lack lack = Lack::kNothing;  // What keeps `matched` from rising.
+  uint64_t room_kib = 0;       // For new user data.
+  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib)
+};
+
+// A large value goes to the followers before it is ordered, so that it holds up no other write.
+struct Stage {
+  Term term;
+  WriteId id;
+  Value value;
+  HOLDFAST_FIELDS(term, id, value)
+};
+
+struct Staged {
+  Term term;
+  WriteId id;
+  HOLDFAST_FIELDS(term, id)
+};
+
+// What a range remembers of one origin's writes.
+struct OriginImage {
+  Member origin;
+  uint64_t released = 0;
+  std::vector<std::pair<uint64_t, WriteResult>> results;
+  HOLDFAST_FIELDS(origin, released, results)
+};
+
+// Primary to learner: follow the log after `committed`, and ask for the rest.
+struct CopyStart {
+  Term term;
+  uint32_t copy = 0;
+  Sequence committed = 0;
+  uint64_t memory_bytes = 0;
+  std::vector<OriginImage> records;
+  HOLDFAST_FIELDS(term, copy, committed, memory_bytes, records)
+};
+
+// Stands for one version of one key.
+struct Fingerprint {
+  uint64_t position = 0;
+  Version version = 0;
+
+  auto operator<=>(const Fingerprint&) const = default;
+  HOLDFAST_FIELDS(position, version)
+};
+
+enum class CopyStep : uint8_t { kPage, kDone, kFull, kLast = kFull };
+
+// Learner to primary: the manifest of what it has at positions `from` to `to`.
+struct CopyAsk {
+  Term term;
+  uint32_t copy = 0;
+  CopyStep step = CopyStep::kPage;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  std::vector<Fingerprint> manifest;  // Sorted.
+  HOLDFAST_FIELDS(term, copy, step, from, to, manifest)
+};
+
+// What differs from the manifest at positions `from` to `to`.
+struct CopyPage {
+  Term term;
+  uint32_t copy = 0;
+  uint64_t from = 0;
+  uint64_t to = 0;
+  std::vector<Fingerprint> drop;
+  std::vector<Item> items;
+  HOLDFAST_FIELDS(term, copy, from, to, drop, items)
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "wire/types.h"
+
+namespace holdfast::core {
+
+// One rank's figures. Counts run from the start of its process.
+struct Stats {
+  uint64_t reads = 0;  // Calls that this rank's user began.
+  uint64_t writes = 0;
+  uint64_t errors = 0;         // Those that ended unavailable or unknown.
+  uint64_t requests_sent = 0;  // Their attempts, retries included.
+  uint64_t messages_sent = 0;
+  uint64_t repair_bytes_sent = 0;  // Keys, values and manifests.
+  uint64_t repair_bytes_received = 0;
+  // Entry n counts the calls, waits aside, that took from 2^(n-1) to under 2^n microseconds.
+  std::array<uint64_t, 24> latency{};
+
+  uint64_t keys = 0;          // In all the copies that this rank keeps.
+  uint64_t data_bytes = 0;    // Their keys and values.
+  uint64_t memory_bytes = 0;  // What counts against the budget.
+  uint64_t memory_budget = 0;
+  uint64_t primary_keys = 0;  // In the ranges whose primary this rank is.
+  uint64_t primary_bytes = 0;
+  uint32_t learners = 0;  // Copies that this rank is sending now.
+  Epoch epoch;
+
+  std::vector<std::pair<std::string, uint64_t>> events;  // Rare paths, by name.
+
+  HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
+                  repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
+                  primary_keys, primary_bytes, learners, epoch, events)
+};
+
+}  // namespace holdfast::core

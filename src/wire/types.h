@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <tuple>
+#include <utility>
+
+// Lists a struct's fields once. wire/codec.h derives encoding and decoding from the list.
+#define HOLDFAST_FIELDS(...)                      \
+  auto fields() { return std::tie(__VA_ARGS__); } \
+  auto fields() const { return std::tie(__VA_ARGS__); }
+
+namespace holdfast::core {
+
+// A number that does not mix with numbers of another meaning.
+template <class Tag, class Number = uint32_t>
+struct Id {
+  Number value{};
+
+  [[nodiscard]] constexpr Id next() const { return {static_cast<Number>(value + 1)}; }
+  constexpr auto operator<=>(const Id&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, Id id) {
+    return Hash::combine(std::move(hash), id.value);
+  }
+  HOLDFAST_FIELDS(value)
+};
+
+using Rank = Id<struct RankTag>;
+using RangeId = Id<struct RangeTag>;  // Range n has the launch ID of rank n as its prefix.
+using NodeId = Id<struct NodeTag>;
+using DomainId = Id<struct DomainTag>;
+using Incarnation = Id<struct IncarnationTag>;  // 0 at launch; each restart adds one.
+using Epoch = Id<struct EpochTag>;
+using Generation = Id<struct GenerationTag>;
+using KademliaId = Id<struct KademliaTag, uint64_t>;
+
+using Sequence = uint64_t;  // A place in a range's log. It runs on across generations.
+using Version = uint64_t;   // (generation, sequence); 0 means that there is no such key.
+
+inline constexpr int kSequenceBits = 40;
+constexpr Version make_version(Generation generation, Sequence sequence) {
+  return (uint64_t{generation.value} << kSequenceBits) | sequence;
+}
+constexpr Generation generation_of(Version version) {
+  return {static_cast<uint32_t>(version >> kSequenceBits)};
+}
+
+// A rank's own clock. It has no now(): the protocol is told the time.
+struct RankClock {};
+using Duration = std::chrono::microseconds;
+using Time = std::chrono::time_point<RankClock, Duration>;
+inline constexpr Time kNever = Time::max();
+
+// One process. A restarted rank is another member, which holds nothing and votes on nothing.
+struct Member {
+  Rank rank;
+  Incarnation incarnation;
+
+  constexpr auto operator<=>(const Member&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, Member member) {
+    return Hash::combine(std::move(hash), member.rank, member.incarnation);
+  }
+  HOLDFAST_FIELDS(rank, incarnation)
+};
+
+struct Address {
+  std::array<uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it.
+  uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+  HOLDFAST_FIELDS(ip, port)
+};
+
+inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
+inline constexpr size_t kMaxCopies = 8;
+
+}  // namespace holdfast::core

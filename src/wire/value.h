@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace holdfast::core {
+
+// From this size on a value travels on the bulk lane, and is shared instead of copied.
+inline constexpr size_t kLargeValueBytes = size_t{32} << 10;
+
+// Immutable bytes with their end-to-end checksum. Copies share the bytes, across threads too.
+class Value {
+ public:
+  Value() = default;
+  Value(const Value& other) noexcept;
+  Value(Value&& other) noexcept;
+  Value& operator=(Value other) noexcept;
+  ~Value();
+
+  // Copies the bytes and computes their checksum.
+  static Value copy_of(std::string_view bytes);
+  // Room for bytes whose checksum is known. Fill writable() before sharing the value.
+  static Value uninitialized(size_t size, uint32_t checksum);
+  // Counts as `size` bytes but keeps only `head`, which bytes() returns. It lets a model of a job
+  // move terabytes. Such a value cannot be encoded.
+  static Value hollow(std::string_view head, size_t size);
+
+  [[nodiscard]] std::span<char> writable();
+  [[nodiscard]] std::string_view bytes() const;
+  [[nodiscard]] size_t size() const;
+  [[nodiscard]] uint32_t checksum() const;
+  [[nodiscard]] bool intact() const;
+  [[nodiscard]] bool large() const { return size() >= kLargeValueBytes; }
+
+ private:
+  struct Block;
+  Block* block_ = nullptr;
+};
+
+}  // namespace holdfast::core
