@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "membership/context.h"
+#include "net/endpoint.h"
+
+namespace holdfast::core {
+
+class Peer;
+
+// A rank or a guest could not start. The text names the cause and what to do about it.
+class StartError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A call in a process that forked after open. The rank stays with the parent.
+class ForkedError : public std::runtime_error {
+ public:
+  ForkedError()
+      : std::runtime_error(
+            "the store was opened before this process forked and belongs to the parent; make the "
+            "call in the parent") {}
+};
+
+// Both ends included. {0, 0} means any free port.
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+};
+
+// Like MPI_Allgather: every rank gives `bytes` bytes, and gets size * bytes in rank order.
+// It may throw.
+using AllGather = std::function<void(const void* mine, void* all, size_t bytes)>;
+
+struct RankConfig {
+  // Where ranks find each other. With `all_gather` it is optional, and serves guests and restarts.
+  std::string dir;
+  AllGather all_gather;
+
+  uint32_t rank = 0;
+  uint32_t size = 0;
+  Site site;            // Each name is at most 255 bytes.
+  std::string address;  // An address, host name or interface. Empty: what reaches the others.
+  PortRange ports;
+  uint32_t copies = 0;  // 0: chosen from the job's size.
+  Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
+  // If set, replaces settings.memory_budget, given how many ranks share this rank's host.
+  std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
+  Generation first_generation{1};  // All ranks must agree on it, as on size and copies.
+  Duration open_timeout = std::chrono::seconds(120);
+
+  // These run on whichever thread drives the rank, and must neither block nor call the rank.
+  std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
+  std::function<void(std::string_view line)> log;
+};
+
+// This process's rank. In a forked child every method but shutdown throws ForkedError.
+class LocalRank : public Endpoint {
+ public:
+  // Runs `look` while the rank stands still. It must be quick, and must not call the rank.
+  virtual void inspect(const std::function<void(const Peer&)>& look) = 0;
+  [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;
+  [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
+  [[nodiscard]] virtual Member self() const = 0;
+  // Whether this process replaced a dead rank of a running job.
+  [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
+
+  // Sends what is queued, ends the thread and closes the sockets; so does the destructor. Pending
+  // writes end kUnknown, other calls kClosed. Without Op::kClose first, the others see a crash.
+  virtual void shutdown() = 0;
+};
+
+// Starts a rank of a new job together with the others, or rejoins the job that runs in
+// config.dir. Throws StartError.
+std::unique_ptr<LocalRank> open_rank(RankConfig config);
+
+struct GuestConfig {
+  std::string dir;
+  std::optional<Rank> through;                 // Use only this rank, instead of any that answers.
+  Duration timeout = std::chrono::seconds(5);  // For finding the first rank.
+};
+
+// Attaches to the job in config.dir without storing anything. Calls pass through one live rank,
+// and move to another if it dies; a write that was under way then ends kUnknown, with a ticket
+// that cannot be settled. Throws StartError.
+std::unique_ptr<Endpoint> attach(const GuestConfig& config);
+inline std::unique_ptr<Endpoint> attach(std::string dir) {
+  return attach(GuestConfig{.dir = std::move(dir)});
+}
+
+}  // namespace holdfast::core
