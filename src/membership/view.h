@@ -13,6 +13,9 @@ namespace holdfast::core {
 class View;
 using ViewPtr = std::shared_ptr<const View>;
 
+// The floor at launch: three nodes in two domains, or all that the job has.
+Floor full_floor(const Layout& layout);
+
 // The agreed answer to "who is up, and who holds each range now?".
 class View {
  public:
@@ -26,6 +29,8 @@ class View {
   static ViewPtr advance(ViewPtr view, const Change& change);
 
   [[nodiscard]] ViewImage image() const;
+  // The changes that led here from view `since`, oldest first. Nothing if they are forgotten.
+  [[nodiscard]] std::optional<std::vector<Change>> changes_since(Epoch since) const;
   [[nodiscard]] const Layout& layout() const { return *layout_; }
   [[nodiscard]] const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
@@ -36,11 +41,17 @@ class View {
   [[nodiscard]] const RankState& state(Rank rank) const { return ranks_[rank.value]; }
   [[nodiscard]] Member member(Rank rank) const { return {rank, state(rank).incarnation}; }
   [[nodiscard]] bool is_up(Rank rank) const { return state(rank).standing == Standing::kUp; }
-  [[nodiscard]] bool is_current(Member who) const { return member(who.rank) == who; }
+  [[nodiscard]] bool is_current(Member who) const {
+    return who.rank.value < ranks_.size() && member(who.rank) == who;
+  }
+  // Whether `who` is known to have lost its memory: it was found dead, or a restart replaced it.
+  [[nodiscard]] bool is_dead(Member who) const {
+    return !is_current(who) || state(who.rank).standing == Standing::kDead;
+  }
   [[nodiscard]] bool is_up(Member who) const { return is_current(who) && is_up(who.rank); }
   [[nodiscard]] const std::vector<Rank>& suspended() const { return suspended_; }  // Sorted.
   // More nodes are silent than one domain plus 5%: overload is likelier than so many failures.
-  [[nodiscard]] bool mass_suspicion() const;
+  [[nodiscard]] bool mass_suspicion() const { return mass_suspicion_; }
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
   [[nodiscard]] std::optional<Member> primary(RangeId id) const;
@@ -54,6 +65,17 @@ class View {
 
  private:
   void apply(const Change& change);
+  // Returns the members that went up or down, sorted.
+  std::vector<Member> apply_standings(const Change& change);
+  void apply_promotion(const Promotion& promotion);
+  bool drop_suspended(RangeState& range) const;
+  void lower_floor();
+  void raise_floor();
+  void reset_lost();
+  void index_suspended();
+  void remember(const Change& change);
+  [[nodiscard]] Members those_up(std::span<const Member> members) const;
+  [[nodiscard]] Floor span_of(std::span<const Member> members) const;
 
   std::shared_ptr<const Layout> layout_;
   Epoch epoch_;
@@ -63,7 +85,9 @@ class View {
   std::vector<Member> council_;
   Floor floor_;
   bool closing_ = false;
-  mutable std::shared_ptr<const std::pair<Change, ViewPtr>> successor_;
+  bool mass_suspicion_ = false;
+  std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
+  mutable ViewPtr successor_;
 };
 
 }  // namespace holdfast::core

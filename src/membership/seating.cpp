@@ -1,0 +1,85 @@
+#include "membership/seating.h"
+
+#include <algorithm>
+#include <map>
+
+namespace holdfast::core {
+namespace {
+
+constexpr KademliaId kCouncilId{0};
+constexpr size_t kFewestNodes = 3;
+
+struct Candidate {
+  size_t turn;  // How many candidates of the same node or domain come before this one.
+  size_t order;
+  Rank rank;
+};
+
+// Lists candidates so that every prefix is spread over the domains as evenly as can be.
+std::vector<Candidate> candidates(const Layout& layout, std::span<const Rank> incumbents,
+                                  absl::FunctionRef<bool(Rank)> eligible, bool share_nodes) {
+  std::vector<Candidate> found;
+  std::vector<size_t> in_node(layout.node_count());
+  std::vector<size_t> in_domain(layout.domain_count());
+  size_t domains = 0;
+  const auto consider = [&](Rank rank) {
+    size_t& node = in_node[layout.node_of(rank).value];
+    size_t& domain = in_domain[layout.domain_of(rank).value];
+    if (!eligible(rank) || (node > 0 && !share_nodes)) return;
+    found.push_back({share_nodes ? node : domain, found.size(), rank});
+    if (domain == 0) ++domains;
+    ++node;
+    ++domain;
+  };
+  for (const Rank rank : incumbents) consider(rank);
+  layout.walk(kCouncilId, [&](Rank rank) {
+    if (std::ranges::find(incumbents, rank) == incumbents.end()) consider(rank);
+    return domains < kMaxSeats;
+  });
+  std::ranges::stable_sort(found, {}, &Candidate::turn);
+  return found;
+}
+
+std::vector<Rank> first_seats(std::vector<Candidate> found, size_t seats) {
+  found.resize(seats);
+  std::ranges::sort(found, {}, &Candidate::order);
+  std::vector<Rank> council;
+  council.reserve(seats);
+  for (const Candidate& candidate : found) council.push_back(candidate.rank);
+  return council;
+}
+
+size_t odd_at_most(size_t count) { return count % 2 == 0 && count > 0 ? count - 1 : count; }
+
+}  // namespace
+
+std::vector<Rank> seat_council(const Layout& layout, std::span<const Rank> incumbents,
+                               absl::FunctionRef<bool(Rank)> eligible) {
+  auto found = candidates(layout, incumbents, eligible, false);
+  if (found.size() < kFewestNodes) {
+    found = candidates(layout, incumbents, eligible, true);
+    return first_seats(found, odd_at_most(std::min(found.size(), kFewestNodes)));
+  }
+  const size_t most = odd_at_most(std::min(found.size(), kMaxSeats));
+  for (size_t seats = most; seats >= kFewestNodes; seats -= 2) {
+    const size_t largest_share = found[seats - 1].turn + 1;
+    if (seats - largest_share >= majority_of(seats)) return first_seats(found, seats);
+  }
+  return first_seats(found, most);
+}
+
+Resilience resilience_of(const Layout& layout, std::span<const Rank> council) {
+  if (council.empty()) return {};
+  std::map<NodeId, size_t> in_node;
+  std::map<DomainId, size_t> in_domain;
+  size_t fullest_node = 0;
+  size_t fullest_domain = 0;
+  for (const Rank rank : council) {
+    fullest_node = std::max(fullest_node, ++in_node[layout.node_of(rank)]);
+    fullest_domain = std::max(fullest_domain, ++in_domain[layout.domain_of(rank)]);
+  }
+  const size_t spare = council.size() - majority_of(council.size());
+  return {.any_domain = fullest_domain <= spare, .nodes = spare / fullest_node, .ranks = spare};
+}
+
+}  // namespace holdfast::core
