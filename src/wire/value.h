@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -21,6 +23,8 @@ class Value {
 
   // Copies the bytes and computes their checksum.
   static Value copy_of(std::string_view bytes);
+  // Has `write` fill `size` bytes in place, and computes their checksum.
+  static Value written_by(size_t size, absl::FunctionRef<void(char*)> write);
   // Room for bytes whose checksum is known. Fill writable() before sharing the value.
   static Value uninitialized(size_t size, uint32_t checksum);
   // Counts as `size` bytes but keeps only `head`, which bytes() returns. It lets a model of a job

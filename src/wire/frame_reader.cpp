@@ -1,0 +1,105 @@
+#include <cstring>
+
+#include "wire/checksum.h"
+#include "wire/frame.h"
+
+namespace holdfast::core {
+namespace {
+
+// A large value is received and hashed in steps that fit the processor's second-level cache.
+constexpr size_t kStepBytes = size_t{256} << 10;
+
+FrameHeader header_of(std::string_view frame) {
+  FrameHeader header;
+  std::memcpy(&header, frame.data(), sizeof header);
+  return header;
+}
+
+// The length of header and body, as far as `start` reveals it.
+size_t known_length(std::string_view start) {
+  if (start.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
+  return sizeof(FrameHeader) + header_of(start).body_bytes;
+}
+
+std::string_view take(std::string_view& bytes, size_t most) {
+  const std::string_view taken = bytes.substr(0, most);
+  bytes.remove_prefix(taken.size());
+  return taken;
+}
+
+}  // namespace
+
+struct FrameSplitter::Filling {
+  std::vector<Value> values;
+  size_t index = 0;
+  size_t filled = 0;
+  RunningHash hash;
+
+  std::span<char> room() { return values[index].writable().subspan(filled); }
+};
+
+FrameSplitter::FrameSplitter(size_t max_frame_bytes) : max_frame_bytes_(max_frame_bytes) {}
+FrameSplitter::FrameSplitter(FrameSplitter&&) noexcept = default;
+FrameSplitter& FrameSplitter::operator=(FrameSplitter&&) noexcept = default;
+FrameSplitter::~FrameSplitter() = default;
+
+std::span<char> FrameSplitter::next_buffer(std::span<char> scratch) {
+  if (!filling_ || broken_) return scratch;
+  const std::span<char> room = filling_->room();
+  return room.first(std::min(room.size(), kStepBytes));
+}
+
+bool FrameSplitter::received(std::string_view bytes, absl::FunctionRef<bool(Decoder&)> decode,
+                             absl::FunctionRef<void()> deliver) {
+  while (!broken_ && !bytes.empty()) {
+    broken_ = !(filling_ ? take_attachment(bytes) : take_body(bytes, decode));
+    if (!broken_ && !mid_frame()) deliver();
+  }
+  return !broken_;
+}
+
+bool FrameSplitter::take_body(std::string_view& bytes, absl::FunctionRef<bool(Decoder&)> decode) {
+  if (leftover_.empty() && known_length(bytes) <= bytes.size()) {
+    return open(take(bytes, known_length(bytes)), decode);
+  }
+  leftover_ += take(bytes, known_length(leftover_) - leftover_.size());
+  const size_t length = known_length(leftover_);
+  if (leftover_.size() < length) return length - sizeof(FrameHeader) <= max_frame_bytes_;
+  std::string frame;
+  frame.swap(leftover_);
+  return open(frame, decode);
+}
+
+bool FrameSplitter::open(std::string_view frame, absl::FunctionRef<bool(Decoder&)> decode) {
+  const std::string_view body = frame.substr(sizeof(FrameHeader));
+  if (body.size() > max_frame_bytes_ || checksum_of(body) != header_of(frame).body_checksum) {
+    return false;
+  }
+  std::vector<Value> attachments;
+  Decoder decoder(body, attachments, max_frame_bytes_ - body.size());
+  if (!decode(decoder)) return false;
+  if (!attachments.empty()) filling_ = std::make_unique<Filling>(Filling{std::move(attachments)});
+  return true;
+}
+
+bool FrameSplitter::take_attachment(std::string_view& bytes) {
+  Filling& filling = *filling_;
+  const std::span<char> room = filling.room();
+  const std::string_view taken = take(bytes, room.size());
+  if (taken.data() != room.data()) std::memcpy(room.data(), taken.data(), taken.size());
+  filling.hash.add(taken);
+  filling.filled += taken.size();
+  if (taken.size() < room.size()) return true;
+
+  const auto checksum = static_cast<uint32_t>(filling.hash.result());
+  if (checksum != filling.values[filling.index].checksum()) return false;
+  if (++filling.index == filling.values.size()) {
+    filling_.reset();
+  } else {
+    filling.filled = 0;
+    filling.hash = RunningHash();
+  }
+  return true;
+}
+
+}  // namespace holdfast::core
