@@ -1,0 +1,116 @@
+// The arguments of the C++ API. None of these types owns the memory that it names.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <ranges>
+#include <string_view>
+#include <type_traits>
+
+#include "holdfast/holdfast.h"
+
+namespace holdfast {
+
+// Any std::chrono duration converts to this.
+using Seconds = std::chrono::duration<double>;
+inline constexpr Seconds kForever{HOLDFAST_FOREVER};
+
+// A string, vector, array or span of plain data.
+template <class Range>
+concept PlainRange = std::ranges::contiguous_range<Range> && std::ranges::sized_range<Range> &&
+    std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>;
+
+// NOLINTBEGIN(google-explicit-constructor): containers are meant to convert.
+
+// A value to store. A C string ends before its NUL.
+struct Bytes {
+  Bytes(const void* data, std::size_t size) : data(data), size(size) {}
+  Bytes(const char* text) : Bytes(std::string_view(text)) {}
+  template <PlainRange Range>
+  Bytes(const Range& range)
+      : Bytes(std::ranges::data(range),
+              std::ranges::size(range) * sizeof(std::ranges::range_value_t<Range>)) {}
+
+  const void* data;
+  std::size_t size;
+};
+
+// Memory to read a value into.
+struct Buffer {
+  Buffer(void* data, std::size_t size) : data(data), size(size) {}
+  template <PlainRange Range>
+  Buffer(Range&& range)  // NOLINT(bugprone-forwarding-reference-overload): a Buffer is no range.
+      : Buffer(std::ranges::data(range),
+               std::ranges::size(range) * sizeof(std::ranges::range_value_t<Range>)) {}
+
+  void* data;
+  std::size_t size;
+};
+
+// NOLINTEND(google-explicit-constructor)
+
+// One call of a batch, a task or a queue. Its key and value must last until it is handed to the
+// store, and a buffer until its result is handed back.
+class Call {
+ public:
+  static Call get(std::string_view key) { return {HOLDFAST_GET, key}; }
+  static Call get_into(std::string_view key, Buffer buffer) {
+    Call call(HOLDFAST_GET_INTO, key);
+    call.raw_.buffer = buffer.data;
+    call.raw_.capacity = buffer.size;
+    return call;
+  }
+  static Call put(std::string_view key, Bytes value) { return {HOLDFAST_PUT, key, 0, value}; }
+  static Call put_if(std::string_view key, Bytes value, std::uint64_t version) {
+    return {HOLDFAST_PUT_IF, key, version, value};
+  }
+  static Call erase(std::string_view key) { return {HOLDFAST_ERASE, key}; }
+  static Call erase_if(std::string_view key, std::uint64_t version) {
+    return {HOLDFAST_ERASE_IF, key, version};
+  }
+  static Call add(std::string_view key, std::int64_t amount) {
+    Call call(HOLDFAST_ADD, key);
+    call.raw_.amount = amount;
+    return call;
+  }
+  static Call wait(std::string_view key, std::uint64_t newer_than, Seconds timeout) {
+    Call call(HOLDFAST_WAIT, key, newer_than);
+    call.raw_.timeout = timeout.count();
+    return call;
+  }
+  static Call settle(std::uint64_t ticket) {
+    Call call(HOLDFAST_SETTLE, {});
+    call.raw_.ticket = ticket;
+    return call;
+  }
+
+  // The same call, whose Result::tag() will be `tag`.
+  [[nodiscard]] Call tagged(std::uint64_t tag) const {
+    Call call = *this;
+    call.raw_.tag = tag;
+    return call;
+  }
+
+  // An array of Calls is an array of holdfast_calls, as that is their only member.
+  static const holdfast_call* raw(const Call* calls) {
+    return reinterpret_cast<const holdfast_call*>(calls);
+  }
+
+ private:
+  Call(holdfast_op op, std::string_view key, std::uint64_t version = 0,
+       Bytes value = {nullptr, 0}) {
+    raw_.op = op;
+    raw_.key = key.data();
+    raw_.key_size = key.size();
+    raw_.version = version;
+    raw_.value = value.data;
+    raw_.value_size = value.size;
+  }
+
+  holdfast_call raw_{};
+};
+
+static_assert(std::is_standard_layout_v<Call> && sizeof(Call) == sizeof(holdfast_call));
+
+}  // namespace holdfast

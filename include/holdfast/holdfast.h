@@ -1,0 +1,270 @@
+/* Holdfast's C API: a key/value store that lives in a parallel job and outlives its failing nodes.
+ *
+ * Keys     are 1 to 1,024 bytes and values 0 bytes to 64 MiB; both may hold any bytes. Inputs are
+ *          copied before a function returns, so the caller may reuse them at once.
+ * Versions are above 0. They rise with each write of a key and never repeat, even after an erase.
+ * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout.
+ * Threads  may share every handle. Only a *_free function must not race with other uses of its
+ *          handle. Handles may be freed in any order; once the store has closed or been freed,
+ *          calls end with HOLDFAST_CLOSED. So do calls in a child made by fork().
+ * The library never aborts, writes to stdout or installs a signal handler. */
+#ifndef HOLDFAST_HOLDFAST_H
+#define HOLDFAST_HOLDFAST_H
+
+/* NOLINTBEGIN(modernize-*): this header is also C. */
+#include <math.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define HOLDFAST_API __attribute__((visibility("default")))
+#define HOLDFAST_MAX_KEY_SIZE 1024
+#define HOLDFAST_MAX_VALUE_SIZE (64 << 20)
+#define HOLDFAST_MAX_IN_FLIGHT (1 << 20) /* Calls in one batch, or uncollected in one queue. */
+#define HOLDFAST_FOREVER HUGE_VAL        /* A timeout that never ends. */
+
+/* ---- Results ---- */
+
+typedef enum holdfast_status {
+  HOLDFAST_OK = 0,
+  HOLDFAST_NOT_FOUND = 1,   /* There is no such key. As certain as any other answer. */
+  HOLDFAST_TIMEOUT = 2,     /* What was waited for has not happened yet. */
+  HOLDFAST_CONFLICT = 3,    /* Nothing changed; `version` is the current one, or 0 if absent. */
+  HOLDFAST_UNAVAILABLE = 4, /* No safe answer in time. A write did not happen and never will. */
+  HOLDFAST_UNKNOWN = 5,     /* A write may have happened: pass `ticket` to holdfast_settle. */
+  HOLDFAST_CANCELLED = 6,   /* The settled write did not happen and never will. */
+  HOLDFAST_FULL = 7,        /* The memory budget is used up; nothing changed. */
+  HOLDFAST_INVALID_ARGUMENT = 8,
+  HOLDFAST_CLOSED = 9,
+  HOLDFAST_FAILED = 10,     /* The system refused something: a file, a port, memory. */
+  HOLDFAST_INTERRUPTED = 11 /* The options' `interrupted` function asked to stop waiting. */
+} holdfast_status;
+
+/* What a function did. Fields that a function does not mention are 0. */
+typedef struct holdfast_result {
+  holdfast_status status;
+  /* The cause and what to do next, or "" with HOLDFAST_OK. It belongs to the library, and lasts at
+   * least until this thread's next call. */
+  const char* message;
+  uint64_t version;
+  int64_t number;
+  uint64_t ticket;
+  const void* value; /* `size` read-only bytes, which last until holdfast_release. */
+  size_t size;
+  uint64_t tag; /* That of the holdfast_call. */
+  void* owner;  /* Private. Set only when `value` is. */
+} holdfast_result;
+
+/* Frees a result's value. Needed after a successful get or wait, and harmless on any result. */
+HOLDFAST_API void holdfast_release(holdfast_result* result);
+/* The status as a word, such as "conflict". */
+HOLDFAST_API const char* holdfast_status_name(holdfast_status status);
+/* The library's version, such as "0.1.0". */
+HOLDFAST_API const char* holdfast_version(void);
+
+/* ---- Opening and closing ---- */
+
+/* Start from holdfast_default_options(). A field left as it is there (NULL, 0, or -1 for the rank)
+ * or set to "" is read from the environment variable of the same name, such as HOLDFAST_DIR, or
+ * else chosen. */
+typedef struct holdfast_options {
+  const char* dir; /* A directory that all ranks can read, where they find each other. */
+  int rank;        /* Else from Slurm, Open MPI, PMI or Flux, like the size. */
+  int size;
+  const char* node;     /* Ranks that share it crash together. Else the host name. */
+  const char* domain;   /* The chassis. Else from `topology`, else from Slurm. */
+  const char* topology; /* A file of hosts and their domains. */
+  const char* address;  /* The address or interface to listen on. */
+  const char* ports;    /* The ports to choose from, such as "9000-9999". */
+  int copies;           /* Of each key, 3 to 8. Else chosen from the job's size. */
+  const char* memory;   /* This rank's budget, such as "4GiB". Else a share of the node's. */
+  int links;            /* This rank's budget of connections. Else 384. */
+  const char* restore;  /* A snapshot to load before open returns. */
+  double timeout;       /* How long open waits for the other ranks. Else 300. */
+
+  /* Lets ranks meet without `dir`, as holdfast/mpi.h does. Called by every rank during open, it
+   * copies rank 0's `size` bytes to all the others, and returns 0 if it did. */
+  int (*broadcast)(void* context, void* bytes, size_t size);
+  /* Called about ten times a second on a thread that blocks in a function with a timeout of its
+   * own. If it returns non-zero, that function ends with HOLDFAST_INTERRUPTED. */
+  int (*interrupted)(void* context);
+  void* context; /* Passed to both. */
+} holdfast_options;
+
+typedef struct holdfast_store holdfast_store;
+
+HOLDFAST_API holdfast_options holdfast_default_options(void);
+/* Makes this process a rank of the job. Collective, like MPI_Init, except that a rank that is
+ * started again rejoins alone. `options` may be NULL. On failure *store is NULL. */
+HOLDFAST_API holdfast_result holdfast_open(const holdfast_options* options, holdfast_store** store);
+/* Connects to the running job in `dir` as a guest, which makes calls but stores nothing. */
+HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
+                                             holdfast_store** store);
+/* Keeps serving until every rank that is up has called it, and then stops. Collective, like
+ * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so do waits;
+ * other calls under way finish first. After a timeout or an interruption the rank leaves. Closing a
+ * closed store does nothing. */
+HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
+/* Stops without waiting for the other ranks, who take it for a crash. */
+HOLDFAST_API void holdfast_leave(holdfast_store* store);
+/* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
+HOLDFAST_API void holdfast_free(holdfast_store* store);
+
+HOLDFAST_API int holdfast_rank(const holdfast_store* store); /* -1 for a guest. */
+HOLDFAST_API int holdfast_size(const holdfast_store* store);
+/* Writes up to `capacity` of the ranks that are down, in rising order; `size` counts them all.
+ * A rank that was only paused comes back, so take over its work with holdfast_put_if. */
+HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks,
+                                                 size_t capacity);
+
+/* ---- One key. Every key is linearizable. Any write may end FULL or UNKNOWN, and any call
+ * UNAVAILABLE, INVALID_ARGUMENT or CLOSED. A write that is OK sets `version` to the new one. ----
+ */
+
+/* OK with `value`, `size` and `version`, or NOT_FOUND. */
+HOLDFAST_API holdfast_result holdfast_get(holdfast_store* store, const char* key, size_t key_size);
+/* Like holdfast_get, but the value goes to the start of `buffer` and there is nothing to release.
+ * If it does not fit: INVALID_ARGUMENT, `size` is what it needs, and `buffer` is unchanged. */
+HOLDFAST_API holdfast_result holdfast_get_into(holdfast_store* store, const char* key,
+                                               size_t key_size, void* buffer, size_t capacity);
+HOLDFAST_API holdfast_result holdfast_put(holdfast_store* store, const char* key, size_t key_size,
+                                          const void* value, size_t value_size);
+/* Puts only if the key is at `version`, or absent if that is 0. Else CONFLICT. */
+HOLDFAST_API holdfast_result holdfast_put_if(holdfast_store* store, const char* key,
+                                             size_t key_size, const void* value, size_t value_size,
+                                             uint64_t version);
+/* OK, or NOT_FOUND if there was nothing to erase. */
+HOLDFAST_API holdfast_result holdfast_erase(holdfast_store* store, const char* key,
+                                            size_t key_size);
+/* Erases only if the key is at `version`. Else CONFLICT. */
+HOLDFAST_API holdfast_result holdfast_erase_if(holdfast_store* store, const char* key,
+                                               size_t key_size, uint64_t version);
+/* Adds to a counter, which is a signed value of 8 little-endian bytes and 0 if absent. `number` is
+ * the new count. INVALID_ARGUMENT if the value has another size or the sum would overflow. */
+HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key, size_t key_size,
+                                          int64_t amount);
+/* Like holdfast_get, once the key exists with a version above `newer_than`. It does not poll, and
+ * survives failovers. TIMEOUT means that at some moment during the call the key was not newer. */
+HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
+                                           uint64_t newer_than, double timeout);
+/* The result of a write that this store reported as UNKNOWN: what it would have returned, or
+ * CANCELLED. UNKNOWN again means that its holders cannot be reached yet; ask again. */
+HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
+
+/* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */
+
+typedef enum holdfast_op {
+  HOLDFAST_GET = 0,
+  HOLDFAST_GET_INTO = 1,
+  HOLDFAST_PUT = 2,
+  HOLDFAST_PUT_IF = 3,
+  HOLDFAST_ERASE = 4,
+  HOLDFAST_ERASE_IF = 5,
+  HOLDFAST_ADD = 6,
+  HOLDFAST_WAIT = 7,
+  HOLDFAST_SETTLE = 8
+} holdfast_op;
+
+/* The arguments of one of the functions above. Set the fields that it lacks to 0. */
+typedef struct holdfast_call {
+  holdfast_op op;
+  const char* key;
+  size_t key_size;
+  const void* value;
+  size_t value_size;
+  void* buffer; /* Must last until the result is handed over, or its task or queue is freed. */
+  size_t capacity;
+  uint64_t version; /* For a wait, `newer_than`. */
+  int64_t amount;
+  uint64_t ticket;
+  double timeout;
+  uint64_t tag; /* The caller's own, copied to the result. */
+} holdfast_call;
+
+typedef struct holdfast_bytes {
+  const char* data;
+  size_t size;
+} holdfast_bytes;
+
+/* Makes the one call that `call` describes. */
+HOLDFAST_API holdfast_result holdfast_run(holdfast_store* store, const holdfast_call* call);
+/* These three always fill `count` results, and return the status of the first that is neither OK
+ * nor NOT_FOUND, else OK. Calls that cannot start in time, in a huge batch, end UNAVAILABLE. */
+HOLDFAST_API holdfast_status holdfast_batch(holdfast_store* store, const holdfast_call* calls,
+                                            size_t count, holdfast_result* results);
+HOLDFAST_API holdfast_status holdfast_get_many(holdfast_store* store, const holdfast_bytes* keys,
+                                               size_t count, holdfast_result* results);
+HOLDFAST_API holdfast_status holdfast_put_many(holdfast_store* store, const holdfast_bytes* keys,
+                                               const holdfast_bytes* values, size_t count,
+                                               holdfast_result* results);
+
+/* ---- Tasks: work that goes on in the background. On failure *task is NULL. ---- */
+
+typedef struct holdfast_task holdfast_task;
+
+/* Starts a batch without blocking. The task is OK once every call has a result. */
+HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
+                                            size_t count, holdfast_task** task);
+/* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that
+ * is written meanwhile may stay. `number` counts the keys erased. After an error, repeat it. */
+HOLDFAST_API holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
+                                                   size_t prefix_size, holdfast_task** task);
+/* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot has
+ * every put acknowledged before this call, and appears whole or not at all. */
+HOLDFAST_API holdfast_result holdfast_snapshot(holdfast_store* store, const char* path,
+                                               holdfast_task** task);
+/* Non-zero once the task has ended, well or badly. */
+HOLDFAST_API int holdfast_task_done(holdfast_task* task);
+/* How the task ended, or TIMEOUT if it still runs. May be repeated. */
+HOLDFAST_API holdfast_result holdfast_task_wait(holdfast_task* task, double timeout);
+/* Hands over the results of a started batch that is done, in the order of its calls. Once only. */
+HOLDFAST_API holdfast_result holdfast_task_results(holdfast_task* task, holdfast_result* results,
+                                                   size_t capacity);
+/* Does not block or cancel: the work goes on, and holdfast_close waits for it. */
+HOLDFAST_API void holdfast_task_free(holdfast_task* task);
+
+/* ---- Queues: keep many calls in flight, and collect whichever finish. ---- */
+
+typedef struct holdfast_queue holdfast_queue;
+
+HOLDFAST_API holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** queue);
+/* Starts all the calls without blocking, or on an error none. Each yields one result, which carries
+ * its `tag`. Calls that are submitted together share messages and system calls. */
+HOLDFAST_API holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls,
+                                             size_t count);
+/* Waits until a call has finished, and hands over up to `capacity` results; `size` counts them.
+ * TIMEOUT if none finished in time; OK with no results if none is in flight. */
+HOLDFAST_API holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results,
+                                              size_t capacity, double timeout);
+/* Drops the results that were not collected. Their writes may still happen. */
+HOLDFAST_API void holdfast_queue_free(holdfast_queue* queue);
+
+/* ---- Scans ---- */
+
+typedef struct holdfast_cursor holdfast_cursor;
+
+typedef struct holdfast_entry {
+  const char* key; /* Followed by a NUL that `key_size` does not count. */
+  size_t key_size;
+  uint64_t version;
+} holdfast_entry;
+
+/* Lists the keys that start with `prefix`, which may be empty, in no set order. A key that exists
+ * throughout appears exactly once; one that is added or erased meanwhile at most once. */
+HOLDFAST_API holdfast_result holdfast_scan(holdfast_store* store, const char* prefix,
+                                           size_t prefix_size, holdfast_cursor** cursor);
+/* OK with a page of `size` entries, perhaps none, that last until the cursor's next use; NOT_FOUND
+ * once every key has been listed. After UNAVAILABLE, another call carries on where it stopped. */
+HOLDFAST_API holdfast_result holdfast_cursor_next(holdfast_cursor* cursor,
+                                                  const holdfast_entry** entries);
+HOLDFAST_API void holdfast_cursor_free(holdfast_cursor* cursor);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*) */
+
+#endif

@@ -1,0 +1,179 @@
+// Holdfast's C++20 API: ownership and types over the C API, whose comments in holdfast.h are the
+// contract of each call.
+//
+//   holdfast::Store store = holdfast::Store::open().value();
+//   store.put("member/7", block).check();
+//   if (holdfast::Result item = store.get("member/7")) use(item.value(), item.version());
+//   store.close().check();
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "holdfast/call.h"
+#include "holdfast/handles.h"
+#include "holdfast/holdfast.h"
+#include "holdfast/result.h"
+
+namespace holdfast {
+
+// A field left as it is comes from the environment, as holdfast_options describes.
+struct Options {
+  std::string dir{};
+  int rank = -1;
+  int size = 0;
+  std::string node{};
+  std::string domain{};
+  std::string topology{};
+  std::string address{};
+  std::string ports{};
+  int copies = 0;
+  std::string memory{};
+  int links = 0;
+  std::string restore{};
+  Seconds timeout{};
+
+  // Points into these options.
+  [[nodiscard]] holdfast_options raw() const {
+    holdfast_options raw = holdfast_default_options();
+    raw.dir = dir.c_str();
+    raw.rank = rank;
+    raw.size = size;
+    raw.node = node.c_str();
+    raw.domain = domain.c_str();
+    raw.topology = topology.c_str();
+    raw.address = address.c_str();
+    raw.ports = ports.c_str();
+    raw.copies = copies;
+    raw.memory = memory.c_str();
+    raw.links = links;
+    raw.restore = restore.c_str();
+    raw.timeout = timeout.count();
+    return raw;
+  }
+};
+
+// One rank of a job, or a guest. Thread-safe.
+class Store {
+ public:
+  static Expected<Store> open(const Options& options = {}) {
+    const holdfast_options raw = options.raw();
+    return make<Store, holdfast_store>([&](auto** out) { return holdfast_open(&raw, out); });
+  }
+  static Expected<Store> attach(const Options& options = {}) {
+    const holdfast_options raw = options.raw();
+    return make<Store, holdfast_store>([&](auto** out) { return holdfast_attach(&raw, out); });
+  }
+
+  // Takes over a handle from the C API.
+  explicit Store(holdfast_store* store) : store_(store, holdfast_free) {}
+  Store(Store&&) noexcept = default;
+  Store& operator=(Store&&) = delete;
+  // Closes, so that a rank that finishes early keeps serving its share. While an exception unwinds
+  // it leaves instead, as the other ranks may be waiting for this one.
+  ~Store() {
+    if (store_ && std::uncaught_exceptions() <= exceptions_) {
+      holdfast_close(raw(), HOLDFAST_FOREVER);
+    }
+  }
+
+  Result close(Seconds timeout = kForever) {
+    return Result(holdfast_close(raw(), timeout.count()));
+  }
+  void leave() { holdfast_leave(raw()); }
+
+  [[nodiscard]] int rank() const { return holdfast_rank(raw()); }
+  [[nodiscard]] int size() const { return holdfast_size(raw()); }
+  Expected<std::vector<int>> down_ranks() {
+    std::vector<int> ranks(static_cast<std::size_t>(size()));
+    Result result(holdfast_down_ranks(raw(), ranks.data(), ranks.size()));
+    ranks.resize(result.size());
+    return {std::move(result), std::move(ranks)};
+  }
+
+  Result get(std::string_view key) { return run(Call::get(key)); }
+  Result get_into(std::string_view key, Buffer buffer) { return run(Call::get_into(key, buffer)); }
+  Result put(std::string_view key, Bytes value) { return run(Call::put(key, value)); }
+  Result put_if(std::string_view key, Bytes value, std::uint64_t version) {
+    return run(Call::put_if(key, value, version));
+  }
+  Result erase(std::string_view key) { return run(Call::erase(key)); }
+  Result erase_if(std::string_view key, std::uint64_t version) {
+    return run(Call::erase_if(key, version));
+  }
+  Result add(std::string_view key, std::int64_t amount = 1) { return run(Call::add(key, amount)); }
+  Result wait(std::string_view key, std::uint64_t newer_than = 0, Seconds timeout = Seconds(2)) {
+    return run(Call::wait(key, newer_than, timeout));
+  }
+  Result settle(std::uint64_t ticket) { return run(Call::settle(ticket)); }
+  Result run(const Call& call) { return Result(holdfast_run(raw(), Call::raw(&call))); }
+
+  // A result for each call, in order.
+  [[nodiscard]] std::vector<Result> batch(std::span<const Call> calls) {
+    std::vector<holdfast_result> results(calls.size());
+    holdfast_batch(raw(), Call::raw(calls.data()), calls.size(), results.data());
+    return detail::adopt(results);
+  }
+  // `keys` is a container of strings.
+  template <class Keys = std::vector<std::string_view>>
+  [[nodiscard]] std::vector<Result> get_many(const Keys& keys) {
+    std::vector<Call> calls;
+    for (const auto& key : keys) calls.push_back(Call::get(key));
+    return batch(calls);
+  }
+  // `pairs` is a container of keys and values, such as a std::map.
+  template <class Pairs = std::vector<std::pair<std::string_view, Bytes>>>
+  [[nodiscard]] std::vector<Result> put_many(const Pairs& pairs) {
+    std::vector<Call> calls;
+    for (const auto& [key, value] : pairs) calls.push_back(Call::put(key, value));
+    return batch(calls);
+  }
+
+  // The non-blocking form of batch().
+  Expected<Task> start(std::span<const Call> calls) {
+    holdfast_task* task = nullptr;
+    Result result(holdfast_start(raw(), Call::raw(calls.data()), calls.size(), &task));
+    return {std::move(result), Task(task, calls.size())};
+  }
+  Expected<Task> start(const Call& call) { return start({&call, 1}); }
+  Expected<Queue> queue() {
+    return make<Queue, holdfast_queue>(
+        [&](auto** out) { return holdfast_queue_create(raw(), out); });
+  }
+
+  Expected<Cursor> scan(std::string_view prefix = {}) {
+    return make<Cursor, holdfast_cursor>(
+        [&](auto** out) { return holdfast_scan(raw(), prefix.data(), prefix.size(), out); });
+  }
+  Expected<Task> erase_prefix(std::string_view prefix) {
+    return make<Task, holdfast_task>([&](auto** out) {
+      return holdfast_erase_prefix(raw(), prefix.data(), prefix.size(), out);
+    });
+  }
+  Expected<Task> snapshot(const std::string& path) {
+    return make<Task, holdfast_task>(
+        [&](auto** out) { return holdfast_snapshot(raw(), path.c_str(), out); });
+  }
+
+  // The handle, for the C API. This object still owns it.
+  [[nodiscard]] holdfast_store* raw() const { return store_.get(); }
+
+ private:
+  template <class Wrapper, class Raw, class Create>
+  static Expected<Wrapper> make(const Create& create) {
+    Raw* handle = nullptr;
+    Result result(create(&handle));
+    return {std::move(result), Wrapper(handle)};
+  }
+
+  detail::Handle<holdfast_store> store_;
+  int exceptions_ = std::uncaught_exceptions();
+};
+
+}  // namespace holdfast
