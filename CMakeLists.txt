@@ -1,6 +1,13 @@
-cmake_minimum_required(VERSION 3.22)
-project(Holdfast VERSION 0.1.0 LANGUAGES C CXX)
+cmake_minimum_required(VERSION 3.24)
+project(Holdfast VERSION 0.1.0 LANGUAGES C CXX
+  DESCRIPTION "A key/value store that lives in a parallel job and outlives its failing nodes")
 
+option(HOLDFAST_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(HOLDFAST_PYTHON "Build the Python package" ON)
+option(HOLDFAST_FORTRAN "Build the Fortran module, if there is a Fortran compiler" ON)
+set(HOLDFAST_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+include(GNUInstallDirs)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
@@ -8,26 +15,38 @@ set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+set(CMAKE_ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
-add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
+add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
+if(HOLDFAST_SANITIZE)
+  add_compile_options(-fsanitize=${HOLDFAST_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${HOLDFAST_SANITIZE})
+endif()
 
-find_package(absl REQUIRED)
-find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(Threads REQUIRED)
-find_package(GTest REQUIRED)
+include(cmake/Dependencies.cmake)
 
+# The whole library with its internals visible, for our own tools and tests.
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
 add_library(holdfast_core STATIC ${core_sources})
 target_include_directories(holdfast_core PUBLIC src include)
-target_link_libraries(holdfast_core PUBLIC
-  absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector absl::function_ref
-  fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json Threads::Threads xxhash sodium)
+target_compile_definitions(holdfast_core PUBLIC HOLDFAST_VERSION="${PROJECT_VERSION}")
+target_link_libraries(holdfast_core PUBLIC holdfast_dependencies)
 
-file(GLOB tool_sources CONFIGURE_DEPENDS harness/*.cpp sim/*.cpp)
+# What users link: the same code, exporting only the C API.
+add_library(holdfast SHARED $<TARGET_OBJECTS:holdfast_core>)
+add_library(Holdfast::holdfast ALIAS holdfast)
+set_target_properties(holdfast PROPERTIES VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${PROJECT_SOURCE_DIR}/cmake/exports.map)
+target_include_directories(holdfast PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_compile_features(holdfast INTERFACE $<$<COMPILE_LANGUAGE:CXX>:cxx_std_20>)
+target_link_libraries(holdfast PRIVATE holdfast_dependencies)
+target_link_options(holdfast PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
+
+file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS harness/*.cpp sim/*.cpp)
 add_library(holdfast_tools STATIC ${tool_sources} cli/command.cpp)
 target_include_directories(holdfast_tools PUBLIC .)
 target_link_libraries(holdfast_tools PUBLIC holdfast_core)
@@ -39,4 +58,15 @@ set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
 
 enable_testing()
-add_subdirectory(tests)
+foreach(folder bindings examples/tidewater)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()
+if(HOLDFAST_TESTS)
+  foreach(folder examples bench tests)
+    if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+      add_subdirectory(${folder})
+    endif()
+  endforeach()
+endif()

@@ -1,4 +1,5 @@
 # Each folder of *_test.cpp files is one GoogleTest program, named after the folder.
+find_package(GTest REQUIRED)
 include(GoogleTest)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "" OUTPUT_VARIABLE suites)

@@ -1,0 +1,36 @@
+# Third-party libraries, as the one target holdfast_dependencies. They are linked statically where
+# an archive is installed, so that what we build runs on compute nodes that lack them.
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(Threads REQUIRED)
+find_library(HOLDFAST_XXHASH NAMES libxxhash.a xxhash REQUIRED)
+find_library(HOLDFAST_SODIUM NAMES libsodium.a sodium REQUIRED)
+find_path(HOLDFAST_XXHASH_INCLUDE xxhash.h REQUIRED)
+find_path(HOLDFAST_SODIUM_INCLUDE sodium.h REQUIRED)
+
+# Abseil's package describes only its shared libraries. Point each target at the archive beside it.
+get_directory_property(imported IMPORTED_TARGETS)
+list(FILTER imported INCLUDE REGEX "^absl::")
+foreach(target IN LISTS imported)
+  get_target_property(configurations ${target} IMPORTED_CONFIGURATIONS)
+  foreach(configuration IN LISTS configurations)
+    get_target_property(shared ${target} IMPORTED_LOCATION_${configuration})
+    string(REGEX REPLACE "\\.so[.0-9]*$" ".a" archive "${shared}")
+    if(shared AND EXISTS "${archive}")
+      set_target_properties(${target} PROPERTIES IMPORTED_LOCATION_${configuration} "${archive}")
+    endif()
+  endforeach()
+endforeach()
+
+add_library(holdfast_dependencies INTERFACE)
+target_include_directories(holdfast_dependencies SYSTEM INTERFACE
+  ${HOLDFAST_XXHASH_INCLUDE} ${HOLDFAST_SODIUM_INCLUDE}
+  $<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_INCLUDE_DIRECTORIES>)
+# fmt and spdlog come without archives, so they are used as headers.
+target_compile_definitions(holdfast_dependencies INTERFACE SPDLOG_FMT_EXTERNAL)
+target_link_libraries(holdfast_dependencies INTERFACE
+  absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
+  absl::function_ref absl::strings fmt::fmt-header-only nlohmann_json::nlohmann_json
+  Threads::Threads ${HOLDFAST_XXHASH} ${HOLDFAST_SODIUM})
