@@ -1,5 +1,6 @@
 # Third-party libraries, as the one target holdfast_dependencies. They are linked statically where
 # an archive is installed, so that what we build runs on compute nodes that lack them.
+# Abseil is the exception: Debian's archives of it cannot go into a shared library.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
@@ -9,20 +10,6 @@ find_library(HOLDFAST_XXHASH NAMES libxxhash.a xxhash REQUIRED)
 find_library(HOLDFAST_SODIUM NAMES libsodium.a sodium REQUIRED)
 find_path(HOLDFAST_XXHASH_INCLUDE xxhash.h REQUIRED)
 find_path(HOLDFAST_SODIUM_INCLUDE sodium.h REQUIRED)
-
-# Abseil's package describes only its shared libraries. Point each target at the archive beside it.
-get_directory_property(imported IMPORTED_TARGETS)
-list(FILTER imported INCLUDE REGEX "^absl::")
-foreach(target IN LISTS imported)
-  get_target_property(configurations ${target} IMPORTED_CONFIGURATIONS)
-  foreach(configuration IN LISTS configurations)
-    get_target_property(shared ${target} IMPORTED_LOCATION_${configuration})
-    string(REGEX REPLACE "\\.so[.0-9]*$" ".a" archive "${shared}")
-    if(shared AND EXISTS "${archive}")
-      set_target_properties(${target} PROPERTIES IMPORTED_LOCATION_${configuration} "${archive}")
-    endif()
-  endforeach()
-endforeach()
 
 add_library(holdfast_dependencies INTERFACE)
 target_include_directories(holdfast_dependencies SYSTEM INTERFACE
