@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,18 @@
 
 namespace holdfast::core {
 
+inline constexpr uint32_t kMinCopies = 3;
+
+// The ranks whose IDs share a prefix, as places in Layout::by_id().
+struct Block {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  uint32_t fork = 0;  // Where its two halves meet. Unused in a block of one.
+
+  [[nodiscard]] uint32_t size() const { return end - begin; }
+  [[nodiscard]] bool contains(uint32_t place) const { return begin <= place && place < end; }
+};
+
 // The job's hardware and the IDs assigned from it. It never changes after launch.
 class Layout {
  public:
@@ -17,25 +30,92 @@ class Layout {
   // count as nodes; a node with no domain is its own. Throws std::invalid_argument.
   Layout(std::vector<Site> sites, uint32_t copies);
 
-  [[nodiscard]] const std::vector<Site>& sites() const;
-  [[nodiscard]] uint32_t size() const;    // Ranks, and so ranges.
-  [[nodiscard]] uint32_t copies() const;  // At most node_count().
-  [[nodiscard]] uint32_t node_count() const;
-  [[nodiscard]] uint32_t domain_count() const;
-  [[nodiscard]] NodeId node_of(Rank rank) const;
-  [[nodiscard]] DomainId domain_of(Rank rank) const;
-  [[nodiscard]] const std::string& name_of(NodeId node) const;
-  [[nodiscard]] const std::string& name_of(DomainId domain) const;
-  [[nodiscard]] const std::vector<Rank>& ranks_of(NodeId node) const;
+  [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
+  // Ranks, and so ranges.
+  [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(sites_.size()); }
+  // At most node_count(). Passing it to the constructor with sites() gives the same layout.
+  [[nodiscard]] uint32_t copies() const { return copies_; }
+  // The most copies of a range that one domain holds while every rank is up.
+  [[nodiscard]] uint32_t domain_share() const { return domain_share_; }
+  [[nodiscard]] bool on_one_host() const { return on_one_host_; }
+  [[nodiscard]] uint32_t node_count() const { return static_cast<uint32_t>(nodes_.size()); }
+  [[nodiscard]] uint32_t domain_count() const { return static_cast<uint32_t>(domains_.size()); }
+  [[nodiscard]] NodeId node_of(Rank rank) const { return ranks_[rank.value].node; }
+  [[nodiscard]] DomainId domain_of(Rank rank) const { return ranks_[rank.value].domain; }
+  [[nodiscard]] DomainId domain_of(NodeId node) const { return domain_of(ranks_of(node).front()); }
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return nodes_[node.value].name; }
+  [[nodiscard]] const std::string& name_of(DomainId domain) const {
+    return domains_[domain.value].name;
+  }
+  [[nodiscard]] const std::vector<Rank>& ranks_of(NodeId node) const {
+    return nodes_[node.value].ranks;
+  }
+  [[nodiscard]] uint32_t nodes_in(DomainId domain) const { return domains_[domain.value].nodes; }
 
-  [[nodiscard]] KademliaId id_of(Rank rank) const;
+  [[nodiscard]] KademliaId id_of(Rank rank) const { return ranks_[rank.value].id; }
   [[nodiscard]] KademliaId id_of(RangeId range) const { return id_of(Rank{range.value}); }
   [[nodiscard]] RangeId range_of(std::string_view key) const;
 
   // Visits ranks by rising XOR distance from `target`, until `visit` returns false.
   void walk(KademliaId target, absl::FunctionRef<bool(Rank)> visit) const;
+
+  // The IDs as a binary tree. Each bit of an ID, from the top, picks a half of a block.
+  [[nodiscard]] const std::vector<Rank>& by_id() const { return by_id_; }
+  [[nodiscard]] uint32_t place_of(Rank rank) const { return ranks_[rank.value].place; }
+  [[nodiscard]] Block root() const { return root_; }
+  [[nodiscard]] Block half(Block block, bool upper) const {
+    return upper ? Block{block.fork, block.end, forks_[block.fork][1]}
+                 : Block{block.begin, block.fork, forks_[block.fork][0]};
+  }
+  // The most ranks that share a prefix of `bits` bits.
+  [[nodiscard]] uint32_t largest_block(uint32_t bits) const {
+    return bits < largest_block_.size() ? largest_block_[bits] : 1;
+  }
+  [[nodiscard]] uint32_t smallest_block(uint32_t bits) const {
+    return bits < smallest_block_.size() ? smallest_block_[bits] : 1;
+  }
+
+ private:
+  struct RankEntry {
+    KademliaId id;
+    NodeId node;
+    DomainId domain;
+    uint32_t place = 0;
+  };
+  struct Node {
+    std::string name;
+    std::vector<Rank> ranks;
+  };
+  struct Domain {
+    std::string name;
+    uint32_t nodes = 0;
+  };
+
+  void number_hardware();
+  uint32_t assign_ids(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end,
+                      uint64_t prefix, uint32_t bits);
+
+  std::vector<Site> sites_;
+  uint32_t copies_ = 0;
+  uint32_t domain_share_ = 0;
+  bool on_one_host_ = false;
+  std::vector<RankEntry> ranks_;
+  std::vector<Node> nodes_;  // By domain, then by name.
+  std::vector<Domain> domains_;
+  std::vector<Rank> by_id_;
+  Block root_;
+  std::vector<std::array<uint32_t, 2>> forks_;  // For each fork, those of its halves.
+  std::vector<uint32_t> largest_block_;
+  std::vector<uint32_t> smallest_block_;
 };
 
 constexpr uint64_t distance(KademliaId a, KademliaId b) { return a.value ^ b.value; }
+constexpr bool bit_of(KademliaId id, uint32_t from_top) {
+  return ((id.value >> (63 - from_top)) & 1) != 0;
+}
+
+// Equal nodes named node0, node1, ..., in domains named chassis0, chassis1, ...; with
+// `nodes_per_domain` 0, in none.
+std::vector<Site> uniform_sites(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain);
 
 }  // namespace holdfast::core

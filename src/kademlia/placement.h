@@ -9,7 +9,9 @@ namespace holdfast::core {
 using Placement = absl::InlinedVector<Rank, kMaxCopies>;
 
 // The one placement rule: the eligible ranks closest to the range, closest first, on distinct
-// nodes and with no domain above its share. Fewer than layout.copies() only if nodes run out.
+// nodes and with no domain above its share. The share rises, a copy at a time, only if too few
+// domains are eligible. Fewer than layout.copies() only if nodes run out. Making one rank
+// ineligible never displaces another.
 Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible);
 
 }  // namespace holdfast::core

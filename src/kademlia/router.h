@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <optional>
+#include <map>
 #include <vector>
 
+#include "kademlia/buckets.h"
 #include "kademlia/layout.h"
+#include "kademlia/lookup.h"
 #include "wire/routing_messages.h"
 
 namespace holdfast::core {
@@ -21,6 +23,7 @@ class RouterHost {
 // One rank's k-buckets and the lookups that keep them filled.
 class Router {
  public:
+  // Keeps references to `layout` and `host`, and calls nothing on `host` yet.
   Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host);
 
   // The contact to pass a message for `target` to. Choice 0 is the lasting link. Higher choices
@@ -28,23 +31,71 @@ class Router {
   // With no better contact this is `target` itself.
   [[nodiscard]] Rank next_hop(Rank target, uint32_t choice = 0) const;
   // Hops on a route while nothing has failed.
-  [[nodiscard]] uint32_t hops() const;
+  [[nodiscard]] uint32_t hops() const { return buckets_.digits().hops(); }
   // The first contact of each bucket, which are the links worth opening ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // Passing a message to each contact visited, which does the same from the level that it is
-  // given, reaches every rank once. The first sender starts at level 0.
+  // given, reaches every rank that is up once. The first sender starts at level 0.
   void spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t next_level)> visit) const;
 
-  // Finds the ranks that are up and closest to `target`, closest first, by FIND_NODE.
+  // Finds the ranks that are up and closest to `target`, closest first, by FIND_NODE. `done` may
+  // run before this returns. With kMaxLookups already running, it gets no ranks.
+  static constexpr size_t kMaxLookups = 64;
   void lookup(KademliaId target, std::function<void(std::vector<Rank>)> done);
 
   void on_down(Rank rank);  // The view has suspended it.
   void on_up(Rank rank);    // The view has taken it back.
-  // Its link broke, or works again. Routes avoid such a contact before any view says so.
+  // Its link broke. Routes avoid such a contact for a while, before any view says so.
   void on_link_lost(Rank rank);
   void on_message(Rank from, const RoutingMessage& message);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time tick();
+
+  [[nodiscard]] const Buckets& buckets() const { return buckets_; }
+
+ private:
+  struct Search {
+    Lookup lookup;
+    std::function<void(const Lookup&)> done;
+  };
+  struct LostLink {
+    Rank rank;
+    Time until;
+  };
+
+  // Choosing hops: router.cpp.
+  [[nodiscard]] bool is_usable(Rank rank) const;
+  [[nodiscard]] Rank other_hop(Rank target, Rank usual, uint32_t choice) const;
+  [[nodiscard]] bool route_avoids(Rank first, Rank target, Rank avoided) const;
+
+  // Lookups and refills: router_upkeep.cpp.
+  [[nodiscard]] auto up() const {
+    return [this](Rank rank) { return host_.is_up(rank); };
+  }
+  [[nodiscard]] std::vector<Rank> closest_contacts(KademliaId target) const;
+  [[nodiscard]] bool runs_short(uint32_t bucket) const;
+  void search(KademliaId target, std::function<void(const Lookup&)> done);
+  void advance(uint64_t number);
+  void schedule_refill(uint32_t from_bucket, Duration delay);
+  void refill();
+
+  const Layout& layout_;
+  Rank self_;
+  RouterHost& host_;
+  Buckets buckets_;
+  std::vector<LostLink> lost_links_;  // Oldest first.
+
+  std::map<uint64_t, Search> searches_;
+  uint64_t last_search_ = 0;
+  Time searches_due_ = kNever;
+
+  // A sweep passes over the buckets and refills those that run short, one at a time. The first
+  // is at start-up, since a restarted rank is seeded with contacts that are long gone.
+  uint32_t sweep_next_ = 0;
+  Time sweep_due_ = Time::min();
+  bool refilling_ = false;
+  uint32_t sweep_again_from_;  // The first bucket whose refill met silence.
+  uint32_t failed_sweeps_ = 0;
 };
 
 }  // namespace holdfast::core

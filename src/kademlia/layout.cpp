@@ -1,0 +1,190 @@
+#include "kademlia/layout.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+#include <stdexcept>
+
+#include "kademlia/groups.h"
+#include "kademlia/odds.h"
+
+namespace holdfast::core {
+namespace {
+
+// A string that sorts as people expect: "n2" before "n10". Each number gets its length in front.
+std::string natural_key(std::string_view name) {
+  std::string key;
+  while (!name.empty()) {
+    const size_t digits = std::min(name.find_first_not_of("0123456789"), name.size());
+    if (digits > 0) key += {'0', static_cast<char>(std::min<size_t>(digits, 127))};
+    const size_t taken = std::max<size_t>(digits, 1);
+    key += name.substr(0, taken);
+    name.remove_prefix(taken);
+  }
+  return key;
+}
+
+struct Machine {
+  std::string name;
+  std::string_view domain;
+  std::vector<Rank> ranks;
+  std::pair<std::string, std::string> order;
+};
+
+std::vector<Machine> machines_of(const std::vector<Site>& sites, bool on_one_host) {
+  std::vector<Machine> machines;
+  absl::flat_hash_map<std::string_view, size_t> known;
+  for (uint32_t rank = 0; rank < sites.size(); ++rank) {
+    const Site& site = sites[rank];
+    const size_t index =
+        on_one_host ? rank : known.try_emplace(site.node, machines.size()).first->second;
+    if (index == machines.size()) {
+      std::string name = on_one_host ? fmt::format("{}/{}", site.node, rank) : site.node;
+      std::pair order{natural_key(site.domain), natural_key(name)};
+      machines.push_back({std::move(name), site.domain, {}, std::move(order)});
+    }
+    Machine& machine = machines[index];
+    if (machine.domain != site.domain) {
+      throw std::invalid_argument(fmt::format(
+          "node {:?} is in domain {:?} for rank {} but in {:?} for rank {}; give all ranks of a "
+          "node the same HOLDFAST_DOMAIN",
+          site.node, machine.domain, machine.ranks.front().value, site.domain, rank));
+    }
+    machine.ranks.push_back({rank});
+  }
+  std::ranges::sort(machines, {}, &Machine::order);
+  return machines;
+}
+
+uint32_t checked_copies(uint32_t asked, uint32_t nodes) {
+  if (asked == 0) return std::min(default_copies(nodes), nodes);
+  // A job of one or two nodes has that many copies, and its views name that number.
+  if (asked > kMaxCopies || asked < std::min(kMinCopies, nodes)) {
+    throw std::invalid_argument(
+        fmt::format("copies must be from {} to {}, not {}; leave HOLDFAST_COPIES unset to have "
+                    "them chosen from the job's size",
+                    kMinCopies, kMaxCopies, asked));
+  }
+  return std::min(asked, nodes);
+}
+
+// The smallest share with which the domains have room for all copies.
+uint32_t choose_domain_share(const Layout& layout) {
+  for (uint32_t share = 1;; ++share) {
+    uint32_t room = 0;
+    for (DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
+      room += std::min(share, layout.nodes_in(domain));
+    }
+    if (room >= layout.copies()) return share;
+  }
+}
+
+// The place nearest the middle that cuts no group, or the middle itself inside one group.
+uint32_t fork_between(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end) {
+  const uint32_t middle = begin + (end - begin + 1) / 2;
+  const auto after = std::ranges::lower_bound(group_starts, middle);
+  const uint32_t above = *after;
+  const uint32_t below = *(after - 1);
+  if (below <= begin) return above < end ? above : middle;
+  return above < end && above - middle <= middle - below ? above : below;
+}
+
+}  // namespace
+
+Layout::Layout(std::vector<Site> sites, uint32_t copies) : sites_(std::move(sites)) {
+  if (sites_.empty()) throw std::invalid_argument("a job needs at least one rank");
+  number_hardware();
+  copies_ = checked_copies(copies, node_count());
+  domain_share_ = choose_domain_share(*this);
+  Seating seating = seat_ranks(*this);
+  by_id_ = std::move(seating.ranks);
+  forks_.resize(size());
+  root_ = {0, size(), assign_ids(seating.group_starts, 0, size(), 0, 0)};
+}
+
+void Layout::number_hardware() {
+  on_one_host_ =
+      std::ranges::all_of(sites_, [&](const Site& site) { return site.node == sites_[0].node; });
+  ranks_.resize(size());
+  std::string_view last_domain;
+  for (Machine& machine : machines_of(sites_, on_one_host_)) {
+    if (machine.domain.empty()) {
+      domains_.push_back({machine.name});
+    } else if (machine.domain != last_domain) {
+      domains_.push_back({std::string(machine.domain)});
+    }
+    last_domain = machine.domain;
+    ++domains_.back().nodes;
+    for (const Rank rank : machine.ranks) {
+      ranks_[rank.value] = {.node = {node_count()}, .domain = {domain_count() - 1}};
+    }
+    nodes_.push_back({std::move(machine.name), std::move(machine.ranks)});
+  }
+}
+
+// Halving by population, and not by fixed bit fields, keeps blocks of one depth nearly equal
+// however uneven the job is. A block far smaller than its peers would draw a link from each of
+// their ranks. Returns the block's fork.
+uint32_t Layout::assign_ids(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end,
+                            uint64_t prefix, uint32_t bits) {
+  if (bits == largest_block_.size()) {
+    largest_block_.push_back(0);
+    smallest_block_.push_back(size());
+  }
+  largest_block_[bits] = std::max(largest_block_[bits], end - begin);
+  smallest_block_[bits] = std::min(smallest_block_[bits], end - begin);
+  if (end - begin == 1) {
+    RankEntry& entry = ranks_[by_id_[begin].value];
+    entry.id = {prefix};
+    entry.place = begin;
+    return 0;
+  }
+  const uint32_t fork = fork_between(group_starts, begin, end);
+  const uint64_t upper = prefix | (uint64_t{1} << (63 - bits));
+  forks_[fork] = {assign_ids(group_starts, begin, fork, prefix, bits + 1),
+                  assign_ids(group_starts, fork, end, upper, bits + 1)};
+  return fork;
+}
+
+RangeId Layout::range_of(std::string_view key) const {
+  return {static_cast<uint32_t>(XXH3_64bits(key.data(), key.size()) % size())};
+}
+
+void Layout::walk(KademliaId target, absl::FunctionRef<bool(Rank)> visit) const {
+  // The farther half at each depth of the current path. Bit n of `waiting` says that far[n] is
+  // still to be visited. Zeroing the array would cost more than a short walk.
+  std::array<std::array<uint32_t, 3>, 64> far;  // NOLINT(*-member-init)
+  uint64_t waiting = 0;
+  Block block = root_;
+  uint32_t bits = 0;
+  while (true) {
+    for (; block.size() > 1; ++bits) {
+      const bool upper = bit_of(target, bits);
+      const Block other = half(block, !upper);
+      far[bits] = {other.begin, other.end, other.fork};
+      waiting |= uint64_t{1} << bits;
+      block = half(block, upper);
+    }
+    if (!visit(by_id_[block.begin]) || waiting == 0) return;
+    bits = std::bit_width(waiting);
+    waiting ^= uint64_t{1} << (bits - 1);
+    block = {far[bits - 1][0], far[bits - 1][1], far[bits - 1][2]};
+  }
+}
+
+std::vector<Site> uniform_sites(uint32_t nodes, uint32_t ranks_per_node,
+                                uint32_t nodes_per_domain) {
+  std::vector<Site> sites;
+  sites.reserve(size_t{nodes} * ranks_per_node);
+  for (uint32_t node = 0; node < nodes; ++node) {
+    const Site site{fmt::format("node{}", node),
+                    nodes_per_domain == 0 ? "" : fmt::format("chassis{}", node / nodes_per_domain)};
+    sites.insert(sites.end(), ranks_per_node, site);
+  }
+  return sites;
+}
+
+}  // namespace holdfast::core

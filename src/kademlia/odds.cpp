@@ -1,0 +1,123 @@
+#include "kademlia/odds.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "kademlia/placement.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint32_t kFloorNodes = 3;
+
+double choose(uint32_t from, uint32_t taken) {
+  if (taken > from) return 0;
+  double ways = 1;
+  for (uint32_t i = 0; i < taken; ++i) ways = ways * (from - i) / (i + 1);
+  return ways;
+}
+
+// The chance that a random 5% of `nodes` takes at least `least` from a given set of `size`.
+double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least) {
+  const uint32_t dead = five_percent_of(nodes);
+  double ways = 0;
+  for (uint32_t hits = least; hits <= size; ++hits) {
+    ways += choose(dead, hits) * choose(nodes - dead, size - hits);
+  }
+  return std::min(ways / choose(nodes, size), 1.0);
+}
+
+// Takes sets as independent. That is close for disjoint sets, and errs high where they overlap.
+double chance_of_any(double each, uint32_t sets) { return 1 - std::pow(1 - each, sets); }
+
+std::string counted(uint32_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+}  // namespace
+
+uint32_t default_copies(uint32_t nodes) {
+  uint32_t copies = 4;
+  while (copies < kMaxCopies && copies <= nodes &&
+         chance_of_any(chance_of_hits(nodes, copies, copies), nodes / copies) >= 0.001) {
+    ++copies;
+  }
+  return copies;
+}
+
+Odds odds_of(const Layout& layout) {
+  const uint32_t nodes = layout.node_count();
+  const uint32_t copies = layout.copies();
+  std::vector<std::array<NodeId, kMaxCopies>> sets(layout.size());
+  std::vector<uint32_t> held(nodes);
+  uint32_t most_in_domain = 0;
+  for (RangeId range; range.value < layout.size(); range = range.next()) {
+    const Placement holders = place(layout, range, [](Rank) { return true; });
+    auto& set = sets[range.value];
+    for (size_t i = 0; i < holders.size(); ++i) {
+      set[i] = layout.node_of(holders[i]);
+      ++held[set[i].value];
+      const auto together = std::ranges::count(holders, layout.domain_of(holders[i]),
+                                               [&](Rank rank) { return layout.domain_of(rank); });
+      most_in_domain = std::max(most_in_domain, static_cast<uint32_t>(together));
+    }
+    std::ranges::sort(set);
+  }
+  std::ranges::sort(sets);
+
+  Odds odds;
+  odds.replica_sets = static_cast<uint32_t>(std::unique(sets.begin(), sets.end()) - sets.begin());
+  for (NodeId node; node.value < nodes; node = node.next()) {
+    const auto fair = static_cast<double>(layout.ranks_of(node).size() * copies);
+    odds.fullest_node = std::max(odds.fullest_node, held[node.value] / fair);
+  }
+  odds.dead_nodes = five_percent_of(nodes);
+  odds.loss = chance_of_any(chance_of_hits(nodes, copies, copies), odds.replica_sets);
+  const uint32_t spare = copies - std::min(copies, kFloorNodes);
+  odds.too_few = chance_of_any(chance_of_hits(nodes, copies, spare + 1), odds.replica_sets);
+  odds.copies_after_domain_loss = copies - most_in_domain;
+  odds.outvotes_two_nodes = nodes >= 5;
+  odds.outvotes_domain = layout.domain_count() >= 3;
+  return odds;
+}
+
+std::string describe_chance(double chance) {
+  if (chance <= 0) return "0";
+  if (chance >= 0.01) return fmt::format("{:.0f}%", 100 * chance);
+  const double step = std::pow(10, std::floor(std::log10(1 / chance)) - 1);
+  return fmt::format("1 in {}",
+                     fmt::group_digits(std::llround(std::floor(1 / chance / step) * step)));
+}
+
+std::string describe_survival(const Layout& layout) {
+  const uint32_t copies = layout.copies();
+  if (copies == 1) return "1 copy on 1 rank: survives no failure";
+  const Odds odds = odds_of(layout);
+  const std::string_view unit = layout.on_one_host() ? "rank" : "node";
+  const bool grouped = layout.domain_count() < layout.node_count();
+
+  std::string line = fmt::format("{} copies on {}", copies, counted(layout.node_count(), unit));
+  if (layout.on_one_host()) line += " of one host";
+  if (grouped) line += " in " + counted(layout.domain_count(), "domain");
+  line += ": data survives the loss of any " + counted(copies - 1, unit);
+  if (grouped) {
+    line += odds.copies_after_domain_loss > 0 ? " or any one domain" : ", but not of the domain";
+  } else {
+    line += layout.on_one_host() ? ", but not of the host" : " (no failure domains are known)";
+  }
+  if (!odds.outvotes_two_nodes) {
+    line += fmt::format("; losing half of the {}s needs `holdfast recover`", unit);
+  }
+  if (grouped && odds.copies_after_domain_loss > 0 && !odds.outvotes_domain) {
+    line += "; losing a domain can need `holdfast recover`";
+  }
+  if (odds.loss > 0) {
+    line +=
+        fmt::format("; chance of loss if a random 5% die at once: {}", describe_chance(odds.loss));
+  }
+  return line;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "kademlia/layout.h"
+
+namespace holdfast::core {
+
+// 5% of `nodes`, rounded up.
+constexpr uint32_t five_percent_of(uint32_t nodes) { return (nodes + 19) / 20; }
+
+// The fewest copies, at least 4, for which a random 5% of nodes dying at once loses anything
+// less than one time in 1,000. It may exceed `nodes`.
+uint32_t default_copies(uint32_t nodes);
+
+// What a job's launch placement withstands.
+struct Odds {
+  uint32_t replica_sets = 0;  // Distinct sets of nodes that hold a range.
+  double fullest_node = 0;    // Copies a rank on the fullest node, over the mean.
+  uint32_t dead_nodes = 0;    // 5% of the nodes. If a random so many die at once, the chance...
+  double loss = 0;            // ...that some range loses every copy,
+  double too_few = 0;         // ...and that some range is unavailable until it has been copied.
+  uint32_t copies_after_domain_loss = 0;  // The fewest that any range has left.
+  // Whether a majority of a council outlives two nodes, and any one domain. If not, the data may
+  // survive, but the job needs `holdfast recover` to carry on.
+  bool outvotes_two_nodes = false;
+  bool outvotes_domain = false;
+};
+
+// Places every range, so it takes a few milliseconds at 16,000 ranks.
+Odds odds_of(const Layout& layout);
+
+// One line that says what the job survives, such as "5 copies on 2000 nodes in 32 domains:
+// survives any 4 nodes or any one domain; ...".
+std::string describe_survival(const Layout& layout);
+
+// "0", "1 in 9,000" for small chances, or a percentage.
+std::string describe_chance(double chance);
+
+}  // namespace holdfast::core

@@ -1,0 +1,125 @@
+#include "kademlia/router.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "kademlia/scatter.h"
+
+namespace holdfast::core {
+namespace {
+
+// Long enough for a view to suspend a dead contact. A live one is then simply tried again.
+constexpr Duration kLostLinkMemory = std::chrono::seconds(1);
+constexpr size_t kMaxLostLinks = 64;
+constexpr size_t kDetours = 8;
+
+}  // namespace
+
+Router::Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host)
+    : layout_(layout),
+      self_(self),
+      host_(host),
+      buckets_(layout, self, Digits::choose(layout, link_budget)),
+      sweep_again_from_(buckets_.count()) {}
+
+bool Router::is_usable(Rank rank) const {
+  if (!host_.is_up(rank)) return false;
+  const auto lost = std::ranges::find(lost_links_, rank, &LostLink::rank);
+  return lost == lost_links_.end() || lost->until <= host_.now();
+}
+
+// Every contact of the target's bucket shares one more digit with it, so routes cannot loop,
+// whatever each hop believes about who is up.
+Rank Router::next_hop(Rank target, uint32_t choice) const {
+  Rank usual = target;
+  if (const uint32_t bucket = buckets_.index_of(target); bucket != buckets_.count()) {
+    const auto contacts = buckets_.contacts(bucket);
+    const auto found = std::ranges::find_if(contacts, [&](Rank rank) { return is_usable(rank); });
+    if (found != contacts.end()) usual = *found;
+  }
+  return choice == 0 || target == self_ ? usual : other_hop(target, usual, choice);
+}
+
+Rank Router::other_hop(Rank target, Rank usual, uint32_t choice) const {
+  // Cables and switches fail for a whole node or domain, so a hop that shares one with either end
+  // of the suspect link is tried later.
+  const auto shared_hardware = [&](Rank rank) {
+    int shared = 0;
+    for (const Rank end : {self_, usual}) {
+      shared += layout_.node_of(rank) == layout_.node_of(end) ? 4 : 0;
+    }
+    return shared + (layout_.domain_of(rank) == layout_.domain_of(usual) ? 2 : 0);
+  };
+  absl::InlinedVector<std::pair<int, Rank>, kDetours> hops;
+  const auto consider = [&](std::span<const Rank> ranks, uint32_t first, int extra_hop) {
+    for (size_t i = 0; i < ranks.size() && hops.size() < kDetours; ++i) {
+      const Rank rank = ranks[(first + i) % ranks.size()];
+      if (rank != usual && is_usable(rank) && route_avoids(rank, target, usual)) {
+        hops.emplace_back(shared_hardware(rank) + extra_hop, rank);
+      }
+    }
+  };
+  const uint32_t bucket = buckets_.index_of(target);
+  if (bucket != buckets_.count()) consider(buckets_.contacts(bucket), 0, 0);
+  // Ranks start at different places, or all retries after a failure would meet at one relay.
+  const auto home = buckets_.home();
+  consider(home, scatter((uint64_t{self_.value} << 32) | target.value, home.size()), 1);
+  for (uint32_t other = buckets_.count(); other-- > 0 && hops.size() < kDetours;) {
+    if (other != bucket) consider(buckets_.contacts(other), 0, 1);
+  }
+  if (hops.empty()) return usual;
+  std::ranges::stable_sort(hops, {}, [](const auto& hop) { return hop.first; });
+  return hops[(choice - 1) % hops.size()].second;
+}
+
+// Preferred contacts are symmetric, so a detour often leads straight back to where it began.
+bool Router::route_avoids(Rank first, Rank target, Rank avoided) const {
+  for (Rank at = first; at != target; at = buckets_.digits().preferred_hop(layout_, at, target)) {
+    if (at == self_ || at == avoided) return false;
+  }
+  return true;
+}
+
+std::vector<Rank> Router::neighbours() const {
+  std::vector<Rank> ranks;
+  for (uint32_t bucket = 0; bucket < buckets_.count(); ++bucket) {
+    const auto contacts = buckets_.contacts(bucket);
+    const auto found = std::ranges::find_if(contacts, up());
+    if (found != contacts.end()) ranks.push_back(*found);
+  }
+  for (const Rank rank : buckets_.home()) {
+    if (rank != self_ && host_.is_up(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visit) const {
+  if (level >= hops()) return;
+  for (uint32_t bucket = buckets_.first_at(level); bucket < buckets_.count(); ++bucket) {
+    const auto contacts = buckets_.contacts(bucket);
+    if (contacts.empty()) continue;
+    const auto visit_first = [&](std::span<const Rank> ranks, auto wanted) {
+      const auto found = std::ranges::find_if(ranks, wanted);
+      if (found != ranks.end()) visit(*found, buckets_.level_of(bucket) + 1);
+      return found != ranks.end();
+    };
+    // The view that empties a bucket is itself spread from here, before any refill can run.
+    if (!visit_first(contacts, [&](Rank rank) { return is_usable(rank); })) {
+      visit_first(buckets_.population(bucket), up());
+    }
+  }
+  for (const Rank rank : buckets_.home()) {
+    if (rank != self_ && host_.is_up(rank)) visit(rank, hops());
+  }
+}
+
+void Router::on_link_lost(Rank rank) {
+  const Time now = host_.now();
+  std::erase_if(lost_links_,
+                [&](const LostLink& lost) { return lost.rank == rank || lost.until <= now; });
+  if (lost_links_.size() == kMaxLostLinks) lost_links_.erase(lost_links_.begin());
+  lost_links_.push_back({rank, now + kLostLinkMemory});
+}
+
+}  // namespace holdfast::core
