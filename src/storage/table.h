@@ -6,24 +6,13 @@
 #include <optional>
 #include <string_view>
 
+#include "storage/row.h"
 #include "wire/types.h"
 #include "wire/value.h"
 
 namespace holdfast::core {
 
-// A key's place in every table's order. It is the same on all ranks.
-uint64_t position_of(std::string_view key);
-
-// One stored key. It is valid until the table next changes.
-class Row {
- public:
-  [[nodiscard]] std::string_view key() const;
-  [[nodiscard]] Version version() const;
-  [[nodiscard]] size_t value_size() const;
-  [[nodiscard]] Value value() const;  // Shares a large value and copies a small one.
-};
-
-// One range's keys in memory. No operation takes time that grows with the table.
+// One range's keys in memory. No operation moves more than one leaf, however large the table.
 class Table {
  public:
   Table();
@@ -41,6 +30,10 @@ class Table {
   [[nodiscard]] size_t size() const;
   [[nodiscard]] size_t data_bytes() const;    // Keys and values.
   [[nodiscard]] size_t memory_bytes() const;  // With all overhead.
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;  // Null while the table is empty.
 };
 
 }  // namespace holdfast::core

@@ -16,6 +16,9 @@ inline uint32_t checksum_of(std::string_view bytes) {
   return bytes.empty() ? 0 : static_cast<uint32_t>(hash_of(bytes));
 }
 
+// Large values are moved and hashed in steps of this size, so that hashing finds them in cache.
+inline constexpr size_t kCacheStepBytes = size_t{256} << 10;
+
 // hash_of, for bytes that arrive in pieces.
 class RunningHash {
  public:

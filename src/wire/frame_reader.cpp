@@ -6,9 +6,6 @@
 namespace holdfast::core {
 namespace {
 
-// A large value is received and hashed in steps that fit the processor's second-level cache.
-constexpr size_t kStepBytes = size_t{256} << 10;
-
 FrameHeader header_of(std::string_view frame) {
   FrameHeader header;
   std::memcpy(&header, frame.data(), sizeof header);
@@ -46,7 +43,7 @@ FrameSplitter::~FrameSplitter() = default;
 std::span<char> FrameSplitter::next_buffer(std::span<char> scratch) {
   if (!filling_ || broken_) return scratch;
   const std::span<char> room = filling_->room();
-  return room.first(std::min(room.size(), kStepBytes));
+  return room.first(std::min(room.size(), kCacheStepBytes));
 }
 
 bool FrameSplitter::received(std::string_view bytes, absl::FunctionRef<bool(Decoder&)> decode,

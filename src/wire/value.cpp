@@ -5,16 +5,30 @@
 #include <new>
 #include <utility>
 
+#include "wire/block_pool.h"
 #include "wire/checksum.h"
 
 namespace holdfast::core {
 
+// Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
 struct Value::Block {
   std::atomic<uint32_t> owners;
   uint32_t checksum;
   size_t size;
   size_t kept;  // Less than `size` in a hollow value.
   char* data;
+
+  static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
+
+  static Value make(size_t size, size_t kept, uint32_t checksum) {
+    const bool apart = kept >= kLargeValueBytes;
+    auto* memory = static_cast<char*>(::operator new(sizeof(Block) + (apart ? 0 : kept)));
+    Value value;
+    value.block_ = new (memory) Block{1, checksum, size, 0, memory + sizeof(Block)};
+    if (apart) value.block_->data = pool().allocate(kept);
+    value.block_->kept = kept;
+    return value;
+  }
 };
 
 Value::Value(const Value& other) noexcept : block_(other.block_) {
@@ -30,12 +44,22 @@ Value& Value::operator=(Value other) noexcept {
 
 Value::~Value() {
   if (block_ == nullptr || block_->owners.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (block_->kept >= kLargeValueBytes) Block::pool().free(block_->data, block_->kept);
   ::operator delete(block_);
 }
 
 Value Value::copy_of(std::string_view bytes) {
-  Value value = uninitialized(bytes.size(), checksum_of(bytes));
-  std::ranges::copy(bytes, value.writable().begin());
+  if (bytes.size() <= kCacheStepBytes) {
+    return written_by(bytes.size(), [&](char* out) { std::ranges::copy(bytes, out); });
+  }
+  Value value = uninitialized(bytes.size(), 0);
+  RunningHash hash;
+  for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
+    const std::string_view step = bytes.substr(done, kCacheStepBytes);
+    std::ranges::copy(step, value.block_->data + done);
+    hash.add(step);
+  }
+  value.block_->checksum = static_cast<uint32_t>(hash.result());
   return value;
 }
 
@@ -48,19 +72,12 @@ Value Value::written_by(size_t size, absl::FunctionRef<void(char*)> write) {
 }
 
 Value Value::uninitialized(size_t size, uint32_t checksum) {
-  Value value;
-  if (size == 0 && checksum == 0) return value;
-  auto* memory = static_cast<char*>(::operator new(sizeof(Block) + size));
-  value.block_ = new (memory) Block{1, checksum, size, size, memory + sizeof(Block)};
-  return value;
+  return size == 0 && checksum == 0 ? Value() : Block::make(size, size, checksum);
 }
 
 Value Value::hollow(std::string_view head, size_t size) {
   if (size <= head.size()) return copy_of(head);
-  auto* memory = static_cast<char*>(::operator new(sizeof(Block) + head.size()));
-  Value value;
-  value.block_ =
-      new (memory) Block{1, checksum_of(head), size, head.size(), memory + sizeof(Block)};
+  Value value = Block::make(size, head.size(), checksum_of(head));
   std::ranges::copy(head, value.block_->data);
   return value;
 }

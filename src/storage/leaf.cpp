@@ -1,0 +1,201 @@
+#include "storage/leaf.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "wire/block_pool.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxRows = 2048;  // Bounds the slots that an insertion shifts.
+constexpr uint32_t kOffsetMask = Arena::kMaxBytes - 1;
+constexpr size_t kHoleShare = 16;  // Holes may take up one part in this many.
+constexpr size_t kHeapOverheadBytes = 16;
+
+size_t memory_of_shared(size_t value_size) {
+  constexpr size_t kBlockBytes = 32 + kHeapOverheadBytes;
+  const bool large = value_size >= kLargeValueBytes;
+  return kBlockBytes + (large ? round_up(value_size, BlockPool::kGranuleBytes) : value_size);
+}
+
+template <class T>
+size_t memory_of(const std::vector<T>& list) {
+  return list.capacity() == 0 ? 0 : list.capacity() * sizeof(T) + kHeapOverheadBytes;
+}
+
+// Doubling would leave 2 bytes unused for each row.
+template <class T>
+void reserve_one_more(std::vector<T>& list) {
+  if (list.size() == list.capacity()) list.reserve(list.size() + list.size() / 8 + 4);
+}
+
+}  // namespace
+
+std::optional<Row> Leaf::find(uint64_t position, std::string_view key) const {
+  const Place place = locate(position, key);
+  if (!place.found) return std::nullopt;
+  return row_at(place.index);
+}
+
+bool Leaf::store(uint64_t position, std::string_view key, Version version, const Value& value) {
+  const Place place = locate(position, key);
+  // Built first, because `key` may point into the arena.
+  const Row::Record built = Row::record_of(key, version, value);
+  const std::string_view record(built.data(), built.size());
+  if (place.found && row_at(place.index).record().size() == record.size()) {
+    forget(row_at(place.index));
+    write(index_[place.index] & kOffsetMask, record, value);
+    return true;
+  }
+  if (arena_.size() + record.size() > Arena::kMaxBytes) return false;
+  if (!place.found && size() == kMaxRows) return false;
+
+  if (!place.found) reserve_one_more(index_);
+  const uint32_t offset = make_room(record.size());
+  write(offset, record, value);
+  if (place.found) {
+    make_hole(row_at(place.index));
+    index_[place.index] = tag_of(position) | offset;
+    tidy();
+  } else {
+    index_.insert(index_.begin() + static_cast<ptrdiff_t>(place.index), tag_of(position) | offset);
+  }
+  return true;
+}
+
+bool Leaf::erase(uint64_t position, std::string_view key) {
+  const Place place = locate(position, key);
+  if (!place.found) return false;
+  make_hole(row_at(place.index));
+  index_.erase(index_.begin() + static_cast<ptrdiff_t>(place.index));
+  tidy();
+  return true;
+}
+
+bool Leaf::walk(uint64_t from, RowVisitor visit) const {
+  for (size_t index = first_with(tag_of(from)); index < size(); ++index) {
+    const Row row = row_at(index);
+    const uint64_t position = position_of(row.key());
+    if (position >= from && !visit(position, row)) return false;
+  }
+  return true;
+}
+
+void Leaf::append(uint64_t position, const Row& row) {
+  reserve_one_more(index_);
+  const uint32_t offset = make_room(row.record().size());
+  write(offset, row.record(), row.packed() ? Value() : row.value());
+  index_.push_back(tag_of(position) | offset);
+}
+
+void Leaf::reserve(size_t rows, size_t record_bytes) {
+  index_.reserve(rows);
+  arena_.reserve(record_bytes);
+}
+
+size_t Leaf::fill_percent() const {
+  return std::max(100 * size() / kMaxRows, 100 * record_bytes() / Arena::kMaxBytes);
+}
+
+size_t Leaf::memory_bytes() const {
+  return sizeof(Leaf) + 2 * kHeapOverheadBytes + arena_.memory_bytes() + memory_of(index_) +
+         memory_of(shared_values_) + memory_of(unused_values_) + memory_of(holes_) +
+         shared_memory_bytes_;
+}
+
+Leaf::Slot Leaf::tag_of(uint64_t position) const {
+  return static_cast<Slot>((position << depth_) >> 32) & ~kOffsetMask;
+}
+
+Row Leaf::row_at(size_t index) const {
+  return {arena_.data() + (index_[index] & kOffsetMask), shared_values_.data()};
+}
+
+// Tags are uniform, so the guess is usually within one cache line of the answer.
+size_t Leaf::first_with(Slot tag) const {
+  size_t index = (uint64_t{tag} * size()) >> 32;
+  while (index > 0 && index_[index - 1] >= tag) --index;
+  while (index < size() && index_[index] < tag) ++index;
+  return index;
+}
+
+Leaf::Place Leaf::locate(uint64_t position, std::string_view key) const {
+  const Slot tag = tag_of(position);
+  size_t index = first_with(tag);
+  for (; index < size() && (index_[index] & ~kOffsetMask) == tag; ++index) {
+    const std::string_view other = row_at(index).key();
+    if (other == key) return {index, true};
+    if (std::pair(position_of(other), other) > std::pair(position, key)) break;
+  }
+  return {index, false};
+}
+
+uint32_t Leaf::make_room(size_t size) {
+  const auto offset = static_cast<uint32_t>(arena_.size());
+  arena_.resize(offset + size);
+  return offset;
+}
+
+void Leaf::write(uint32_t offset, std::string_view record, const Value& value) {
+  char* const out = arena_.data() + offset;
+  std::ranges::copy(record, out);
+  const Row row(out, nullptr);
+  data_bytes_ += row.key().size() + row.value_size();
+  if (row.packed()) return;
+
+  auto number = static_cast<uint32_t>(shared_values_.size());
+  if (unused_values_.empty()) {
+    reserve_one_more(shared_values_);
+    shared_values_.push_back(value);
+  } else {
+    number = unused_values_.back();
+    unused_values_.pop_back();
+    shared_values_[number] = value;
+  }
+  std::memcpy(out, &number, sizeof number);
+  shared_memory_bytes_ += memory_of_shared(row.value_size());
+}
+
+void Leaf::forget(const Row& row) {
+  data_bytes_ -= row.key().size() + row.value_size();
+  if (row.packed()) return;
+  shared_values_[row.word_] = Value();
+  unused_values_.push_back(static_cast<uint16_t>(row.word_));
+  shared_memory_bytes_ -= memory_of_shared(row.value_size());
+}
+
+void Leaf::make_hole(const Row& row) {
+  const std::string_view record = row.record();
+  holes_.push_back(
+      {static_cast<uint32_t>(record.data() - arena_.data()), static_cast<uint32_t>(record.size())});
+  hole_bytes_ += holes_.back().size;
+  forget(row);
+}
+
+void Leaf::tidy() {
+  if (hole_bytes_ * kHoleShare <= arena_.size()) return;
+  compact();
+  if (index_.capacity() > size() + size() / 4 + 4) index_.shrink_to_fit();
+}
+
+void Leaf::compact() {
+  std::vector<Hole> holes = std::exchange(holes_, {});
+  std::ranges::sort(holes, {}, &Hole::offset);
+  uint32_t shift = 0;
+  for (size_t index = 0; index < holes.size(); ++index) {
+    const size_t begin = holes[index].offset + holes[index].size;
+    const size_t end = index + 1 < holes.size() ? holes[index + 1].offset : arena_.size();
+    shift += holes[index].size;
+    std::memmove(arena_.data() + begin - shift, arena_.data() + begin, end - begin);
+    holes[index].size = shift;  // From here on: how far the records after it have moved.
+  }
+  for (Slot& slot : index_) {
+    const auto after = std::ranges::upper_bound(holes, slot & kOffsetMask, {}, &Hole::offset);
+    if (after != holes.begin()) slot -= std::prev(after)->size;
+  }
+  hole_bytes_ = 0;
+  arena_.resize(arena_.size() - shift);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "storage/arena.h"
+#include "storage/row.h"
+
+namespace holdfast::core {
+
+using RowVisitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;
+
+// The rows whose positions share their first `depth` bits.
+class Leaf {
+ public:
+  explicit Leaf(int depth) : depth_(depth) {}
+
+  [[nodiscard]] std::optional<Row> find(uint64_t position, std::string_view key) const;
+  // Returns false, with no row changed, if the leaf is too full.
+  bool store(uint64_t position, std::string_view key, Version version, const Value& value);
+  bool erase(uint64_t position, std::string_view key);
+  // Returns false if `visit` did. `from` is one of this leaf's positions.
+  bool walk(uint64_t from, RowVisitor visit) const;
+
+  // For splits and merges: copies another leaf's row, which sorts after all rows here.
+  void append(uint64_t position, const Row& row);
+  void reserve(size_t rows, size_t record_bytes);
+
+  [[nodiscard]] int depth() const { return depth_; }
+  [[nodiscard]] size_t size() const { return index_.size(); }
+  [[nodiscard]] size_t record_bytes() const { return arena_.size() - hole_bytes_; }
+  [[nodiscard]] size_t fill_percent() const;
+  [[nodiscard]] size_t data_bytes() const { return data_bytes_; }
+  [[nodiscard]] size_t memory_bytes() const;
+
+ private:
+  // The bits of a row's position that follow the shared ones, then its record's offset.
+  using Slot = uint32_t;
+
+  struct Hole {
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  // Where a key's slot is, or else where it belongs.
+  struct Place {
+    size_t index;
+    bool found;
+  };
+
+  [[nodiscard]] Slot tag_of(uint64_t position) const;
+  [[nodiscard]] Row row_at(size_t index) const;
+  [[nodiscard]] size_t first_with(Slot tag) const;
+  [[nodiscard]] Place locate(uint64_t position, std::string_view key) const;
+  uint32_t make_room(size_t size);
+  void write(uint32_t offset, std::string_view record, const Value& value);
+  void forget(const Row& row);
+  void make_hole(const Row& row);
+  void tidy();
+  void compact();
+
+  std::vector<Slot> index_;  // In the order of (position, key).
+  Arena arena_;
+  int depth_;
+  uint32_t hole_bytes_ = 0;
+  std::vector<Value> shared_values_;
+  std::vector<uint16_t> unused_values_;
+  std::vector<Hole> holes_;
+  size_t data_bytes_ = 0;
+  size_t shared_memory_bytes_ = 0;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,175 @@
+#include "wire/block_pool.h"
+
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <new>
+
+#if __has_include(<sanitizer/asan_interface.h>)
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(begin, size)
+#define ASAN_UNPOISON_MEMORY_REGION(begin, size)
+#endif
+
+#include "wire/value.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kFrameBytes = size_t{2} << 20;  // One huge page.
+constexpr size_t kMappingBytes = size_t{128} << 20;
+
+// NOLINTNEXTLINE(performance-no-int-to-ptr): extents are addresses.
+char* pointer(uintptr_t address) { return reinterpret_cast<char*>(address); }
+
+Extent extent_of(const char* begin, size_t size) {
+  const auto address = reinterpret_cast<uintptr_t>(begin);
+  return {address, address + size};
+}
+
+// The whole units within `extent`; perhaps none.
+Extent inner(Extent extent, size_t unit) {
+  const uintptr_t begin = std::min(round_up(extent.begin, unit), extent.end);
+  return {begin, std::max(begin, extent.end / unit * unit)};
+}
+
+Extent outer(Extent extent, size_t unit) {
+  return {extent.begin / unit * unit, round_up(extent.end, unit)};
+}
+
+// Advice may be refused, as by a kernel without huge pages. That costs only time or memory.
+void advise(Extent extent, int advice) {
+  if (extent.size() > 0) madvise(pointer(extent.begin), extent.size(), advice);
+}
+
+void unmap(Extent extent) {
+  if (extent.size() == 0) return;
+  ASAN_UNPOISON_MEMORY_REGION(pointer(extent.begin), extent.size());
+  munmap(pointer(extent.begin), extent.size());
+}
+
+Extent map_frames(size_t size) {
+  void* memory = mmap(nullptr, size + kFrameBytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  const Extent mapped = extent_of(static_cast<char*>(memory), size + kFrameBytes);
+  const Extent frames = inner(mapped, kFrameBytes);
+  unmap({mapped.begin, frames.begin});
+  unmap({frames.end, mapped.end});
+  return frames;
+}
+
+}  // namespace
+
+BlockPool& BlockPool::shared(Use use) {
+  // Never destroyed, as values may outlive main.
+  static auto& pools = *new std::array{BlockPool(Use::kDense), BlockPool(Use::kSparse)};
+  // Otherwise a child could inherit a lock held by a thread that it does not have.
+  static constexpr auto kUnlock = [] {
+    for (BlockPool& pool : pools) pool.mutex_.unlock();
+  };
+  static constexpr auto kLock = [] {
+    for (BlockPool& pool : pools) pool.mutex_.lock();
+  };
+  [[maybe_unused]] static const int registered = pthread_atfork(kLock, kUnlock, kUnlock);
+  return pools[static_cast<size_t>(use)];
+}
+
+size_t BlockPool::page_bytes() {
+  static const auto bytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  return bytes;
+}
+
+void BlockPool::discard(char* begin, size_t size) {
+  advise(inner(extent_of(begin, size), page_bytes()), MADV_DONTNEED);
+}
+
+BlockPool::~BlockPool() {
+  shrink_to(0);
+  unmap(untouched_);
+}
+
+char* BlockPool::allocate(size_t size) {
+  const size_t rounded = round_up(size, kGranuleBytes);
+  const std::scoped_lock lock(mutex_);
+  ExtentSet* source = &warm_;
+  std::optional<Extent> room = warm_.best_fit(rounded);
+  if (!room && (room = cold_.best_fit(rounded))) source = &cold_;
+  const uintptr_t begin = room ? room->begin : extend(rounded).begin;
+  source->remove({begin, begin + rounded});
+  used_bytes_ += rounded;
+  least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());
+  ASAN_UNPOISON_MEMORY_REGION(pointer(begin), size);
+  return pointer(begin);
+}
+
+void BlockPool::free(char* block, size_t size) {
+  Extent extent = extent_of(block, round_up(size, kGranuleBytes));
+  ASAN_POISON_MEMORY_REGION(block, extent.size());
+  const std::scoped_lock lock(mutex_);
+  used_bytes_ -= extent.size();
+  // A cold sliver fits no block, and would keep its warm neighbours apart.
+  for (const auto& sliver : {cold_.ending_at(extent.begin), cold_.starting_at(extent.end)}) {
+    if (!sliver || sliver->size() >= kLargeValueBytes) continue;
+    cold_.remove(*sliver);
+    warm_.add(*sliver);
+  }
+  warm_.add(extent);
+  shrink_to(use_ == Use::kDense ? kSpareBytes + used_bytes_ / 32 : 0);
+}
+
+void BlockPool::release_idle() {
+  const std::scoped_lock lock(mutex_);
+  shrink_to(warm_.bytes() - least_warm_bytes_);
+  least_warm_bytes_ = warm_.bytes();
+}
+
+size_t BlockPool::spare_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return warm_.bytes();
+}
+
+// Adds fresh frames to the warm set until they make an extent of `size` bytes, and returns it.
+Extent BlockPool::extend(size_t size) {
+  const size_t adjoining = warm_.ending_at(untouched_.begin).value_or(Extent{}).size();
+  size_t needed = round_up(size - adjoining, kFrameBytes);
+  if (needed > untouched_.size()) {
+    needed = round_up(size, kFrameBytes);
+    unmap(std::exchange(untouched_, map_frames(std::max(needed, kMappingBytes))));
+    advise(untouched_, use_ == Use::kDense ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  }
+  untouched_.begin += needed;
+  return warm_.add({untouched_.begin - needed, untouched_.begin});
+}
+
+// Small extents go first, as they are the least likely to fit a block.
+void BlockPool::shrink_to(size_t spare_bytes) {
+  while (warm_.bytes() > spare_bytes) {
+    Extent extent = warm_.best_fit(0).value_or(Extent{});
+    const size_t excess = std::min(warm_.bytes() - spare_bytes, extent.size());
+    extent.begin = std::max(extent.begin, (extent.end - excess) / kFrameBytes * kFrameBytes);
+    release(extent);
+  }
+  least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());
+}
+
+// Only whole frames are unmapped: a hole for each block could use up the process's mappings.
+void BlockPool::release(Extent extent) {
+  warm_.remove(extent);
+  const Extent hole = cold_.add(extent);
+  const Extent frames = inner(hole, kFrameBytes);
+  // Without this the kernel would in time fill the hole again, to make a huge page.
+  if (use_ == Use::kDense) advise(outer(extent, kFrameBytes), MADV_NOHUGEPAGE);
+  const Extent pages = outer(extent, page_bytes());
+  const uintptr_t begin = std::max(pages.begin, hole.begin);
+  discard(pointer(begin), std::min(pages.end, hole.end) - begin);
+  if (frames.size() == 0) return;
+  cold_.remove(frames);
+  unmap(frames);
+}
+
+}  // namespace holdfast::core
