@@ -1,0 +1,235 @@
+#include "client/topology_rows.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <span>
+#include <stdexcept>
+
+#include "client/topology_hosts.h"
+
+namespace holdfast::core {
+namespace {
+
+using Fields = std::vector<std::string_view>;
+
+// Column names, the likeliest first.
+constexpr auto kHostNames = std::to_array<std::string_view>({"host", "node", "server", "name"});
+constexpr auto kDomainNames =
+    std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
+                                     "domain", "rack", "cabinet", "switch", "block"});
+
+struct Line {
+  size_t number = 0;
+  std::string text;
+};
+
+struct Columns {
+  std::string_view separators;
+  size_t count = 0;
+  size_t host = 0;
+  size_t domain = 1;
+};
+
+[[noreturn]] void refuse(const Line& line, std::string_view why) {
+  throw std::invalid_argument(
+      fmt::format("line {}: {:?} {}", line.number, line.text.substr(0, 80), why));
+}
+
+// Makes plain what editors add unseen: byte order marks, no-break spaces and line endings.
+std::string plain(std::string_view text) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kChanges{
+      {{"\xEF\xBB\xBF", ""}, {"\xC2\xA0", " "}, {"\r\n", "\n"}, {"\r", "\n"}}};
+  std::string result;
+  while (!text.empty()) {
+    const auto* change =
+        std::ranges::find_if(kChanges, [&](const auto& c) { return text.starts_with(c.first); });
+    result += change == kChanges.end() ? text.substr(0, 1) : change->second;
+    text.remove_prefix(change == kChanges.end() ? 1 : change->first.size());
+  }
+  return result;
+}
+
+// "#" inside a word, as in "rack#1", starts no comment: cutting there would merge the racks.
+std::string_view without_comment(std::string_view line) {
+  const Fields parts = split_outside_brackets(line, "#");
+  for (size_t i = 0; i + 1 < parts.size(); ++i) {
+    const std::string_view before(line.begin(), parts[i].end());
+    const bool numbers_a_name = parts[i + 1].find_first_of("0123456789") == 0;
+    if (trim_blanks(before).empty() || !numbers_a_name) return before;
+  }
+  return line;
+}
+
+std::vector<Line> lines_of(std::string_view text) {
+  std::vector<Line> lines;
+  bool continued = false;
+  for (size_t number = 1; !text.empty(); ++number) {
+    const size_t end = std::min(text.find('\n'), text.size());
+    std::string_view line = without_comment(text.substr(0, end));
+    text.remove_prefix(std::min(end + 1, text.size()));
+    const bool continues = trim_blanks(line).ends_with('\\');
+    if (continues) line = line.substr(0, line.rfind('\\'));
+    if (continued) {
+      lines.back().text += lines.back().text.ends_with(',') ? trim_blanks(line) : line;
+    } else if (line.find_first_not_of(" \t,;|\"-") != line.npos || continues) {
+      lines.push_back({number, std::string(line)});
+    }
+    continued = continues;
+  }
+  return lines;
+}
+
+std::string_view unquoted(std::string_view field) {
+  field = trim_blanks(field);
+  if (field.size() >= 2 && field.front() == field.back() && field.find_first_of("\"'") == 0) {
+    return trim_blanks(field.substr(1, field.size() - 2));
+  }
+  return field;
+}
+
+Fields fields_of(std::string_view text, std::string_view separators) {
+  Fields fields = split_outside_brackets(text, separators);
+  std::ranges::transform(fields, fields.begin(), unquoted);
+  return fields;
+}
+
+Fields filled_fields_of(std::string_view text, std::string_view separators) {
+  Fields fields = fields_of(text, separators);
+  std::erase(fields, "");
+  return fields;
+}
+
+std::string_view separators_of(std::string_view text) {
+  for (const std::string_view separators : {";", "|", "\t"}) {
+    if (filled_fields_of(text, separators).size() > 1) return separators;
+  }
+  // The comma of "n1,n2 c1" joins hosts; that of "n1,Chassis 1" separates columns.
+  const Fields words = filled_fields_of(text, " \t");
+  const Fields listed = filled_fields_of(words.empty() ? "" : words[0], ",");
+  const auto stem = [](std::string_view name) {
+    return name.substr(0, name.find_first_of("[0123456789"));
+  };
+  const bool lists_hosts =
+      words.size() == 2 && listed.size() > 1 &&
+      (listed.size() > 2 || stem(listed[0]) == stem(listed[1]) || listed[1].ends_with(']'));
+  return !lists_hosts && split_outside_brackets(text, ",").size() > 1 ? "," : " \t";
+}
+
+// A spreadsheet's empty cell is a column, but tabs and spaces may be repeated for alignment.
+Fields cells_of(std::string_view text, const Columns& columns) {
+  Fields cells = fields_of(text, columns.separators);
+  const bool aligned = columns.separators == " \t" || columns.count == 0 ||
+                       (columns.separators == "\t" && cells.size() != columns.count);
+  if (aligned) std::erase(cells, "");
+  return cells;
+}
+
+std::optional<size_t> find_column(const Fields& titles, std::span<const std::string_view> names) {
+  for (const std::string_view name : names) {
+    for (size_t column = 0; column < titles.size(); ++column) {
+      std::string title = lower_case(titles[column]);
+      std::erase_if(title, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+      if (!title.starts_with(name)) continue;
+      for (const std::string_view ending : {"", "s", "name", "names", "list", "id", "number"}) {
+        if (title.substr(name.size()) == ending) return column;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Columns> header_of(std::string_view text) {
+  Columns columns{separators_of(text)};
+  const Fields titles = columns.separators == " \t" || columns.separators == "\t"
+                            ? filled_fields_of(text, columns.separators)
+                            : fields_of(text, columns.separators);
+  const auto host = find_column(titles, kHostNames);
+  const auto domain = find_column(titles, kDomainNames);
+  if (!host || !domain) return std::nullopt;
+  return Columns{columns.separators, titles.size(), *host, *domain};
+}
+
+TopologyRow table_row(const Line& line, const std::optional<Columns>& header) {
+  // Rows added later often have other separators than the header.
+  Columns columns = header.value_or(Columns{});
+  if (!header || split_outside_brackets(line.text, columns.separators).size() == 1) {
+    columns.separators = separators_of(line.text);
+  }
+  Fields cells = cells_of(line.text, columns);
+  if (header && columns.separators == " \t" && cells.size() != columns.count) {
+    cells = filled_fields_of(line.text, separators_of(line.text));
+  }
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  if (cells.size() <= std::max(columns.host, columns.domain) || cells[columns.host].empty() ||
+      cells[columns.domain].empty()) {
+    refuse(line, "needs a host and its domain, as in \"nid[001-064] chassis1\"");
+  }
+  if (cells.size() > (header ? columns.count : 2)) {
+    refuse(line,
+           "has more columns than expected; quote a name that has spaces, or name the columns in "
+           "a header such as \"host,chassis,rack\"");
+  }
+  std::string_view hosts = cells[columns.host];
+  if (hosts.ends_with(':')) hosts.remove_suffix(1);
+  if (cells[columns.domain].find('[') != std::string_view::npos) {
+    refuse(line,
+           "has a range as its domain; put the hosts first, or add the header \"domain hosts\"");
+  }
+  return {line.number, std::string(hosts), std::string(cells[columns.domain])};
+}
+
+bool is_slurm_line(const Line& line) {
+  const std::string text = lower_case(trim_blanks(line.text));
+  const std::string_view key = trim_blanks(std::string_view(text).substr(0, text.find('=')));
+  return key.size() < text.size() &&
+         (key == "switchname" || key == "blockname" || key == "blocksizes");
+}
+
+// A switch of switches gives no host a domain.
+std::optional<TopologyRow> slurm_row(const Line& line) {
+  TopologyRow row{line.number};
+  const Fields words = filled_fields_of(line.text, " \t=");
+  if (words.size() % 2 != 0) refuse(line, "needs a value for each name, as in Nodes=nid[001-064]");
+  for (size_t i = 0; i < words.size(); i += 2) {
+    const std::string key = lower_case(words[i]);
+    if (key == "switchname" || key == "blockname") row.domain = words[i + 1];
+    if (key == "nodes") row.hosts = words[i + 1];
+  }
+  if (row.hosts.empty() || row.domain.empty()) return std::nullopt;
+  return row;
+}
+
+}  // namespace
+
+std::string lower_case(std::string_view text) {
+  std::string result(text);
+  for (char& c : result) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+  return result;
+}
+
+std::vector<TopologyRow> topology_rows(std::string_view text) {
+  const std::vector<Line> lines = lines_of(plain(text));
+  // What stands above the first header is a title.
+  constexpr ptrdiff_t kMaxTitleLines = 10;
+  const auto titles_end = lines.begin() + std::min(std::ssize(lines), kMaxTitleLines);
+  const auto first_header = std::find_if(
+      lines.begin(), titles_end, [](const Line& line) { return header_of(line.text).has_value(); });
+
+  std::vector<TopologyRow> rows;
+  std::optional<Columns> header;
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    if (is_slurm_line(*line)) {
+      if (auto row = slurm_row(*line)) rows.push_back(std::move(*row));
+    } else if (const auto found = header_of(line->text)) {
+      header = found;
+    } else if (first_header == titles_end || line > first_header) {
+      rows.push_back(table_row(*line, header));
+    }
+  }
+  return rows;
+}
+
+}  // namespace holdfast::core
