@@ -7,6 +7,7 @@
 
 namespace holdfast::core {
 
+class Replica;
 class Table;
 
 // One rank's whole protocol, as a deterministic state machine. Messages, calls and time go in
@@ -28,11 +29,14 @@ class Peer {
   Time flush();
 
   [[nodiscard]] const View& view() const;
+  [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.
   [[nodiscard]] const Table* table(RangeId range) const;
+  // The same, with the tail.
+  [[nodiscard]] const Replica* replica(RangeId range) const;
 
  private:
   class Parts;

@@ -61,7 +61,7 @@ struct Call {
   Value value;
   uint64_t argument = 0;
   uint32_t target = 0;
-  Duration timeout{};  // For kWait and kClose. Other calls have Settings::call_deadline.
+  Duration timeout{};  // For kWait and kClose. It can only shorten other calls' deadline.
   HOLDFAST_FIELDS(op, key, value, argument, target, timeout)
 };
 

@@ -9,8 +9,8 @@
 
 namespace holdfast::core {
 
-using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyAsk,
-                             CopyPage, RoutingMessage, MembershipMessage>;
+using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
+                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {

@@ -18,6 +18,10 @@ struct WriteId {
   uint64_t number = 0;
 
   auto operator<=>(const WriteId&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const WriteId& id) {
+    return Hash::combine(std::move(hash), id.origin, id.number);
+  }
   HOLDFAST_FIELDS(origin, number)
 };
 
@@ -95,6 +99,13 @@ struct CopyStart {
   uint64_t memory_bytes = 0;
   std::vector<OriginImage> records;
   HOLDFAST_FIELDS(term, copy, committed, memory_bytes, records)
+};
+
+// Primary to learner: this copy is given up, and no promotion rests on it.
+struct CopyStop {
+  Term term;
+  uint32_t copy = 0;
+  HOLDFAST_FIELDS(term, copy)
 };
 
 // Stands for one version of one key.

@@ -6,14 +6,16 @@
 
 namespace holdfast::core {
 
+// How long a primary keeps a wait before it answers "not yet", which has the origin renew it.
+inline constexpr Duration kWaitHold = std::chrono::seconds(1);
+
 // Who asked, and the way back.
 struct ReturnPath {
   Member origin;
-  uint64_t number = 0;  // With the origin, this names a write for good.
-  uint8_t attempt = 0;
+  uint64_t number = 0;                // With the origin, this names a write for good.
   absl::InlinedVector<Rank, 4> hops;  // Between the origin and here.
   uint64_t share = 0;                 // Names the read, where hops may merge it with others.
-  HOLDFAST_FIELDS(origin, number, attempt, hops, share)
+  HOLDFAST_FIELDS(origin, number, hops, share)
 };
 
 // One attempt at a call, on its way through the buckets to `target`.
@@ -27,15 +29,15 @@ struct Request {
   Value value;
   uint64_t argument = 0;
   uint64_t released = 0;  // The origin needs no result of its writes below this number.
-  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released)
+  bool hold = false;      // For kWait: the answer may be kept back for kWaitHold.
+  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold)
 };
 
 enum class Verdict : uint8_t {
   kAnswered,
-  kRefused,    // This attempt was not ordered, and no duplicate of it ever will be.
+  kRefused,    // The target does not serve the range. It says nothing of other attempts.
   kStreaming,  // The answer is large, and follows on a direct link.
-  kBounced,    // A hop lost its link towards the target. This says nothing about the attempt.
-  kLast = kBounced,
+  kLast = kStreaming,
 };
 
 struct Reply {

@@ -27,13 +27,14 @@ struct Stats {
   uint64_t primary_keys = 0;  // In the ranges whose primary this rank is.
   uint64_t primary_bytes = 0;
   uint32_t learners = 0;  // Copies that this rank is sending now.
+  uint64_t records = 0;   // Write results kept for exactly-once, and log entries not yet committed.
   Epoch epoch;
 
   std::vector<std::pair<std::string, uint64_t>> events;  // Rare paths, by name.
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
-                  primary_keys, primary_bytes, learners, epoch, events)
+                  primary_keys, primary_bytes, learners, records, epoch, events)
 };
 
 }  // namespace holdfast::core

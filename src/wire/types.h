@@ -9,8 +9,9 @@
 #include <utility>
 
 // Lists a struct's fields once. wire/codec.h derives encoding and decoding from the list.
-#define HOLDFAST_FIELDS(...)                      \
-  auto fields() { return std::tie(__VA_ARGS__); } \
+#define HOLDFAST_FIELDS(...)                                          \
+  static constexpr const char* field_names() { return #__VA_ARGS__; } \
+  auto fields() { return std::tie(__VA_ARGS__); }                     \
   auto fields() const { return std::tie(__VA_ARGS__); }
 
 namespace holdfast::core {

@@ -1,0 +1,253 @@
+#include "peer/origin.h"
+
+#include <bit>
+
+namespace holdfast::core {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kMaxPending = size_t{1} << 20;
+// A failure ends in a view, which wakes the calls that it concerns. So the timer is only for what
+// no view reports, and it is longer than a silent failure takes to detect.
+constexpr Duration kPatience = milliseconds(400);
+// Just after a suspension, hops that have yet to hear of it still forward to the suspended.
+constexpr Duration kUnsettledFor = milliseconds(50);
+constexpr Duration kPatienceWhenUnsettled = milliseconds(60);
+constexpr Duration kPatienceWithLargeValue = milliseconds(1100);
+constexpr Duration kPatienceAfterSetback = milliseconds(50);
+// A wait may queue at each hop behind one hold, and then be held itself.
+constexpr Duration kWaitOverdue = 3 * kWaitHold;
+constexpr Duration kTimerGrain = milliseconds(2);
+constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
+
+constexpr bool goes_to_rank(Op op) { return op == Op::kStats || op == Op::kLocate; }
+constexpr bool takes_window(Op op) { return op != Op::kWait && !goes_to_rank(op); }
+constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
+
+}  // namespace
+
+void Origin::submit(CallId id, Call&& call, Time began) {
+  const Op op = call.op;
+  if (op == Op::kSettle) return tickets_.settle(id, call.argument);
+  if (!context_.view->is_current(context_.self)) {
+    return context_.host.complete(id, {Status::kClosed});
+  }
+  if (!names_key(op) && call.target >= context_.layout().size()) {
+    return context_.host.complete(id, {Status::kInvalid});
+  }
+  if (pending_.size() >= kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  if (is_user_call(op)) ++(is_write(op) ? context_.stats.writes : context_.stats.reads);
+
+  call.timeout = std::clamp(call.timeout, {}, kLongestTimeout);
+  Duration limit = context_.settings.call_deadline;
+  if (op == Op::kWait) {
+    limit = std::max(limit, call.timeout);
+  } else if (call.timeout > Duration{}) {
+    limit = std::min(limit, call.timeout);
+  }
+  const RangeId range = names_key(op) ? context_.layout().range_of(call.key) : RangeId{call.target};
+  const Time deadline = began + limit;
+  const uint64_t number = draw_number();
+  Pending& pending =
+      pending_.emplace(number, Pending{id, std::move(call), range, began, deadline}).first->second;
+  due_at_ = std::min(due_at_, deadline);
+  pending.queued = takes_window(op) && !windows_[range].enter(number, pending.call.value.size());
+  if (!pending.queued) send(number, pending);
+}
+
+void Origin::send(uint64_t number, Pending& pending) {
+  const View& view = *context_.view;
+  const Call& call = pending.call;
+  pending.retry_at = kNever;
+  if (goes_to_rank(call.op)) {
+    pending.target = Rank{call.target};
+  } else {
+    pending.generation = view.range(pending.range).generation;
+    const std::optional<Member> primary = view.primary(pending.range);
+    if (!primary || !view.serves(pending.range)) return;  // Only a view can change that.
+    pending.target = primary->rank;
+  }
+
+  Request request{.path = {context_.self, number},
+                  .target = pending.target,
+                  .range = pending.range,
+                  .generation = pending.generation,
+                  .op = call.op,
+                  .key = call.key,
+                  .value = call.value,
+                  .argument = call.argument,
+                  .released = is_write(call.op) ? windows_[pending.range].lowest() : 0,
+                  .hold = pending.heard_not_yet != Time::min()};
+  if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
+  retry_by(pending, context_.now + patience(pending));
+  ++pending.attempts;
+
+  const bool is_own = pending.target == context_.self.rank;
+  pending.first_hop = is_own || (call.value.large() && pending.detours == 0)
+                          ? pending.target
+                          : router_.next_hop(pending.target, pending.detours);
+  if (is_own) {
+    own.push_back(std::move(request));
+  } else {
+    context_.send(pending.first_hop, std::move(request));
+  }
+}
+
+Duration Origin::patience(const Pending& pending) const {
+  if (pending.call.value.large()) return kPatienceWithLargeValue;
+  if (context_.now < unsettled_until_) return kPatienceWhenUnsettled;
+  return pending.heard_not_yet != Time::min() ? kWaitOverdue : kPatience;
+}
+
+void Origin::retry_by(Pending& pending, Time time) {
+  pending.retry_at = std::min(pending.retry_at, time);
+  due_at_ = std::min(due_at_, time);
+}
+
+void Origin::on(Reply&& reply) {
+  const auto found = pending_.find(reply.path.number);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  if (reply.verdict == Verdict::kRefused) {
+    // The reply's epoch fetches the view that this rank lacks.
+    retry_by(pending, context_.now + kPatienceAfterSetback);
+  } else if (reply.verdict == Verdict::kStreaming) {
+    pending.retry_at = kNever;
+    retry_by(pending, context_.now + kPatienceWithLargeValue);
+  } else if (pending.call.op == Op::kWait && reply.outcome.status == Status::kTimeout) {
+    renew_wait(found->first, pending);
+  } else {
+    finish(found->first, std::move(reply.outcome));
+  }
+}
+
+void Origin::renew_wait(uint64_t number, Pending& pending) {
+  // Two attempts may both be answered. Renewing each would double the wait's cost for good.
+  const bool is_echo = pending.heard_not_yet > context_.now - kWaitHold / 2;
+  pending.deadline = pending.began + pending.call.timeout;
+  if (context_.now >= pending.deadline) return finish(number, {Status::kTimeout});
+  due_at_ = std::min(due_at_, pending.deadline);
+  if (is_echo) return;
+  pending.heard_not_yet = context_.now;
+  send(number, pending);
+}
+
+void Origin::on_view(const ViewNews& news) {
+  const View& view = *context_.view;
+  const bool replaced = !view.is_current(context_.self);
+  if (!news.down.empty()) unsettled_until_ = context_.now + kUnsettledFor;
+  for (auto& [number, pending] : pending_) {
+    if (replaced) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    if (pending.queued) continue;
+    const bool moved = !goes_to_rank(pending.call.op) &&
+                       view.range(pending.range).generation != pending.generation;
+    const bool has_unseen_hops =
+        pending.first_hop != pending.target && (router_.hops() > 2 || pending.detours > 0);
+    if (moved || (has_unseen_hops && !news.down.empty()) ||
+        std::ranges::count(news.down, pending.first_hop) > 0) {
+      pending.detours = 0;
+      pending.first_hop = context_.self.rank;  // Marks the next attempt as a fresh start.
+      retry_by(pending, context_.now);
+    }
+  }
+}
+
+void Origin::on_link_lost(Member peer) {
+  for (auto& [number, pending] : pending_) {
+    if (pending.retry_at == kNever) continue;
+    if (pending.first_hop == peer.rank || pending.target == peer.rank) {
+      retry_by(pending, context_.now + kPatienceAfterSetback);
+    }
+  }
+}
+
+Time Origin::tick() {
+  const Time now = context_.now;
+  if (pending_.empty()) due_at_ = kNever;
+  if (now >= due_at_) {
+    std::vector<uint64_t> due;
+    due_at_ = kNever;
+    for (const auto& [number, pending] : pending_) {
+      const Time time = std::min(pending.deadline, pending.retry_at);
+      if (time <= now) {
+        due.push_back(number);
+      } else {
+        due_at_ = std::min(due_at_, std::max(time, now + kTimerGrain));
+      }
+    }
+    std::ranges::sort(due);
+    // Newest first, so that a call that expires does not let out a queued one that is due too.
+    for (auto number = due.rbegin(); number != due.rend(); ++number) {
+      Pending& pending = pending_.at(*number);
+      if (now >= pending.deadline) expire(std::exchange(*number, 0), pending);
+    }
+    for (const uint64_t number : due) {
+      if (number == 0) continue;
+      Pending& pending = pending_.at(number);
+      context_.count("call_sent_again");
+      if (pending.first_hop != context_.self.rank) ++pending.detours;
+      due_at_ = std::min(due_at_, pending.deadline);
+      send(number, pending);
+    }
+  }
+  return std::min(due_at_, tickets_.tick());
+}
+
+void Origin::expire(uint64_t number, Pending& pending) {
+  const bool replaced = !context_.view->is_current(context_.self);
+  if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
+  if (!is_write(pending.call.op) || pending.attempts == 0) {
+    // "Timeout" claims that the key is not newer, which takes recent word from its range.
+    const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
+    const Status failure = replaced ? Status::kClosed : Status::kUnavailable;
+    return finish(number, {not_yet ? Status::kTimeout : failure});
+  }
+  report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
+  pending.call = {Op::kSettle};
+  if (replaced) return finish(number, {Status::kUnknown});
+  pending.deadline = kNever;
+  windows_[pending.range].lighten(number);
+  send(number, pending);
+  refill(pending.range);
+}
+
+void Origin::finish(uint64_t number, Outcome&& outcome) {
+  const auto found = pending_.find(number);
+  const Op op = found->second.call.op;
+  const RangeId range = found->second.range;
+  if (op != Op::kSettle) {
+    report(found->second, std::move(outcome));
+  } else if (outcome.status != Status::kUnknown) {
+    tickets_.resolve(number, outcome);
+  }
+  pending_.erase(found);
+  if (!takes_window(op)) return;
+  windows_[range].leave(number);
+  refill(range);
+}
+
+void Origin::refill(RangeId range) {
+  const auto window = windows_.find(range);
+  if (window->second.empty()) return windows_.erase(window);
+  window->second.refill([&](uint64_t number) { return pending_.at(number).call.value.size(); },
+                        [&](uint64_t number) {
+                          Pending& pending = pending_.at(number);
+                          pending.queued = false;
+                          send(number, pending);
+                        });
+}
+
+void Origin::report(const Pending& pending, Outcome&& outcome) {
+  Stats& stats = context_.stats;
+  if (is_user_call(pending.call.op)) {
+    if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)
+      ++stats.errors;
+    const auto took = static_cast<uint64_t>((context_.now - pending.began).count());
+    const size_t bucket = std::min<size_t>(std::bit_width(took), stats.latency.size() - 1);
+    if (pending.call.op != Op::kWait) ++stats.latency[bucket];
+  }
+  context_.host.complete(pending.id, std::move(outcome));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "membership/membership.h"
+#include "peer/tickets.h"
+#include "peer/window.h"
+
+namespace holdfast::core {
+
+// This rank's calls, from their start to their outcome: where each goes, when it is sent again,
+// and what is said when time runs out. Only the origin ever repeats a write.
+class Origin {
+ public:
+  Origin(Context& context, const Router& router)
+      : context_(context), router_(router), tickets_(context) {}
+
+  void submit(CallId id, Call&& call, Time began);
+  void on(Reply&& reply);
+  void on_view(const ViewNews& news);
+  void on_link_lost(Member peer);
+  Time tick();
+
+  // A number that no call of this process has.
+  uint64_t draw_number() { return ++last_number_; }
+
+  // Requests whose target is this rank, for the peer to pick up.
+  std::vector<Request> own;
+
+ private:
+  struct Pending {
+    CallId id;
+    Call call;
+    RangeId range;
+    Time began;
+    Time deadline;
+    Time retry_at = kNever;
+    bool queued = false;    // Behind its range's window.
+    uint32_t attempts = 0;  // With none, a write cannot have happened.
+    uint32_t detours = 0;
+    Generation generation;  // Of the last attempt, like the next two.
+    Rank target;
+    Rank first_hop;
+    Time heard_not_yet = Time::min();  // For a wait.
+  };
+
+  void send(uint64_t number, Pending& pending);
+  [[nodiscard]] Duration patience(const Pending& pending) const;
+  void renew_wait(uint64_t number, Pending& pending);
+  void expire(uint64_t number, Pending& pending);
+  void finish(uint64_t number, Outcome&& outcome);
+  void report(const Pending& pending, Outcome&& outcome);
+  void refill(RangeId range);
+  void retry_by(Pending& pending, Time time);
+
+  Context& context_;
+  const Router& router_;
+  Tickets tickets_;
+  uint64_t last_number_ = 0;
+  absl::flat_hash_map<uint64_t, Pending> pending_;
+  absl::flat_hash_map<RangeId, Window> windows_;
+  Time due_at_ = kNever;
+  Time unsettled_until_ = Time::min();
+};
+
+}  // namespace holdfast::core

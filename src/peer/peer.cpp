@@ -1,0 +1,225 @@
+#include "peer/peer.h"
+
+#include <deque>
+
+#include "peer/origin.h"
+#include "peer/relay.h"
+#include "replication/ranges.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxParked = size_t{1} << 16;
+// A view that takes longer than this to arrive finds the senders already trying again.
+constexpr Duration kParkedLife = std::chrono::seconds(1);
+
+}  // namespace
+
+class Peer::Parts final : private RouterHost {
+ public:
+  Parts(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed)
+      : context{self, settings, host, std::move(view), now, std::minstd_rand(seed)},
+        router(context.layout(), self.rank, settings.link_budget, *this),
+        membership(context, router, [this](const ViewNews& news) { on_view(news); }),
+        replier(context),
+        ranges(context, membership, replier),
+        origin_(context, router),
+        relay_(context, router, replier, origin_) {}
+
+  void submit(CallId id, Call&& call) {
+    switch (call.op) {
+      case Op::kJoin:
+      case Op::kRecover:
+      case Op::kClose:
+        return membership.on_call(id, std::move(call));
+      case Op::kView:
+        return context.host.complete(id, {.value = encode_value(context.view->image())});
+      case Op::kLocate:
+        return locate(id, context.layout().range_of(call.key));
+      default:
+        origin_.submit(id, std::move(call), context.now);
+    }
+  }
+
+  void receive(Member from, Envelope&& envelope) {
+    if (!is_rank(from.rank)) return;
+    membership.on_heard(from, envelope.epoch);
+    dispatch(from, std::move(envelope));
+  }
+
+  void link_lost(Member peer, LinkLoss loss) {
+    if (context.view->is_current(peer)) router.on_link_lost(peer.rank);
+    membership.on_link_lost(peer, loss);
+    ranges.on_link_lost(peer);
+    origin_.on_link_lost(peer);
+  }
+
+  Time flush() {
+    Time next = kNever;
+    do {
+      deliver_own();
+      view_changed_ = false;
+      next = std::min({router.tick(), relay_.tick(), origin_.tick(), ranges.flush()});
+      // Last, since the ranges may have just asked it for something.
+      next = std::min(next, membership.tick());
+    } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
+    while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
+    return parked_.empty() ? next : std::min(next, parked_.front().expires);
+  }
+
+  [[nodiscard]] Stats stats() const {
+    Stats stats = context.stats;
+    stats.memory_budget = context.settings.memory_budget;
+    stats.epoch = context.view->epoch();
+    stats.events.assign(context.events.begin(), context.events.end());
+    ranges.add_to(stats);
+    return stats;
+  }
+
+  Context context;
+  Router router;
+  Membership membership;
+
+  Replier replier;
+  Ranges ranges;
+
+ private:
+  // A message from a view that this rank has yet to get.
+  struct Parked {
+    Member from;
+    Envelope envelope;
+    Time expires;
+  };
+
+  [[nodiscard]] Time now() const override { return context.now; }
+  [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
+  void send_routing(Rank to, RoutingMessage message) override {
+    context.send(to, std::move(message));
+  }
+
+  [[nodiscard]] bool is_rank(Rank rank) const { return rank.value < context.layout().size(); }
+
+  void on_view(const ViewNews& news) {
+    view_changed_ = true;
+    ranges.on_view(news);
+    origin_.on_view(news);
+    relay_.on_view(news);
+    for (Parked& parked : std::exchange(parked_, {})) {
+      dispatch(parked.from, std::move(parked.envelope));
+    }
+  }
+
+  void deliver_own() {
+    while (!origin_.own.empty() || !replier.own.empty()) {
+      for (Request& request : std::exchange(origin_.own, {})) serve(std::move(request));
+      for (Reply& reply : std::exchange(replier.own, {})) relay_.on(std::move(reply));
+    }
+  }
+
+  void park(Member from, Epoch epoch, Message&& message) {
+    context.count("message_parked");
+    if (parked_.size() >= kMaxParked) return;
+    parked_.push_back({from, {epoch, std::move(message)}, context.now + kParkedLife});
+  }
+
+  void dispatch(Member from, Envelope&& envelope) {
+    std::visit([&](auto& message) { handle(from, envelope.epoch, std::move(message)); },
+               envelope.message);
+  }
+
+  void handle(Member from, Epoch epoch, MembershipMessage&& message) {
+    membership.on_message(from, epoch, std::move(message));
+  }
+  void handle(Member from, Epoch /*epoch*/, RoutingMessage&& message) {
+    router.on_message(from.rank, message);
+  }
+  void handle(Member /*from*/, Epoch /*epoch*/, Reply&& reply) {
+    if (is_rank(reply.path.origin.rank)) relay_.on(std::move(reply));
+  }
+
+  void handle(Member from, Epoch epoch, Request&& request) {
+    const Member origin = request.path.origin;
+    if (!is_rank(request.target) || !is_rank(Rank{request.range.value}) || !is_rank(origin.rank)) {
+      return;
+    }
+    const View& view = *context.view;
+    const bool is_target = request.target == context.self.rank;
+    if (origin.incarnation > view.state(origin.rank).incarnation ||
+        (is_target && request.generation > view.range(request.range).generation)) {
+      park(from, epoch, std::move(request));
+    } else if (is_target) {
+      serve(std::move(request));
+    } else {
+      relay_.forward(std::move(request));
+    }
+  }
+
+  // Between a primary and a follower. Only the range's current generation is heard.
+  template <class RangeMessage>
+  void handle(Member from, Epoch epoch, RangeMessage message) {
+    if (!is_rank(Rank{message.term.range.value})) return;
+    const Generation current = context.view->range(message.term.range).generation;
+    if (message.term.generation == current) {
+      ranges.on(from, std::move(message));
+    } else if (message.term.generation > current) {
+      park(from, epoch, std::move(message));
+    } else {
+      context.count("old_generation_refused");
+      membership.inform(from, epoch);
+    }
+  }
+
+  void serve(Request&& request) {
+    if (request.op == Op::kStats) {
+      replier.answer(std::move(request.path), {.value = encode_value(stats())});
+    } else if (request.op == Op::kLocate) {
+      Location location = decode_value<Location>(request.value).value_or(Location{});
+      location.route = {request.path.origin.rank};
+      std::ranges::copy(request.path.hops, std::back_inserter(location.route));
+      if (location.route.back() != context.self.rank) location.route.push_back(context.self.rank);
+      replier.answer(std::move(request.path), {.value = encode_value(location)});
+    } else if (request.op <= Op::kSnapshot) {
+      ranges.on(std::move(request));
+    }
+  }
+
+  // Looks the range up, and then sends a request to its primary to see which way it goes.
+  void locate(CallId id, RangeId range) {
+    router.lookup(context.layout().id_of(range), [=, this, began = context.now](auto closest) {
+      const RangeState& state = context.view->range(range);
+      const Location location{
+          range, state.generation, {state.holders.begin(), state.holders.end()}, {}, closest};
+      const Rank target = context.view->primary(range).value_or(context.self).rank;
+      origin_.submit(
+          id, {.op = Op::kLocate, .value = encode_value(location), .target = target.value}, began);
+    });
+  }
+
+  Origin origin_;
+  Relay relay_;
+  std::deque<Parked> parked_;
+  bool view_changed_ = false;
+};
+
+Peer::Peer(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed)
+    : parts_(std::make_unique<Parts>(self, std::move(view), settings, host, now, seed)) {}
+Peer::~Peer() = default;
+
+void Peer::set_time(Time now) { parts_->context.now = now; }
+void Peer::submit(CallId id, Call&& call) { parts_->submit(id, std::move(call)); }
+void Peer::receive(Member from, Envelope&& envelope) { parts_->receive(from, std::move(envelope)); }
+void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss); }
+Time Peer::flush() { return parts_->flush(); }
+
+const View& Peer::view() const { return *parts_->context.view; }
+const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
+Stats Peer::stats() const { return parts_->stats(); }
+std::vector<Rank> Peer::neighbours() const { return parts_->router.neighbours(); }
+const Replica* Peer::replica(RangeId range) const { return parts_->ranges.replica(range); }
+const Table* Peer::table(RangeId range) const {
+  const Replica* found = replica(range);
+  return found != nullptr ? &found->table : nullptr;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "peer/origin.h"
+#include "replication/services.h"
+
+namespace holdfast::core {
+
+// A hop. It passes requests towards their targets and replies back, and merges reads of one key so
+// that a hot key's primary hears from each neighbour once a round trip.
+class Relay {
+ public:
+  Relay(Context& context, const Router& router, Replier& replier, Origin& origin)
+      : context_(context), router_(router), replier_(replier), origin_(origin) {}
+
+  void forward(Request&& request);
+  // Any reply that reaches this rank, its own included.
+  void on(Reply&& reply);
+  void on_view(const ViewNews& news);
+  Time tick();
+
+ private:
+  // The reads of one key. One request is upstream, and later arrivals wait for the next: its
+  // answer may be older than a write that was acknowledged before they began.
+  struct Group {
+    Request upstream;
+    Rank next_hop;
+    Time overdue_at;
+    std::vector<ReturnPath> sharers;  // Empty if the upstream request is somebody else's own.
+    std::vector<ReturnPath> waiting;
+  };
+
+  Rank send_on(Request request);
+  void send_next(Group& group);
+  void send_again(absl::FunctionRef<bool(const Group&)> affected);
+
+  Context& context_;
+  const Router& router_;
+  Replier& replier_;
+  Origin& origin_;
+  absl::flat_hash_map<uint64_t, Group> groups_;
+  Time sweep_at_ = kNever;
+};
+
+}  // namespace holdfast::core

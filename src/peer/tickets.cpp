@@ -1,0 +1,55 @@
+#include "peer/tickets.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxTickets = size_t{1} << 18;
+constexpr int kNumberBits = 40;
+constexpr int kRankBits = 18;
+constexpr uint64_t kIncarnations = 32;
+
+}  // namespace
+
+Tickets::Tickets(Context& context)
+    : context_(context),
+      salt_(
+          ((context.self.incarnation.value % kIncarnations << kRankBits) ^ context.self.rank.value)
+          << kNumberBits) {}
+
+uint64_t Tickets::issue(uint64_t number) {
+  if (outcomes_.size() >= kMaxTickets) outcomes_.erase(outcomes_.begin());
+  outcomes_[salt_ + number];
+  return salt_ + number;
+}
+
+void Tickets::resolve(uint64_t number, const Outcome& outcome) {
+  const uint64_t ticket = salt_ + number;
+  context_.count(outcome.status == Status::kCancelled ? "settled_as_never" : "settled_as_done");
+  if (const auto found = outcomes_.find(ticket); found != outcomes_.end()) found->second = outcome;
+  std::erase_if(askers_, [&](const Asker& asker) {
+    if (asker.ticket == ticket) context_.host.complete(asker.id, Outcome(outcome));
+    return asker.ticket == ticket;
+  });
+}
+
+void Tickets::settle(CallId id, uint64_t ticket) {
+  const auto found = outcomes_.find(ticket);
+  if (found == outcomes_.end()) {
+    context_.host.complete(id, {.status = Status::kUnknown, .ticket = ticket});
+  } else if (const std::optional<Outcome>& outcome = found->second) {
+    context_.host.complete(id, Outcome(*outcome));
+  } else {
+    askers_.push_back({id, ticket, context_.now + context_.settings.call_deadline});
+  }
+}
+
+Time Tickets::tick() {
+  auto asker = askers_.begin();
+  for (; asker != askers_.end() && asker->deadline <= context_.now; ++asker) {
+    context_.host.complete(asker->id, {.status = Status::kUnknown, .ticket = asker->ticket});
+  }
+  askers_.erase(askers_.begin(), asker);
+  return askers_.empty() ? kNever : askers_.front().deadline;
+}
+
+}  // namespace holdfast::core

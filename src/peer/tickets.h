@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+// The writes that ended as `unknown`, and what became of them. The origin settles each by itself,
+// so a ticket that the user never looks at ties up nothing in its range.
+class Tickets {
+ public:
+  explicit Tickets(Context& context);
+
+  uint64_t issue(uint64_t number);
+  void resolve(uint64_t number, const Outcome& outcome);
+  // Op::kSettle. A ticket that is not this process's, or is long forgotten, stays unknown.
+  void settle(CallId id, uint64_t ticket);
+  Time tick();
+
+ private:
+  struct Asker {
+    CallId id;
+    uint64_t ticket;
+    Time deadline;
+  };
+
+  Context& context_;
+  uint64_t salt_;  // Keeps the tickets of different processes apart.
+  absl::btree_map<uint64_t, std::optional<Outcome>> outcomes_;
+  std::vector<Asker> askers_;  // By rising deadline.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,105 @@
+#include "replication/copy.h"
+
+#include "replication/learner.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kStartAgain = std::chrono::milliseconds(100);
+constexpr size_t kPageRows = 4096;
+constexpr size_t kPacedPageBytes = size_t{256} << 10;
+constexpr size_t kUrgentPageBytes = size_t{8} << 20;
+// A copy goes no faster than it must to take this long, since every byte competes with the job.
+constexpr uint64_t kSecondsAtFloor = 6;
+constexpr uint64_t kSecondsAboveFloor = 10;
+constexpr uint64_t kLeastRate = uint64_t{2} << 20;
+
+}  // namespace
+
+Copy::Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number)
+    : services_(services), replica_(replica), term_(term), learner_(learner), number_(number) {
+  services_.context.count("copy_started");
+  start();
+}
+
+// Nothing commits until the learner has answered, so a second CopyStart equals the first.
+void Copy::start() {
+  services_.context.send(learner_, CopyStart{term_, number_, replica_.committed(),
+                                             replica_.memory_bytes(), replica_.records.image()});
+  start_again_at_ = services_.context.now + kStartAgain;
+}
+
+void Copy::on(CopyAsk&& ask) {
+  start_again_at_ = kNever;
+  services_.context.stats.repair_bytes_received += repair_bytes(ask);
+  if (ask.step == CopyStep::kDone) {
+    done_ = true;
+    ask_.reset();
+  } else if (!done_ && ask.from >= reached_) {
+    reached_ = ask.from;
+    ask_ = std::move(ask);
+  }
+}
+
+uint64_t Copy::rate() const {
+  const View& view = *services_.context.view;
+  const bool at_floor = view.range(term_.range).holders.size() <= view.floor().nodes;
+  const uint64_t seconds = at_floor ? kSecondsAtFloor : kSecondsAboveFloor;
+  return std::max(kLeastRate, replica_.table.data_bytes() / seconds);
+}
+
+Time Copy::tick(const Pipeline::Link& link) {
+  Context& context = services_.context;
+  if (link.round > 0) start_again_at_ = kNever;
+  if (context.now >= start_again_at_) start();
+  if (!ask_) return start_again_at_;
+
+  // A range that cannot serve waits for no budget.
+  const bool paced = context.view->serves(term_.range);
+  const Time free_at = std::max(pacer_.free_at(), services_.repair_out.free_at());
+  if (paced && context.now < free_at) return free_at;
+
+  CopyPage page = page_for(*ask_, paced ? kPacedPageBytes : kUrgentPageBytes);
+  ask_.reset();
+  const uint64_t bytes = repair_bytes(page);
+  context.stats.repair_bytes_sent += bytes;
+  if (paced) {
+    pacer_.spend(context.now, bytes, rate());
+    services_.repair_out.spend(context.now, bytes, context.settings.repair_rate);
+  }
+  context.send(learner_, std::move(page));
+  return kNever;
+}
+
+CopyPage Copy::page_for(const CopyAsk& ask, size_t byte_limit) const {
+  CopyPage page{term_, number_, ask.from, ask.to};
+  std::vector<bool> current(ask.manifest.size());
+  size_t rows = 0;
+  size_t bytes = 0;
+  uint64_t previous = 0;
+  replica_.table.walk(ask.from, [&](uint64_t position, const Row& row) {
+    if (position > ask.to) return false;
+    if ((rows >= kPageRows || bytes >= byte_limit) && position != previous) {
+      page.to = position - 1;
+      return false;
+    }
+    previous = position;
+    ++rows;
+    const Fingerprint fingerprint{position, row.version()};
+    const auto match = std::ranges::lower_bound(ask.manifest, fingerprint);
+    if (match != ask.manifest.end() && *match == fingerprint) {
+      current[match - ask.manifest.begin()] = true;
+    } else {
+      bytes += row.key().size() + row.value_size();
+      page.items.push_back({std::string(row.key()), row.version(), row.value()});
+    }
+    return true;
+  });
+  for (size_t index = 0; index < current.size(); ++index) {
+    const Fingerprint& fingerprint = ask.manifest[index];
+    if (!current[index] && fingerprint.position <= page.to) page.drop.push_back(fingerprint);
+  }
+  return page;
+}
+
+}  // namespace holdfast::core

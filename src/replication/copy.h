@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/pipeline.h"
+
+namespace holdfast::core {
+
+// The sending end of one copy: answers a learner's manifests with what differs, at a set pace.
+class Copy {
+ public:
+  Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number);
+
+  [[nodiscard]] Member learner() const { return learner_; }
+  [[nodiscard]] uint32_t number() const { return number_; }
+  [[nodiscard]] bool done() const { return done_; }
+
+  void on(CopyAsk&& ask);
+  Time tick(const Pipeline::Link& link);
+
+ private:
+  void start();
+  [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit) const;
+  [[nodiscard]] uint64_t rate() const;
+
+  Services& services_;
+  const Replica& replica_;
+  Term term_;
+  Member learner_;
+  uint32_t number_;
+  Time start_again_at_;
+  std::optional<CopyAsk> ask_;
+  uint64_t reached_ = 0;
+  bool done_ = false;
+  Pacer pacer_;
+};
+
+}  // namespace holdfast::core

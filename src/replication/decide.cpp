@@ -1,0 +1,72 @@
+#include "replication/decide.h"
+
+#include <endian.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+namespace holdfast::core {
+namespace {
+
+Value write_counter(int64_t count) {
+  const auto bytes = std::bit_cast<std::array<char, kCounterBytes>>(htole64(count));
+  return Value::copy_of({bytes.data(), bytes.size()});
+}
+
+}  // namespace
+
+int64_t read_counter(const Value& value) {
+  uint64_t count = 0;
+  std::memcpy(&count, value.bytes().data(), sizeof count);
+  return static_cast<int64_t>(le64toh(count));
+}
+
+void decide(const Request& request, const KeyState& current, Version version, Entry& entry) {
+  const auto store = [&](Value value, WriteResult result) {
+    entry.effect = value.large() ? Effect::kStoreStaged : Effect::kStore;
+    entry.value = std::move(value);
+    entry.result = result;
+  };
+  const bool conditional = request.op == Op::kPutIf || request.op == Op::kEraseIf;
+  if (conditional && request.argument != current.version) {
+    entry.result = {Status::kConflict, current.version};
+    return;
+  }
+  switch (request.op) {
+    case Op::kPut:
+    case Op::kPutIf:
+      store(request.value, {Status::kOk, version});
+      break;
+    case Op::kRestore:
+      // A repeated or late restore must not undo a write that came after it.
+      if (request.argument > current.version) {
+        store(request.value, {Status::kOk, request.argument});
+      } else {
+        entry.result = {Status::kOk, current.version};
+      }
+      break;
+    case Op::kErase:
+    case Op::kEraseIf:
+      if (current.version == 0) {
+        entry.result = {Status::kNotFound};
+      } else {
+        entry.effect = Effect::kErase;
+        entry.result = {Status::kOk, version};
+      }
+      break;
+    case Op::kAdd:
+      if (int64_t sum = 0;
+          (current.version != 0 && current.size != kCounterBytes) ||
+          __builtin_add_overflow(current.count, static_cast<int64_t>(request.argument), &sum)) {
+        entry.result = {Status::kInvalid, current.version};
+      } else {
+        store(write_counter(sum), {Status::kOk, version, sum});
+      }
+      break;
+    default:  // A settle that finds no result takes the write's place for good.
+      entry.result = {Status::kCancelled};
+  }
+}
+
+}  // namespace holdfast::core

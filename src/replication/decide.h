@@ -1,0 +1,22 @@
+#pragma once
+
+#include "wire/replication_messages.h"
+#include "wire/request_messages.h"
+
+namespace holdfast::core {
+
+// A key as the writes ordered so far leave it.
+struct KeyState {
+  Version version = 0;
+  size_t size = 0;
+  int64_t count = 0;  // If it has a counter's size.
+};
+
+inline constexpr size_t kCounterBytes = sizeof(int64_t);
+int64_t read_counter(const Value& value);
+
+// What a write does to a key in state `current`, if ordered with version `version`.
+// Fills the entry's result, effect and value.
+void decide(const Request& request, const KeyState& current, Version version, Entry& entry);
+
+}  // namespace holdfast::core

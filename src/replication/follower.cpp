@@ -1,0 +1,80 @@
+#include "replication/follower.h"
+
+namespace holdfast::core {
+namespace {
+
+// A value whose write is never ordered is dropped after this. The primary can send it again.
+constexpr Duration kStagedLife = std::chrono::seconds(10);
+
+}  // namespace
+
+Follower::Follower(Services& services, Replica& replica, Term term, Member primary)
+    : services_(services),
+      replica_(replica),
+      term_(term),
+      primary_(primary),
+      matched_(replica.committed()) {}
+
+Follower::Follower(Services& services, Replica& replica, Member primary, const CopyStart& start)
+    : Follower(services, replica, start.term, primary) {
+  replica_.restart(start);
+  matched_ = start.committed;
+  learner_.emplace(services, replica, primary, start);
+}
+
+void Follower::on(Append&& append) {
+  // Whatever is committed is on every listed holder already. A learner has no such past.
+  if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
+  const Lack lack = take(append);
+
+  // Tail agreement ends here. Only now is it known that the rest of an old tail was never
+  // committed: the primary, a listed holder, did not have it.
+  if (matched_ >= append.inherited && replica_.last() > matched_) {
+    services_.context.count("tail_truncated");
+    replica_.truncate_after(matched_);
+  }
+  while (replica_.committed() < std::min(append.committed, matched_)) {
+    if (learner_) learner_->on_commit(replica_.at(replica_.committed() + 1));
+    replica_.commit_next();
+  }
+  services_.context.send(primary_, Appended{term_, learner_ ? learner_->copy() : 0, append.round,
+                                            matched_, lack, services_.room() >> 10});
+}
+
+Lack Follower::take(Append& append) {
+  if (append.first > matched_ + 1) return Lack::kEntries;
+  for (size_t index = matched_ + 1 - append.first; index < append.entries.size(); ++index) {
+    Entry& entry = append.entries[index];
+    const bool occupied = replica_.last() > matched_;
+    if (!occupied || replica_.at(matched_ + 1).generation != entry.generation) {
+      if (entry.effect == Effect::kStoreStaged) {
+        auto staged = staged_.extract(entry.id);
+        if (!staged) return Lack::kValue;
+        entry.value = std::move(staged.mapped().value);
+      }
+      if (occupied) services_.context.count("tail_replaced");
+      replica_.truncate_after(matched_);
+      replica_.append(std::move(entry));
+    }
+    ++matched_;
+  }
+  return Lack::kNothing;
+}
+
+void Follower::on(Stage&& stage) {
+  const Time expires = services_.context.now + kStagedLife;
+  staged_[stage.id] = {std::move(stage.value), expires};
+  next_expiry_ = std::min(next_expiry_, expires);
+  services_.context.send(primary_, Staged{term_, stage.id});
+}
+
+Time Follower::tick() {
+  const Time now = services_.context.now;
+  if (now >= next_expiry_) {
+    absl::erase_if(staged_, [&](const auto& staged) { return staged.second.expires <= now; });
+    next_expiry_ = staged_.empty() ? kNever : now + kStagedLife;
+  }
+  return learner_ ? std::min(next_expiry_, learner_->tick()) : next_expiry_;
+}
+
+}  // namespace holdfast::core

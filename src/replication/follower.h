@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "replication/learner.h"
+
+namespace holdfast::core {
+
+// The receiving end of a range's log for one generation, at a holder or a learner.
+class Follower {
+ public:
+  // A holder.
+  Follower(Services& services, Replica& replica, Term term, Member primary);
+  // A learner.
+  Follower(Services& services, Replica& replica, Member primary, const CopyStart& start);
+
+  void on(Append&& append);
+  void on(Stage&& stage);
+  Time tick();
+
+  [[nodiscard]] Learner* learner() { return learner_ ? &*learner_ : nullptr; }
+
+ private:
+  struct StagedValue {
+    Value value;
+    Time expires;
+  };
+
+  Lack take(Append& append);
+
+  Services& services_;
+  Replica& replica_;
+  Term term_;
+  Member primary_;
+  Sequence matched_;  // The log is known to equal this primary's up to here.
+  absl::btree_map<WriteId, StagedValue> staged_;
+  Time next_expiry_ = kNever;
+  std::optional<Learner> learner_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,123 @@
+#include "replication/learner.h"
+
+#include <limits>
+
+namespace holdfast::core {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
+constexpr size_t kManifestRows = 2048;
+// A manifest that covers more bytes than this is likely to be cut short, and sent again.
+constexpr size_t kManifestCoversBytes = size_t{64} << 20;
+constexpr Duration kAskAgain = milliseconds(2000);
+constexpr Duration kReportAgain = milliseconds(250);
+constexpr Duration kAskAfterLinkLoss = milliseconds(100);
+
+}  // namespace
+
+uint64_t repair_bytes(const CopyAsk& ask) { return ask.manifest.size() * sizeof(Fingerprint); }
+
+uint64_t repair_bytes(const CopyPage& page) {
+  uint64_t bytes = page.drop.size() * sizeof(Fingerprint);
+  for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
+  return bytes;
+}
+
+Learner::Learner(Services& services, Replica& replica, Member primary, const CopyStart& start)
+    : services_(services),
+      replica_(replica),
+      primary_(primary),
+      ask_{start.term, start.copy},
+      ask_at_(services.context.now) {
+  prepare_ask(0);
+  give_up_if_over(start.memory_bytes - std::min(start.memory_bytes, replica.memory_bytes()));
+}
+
+void Learner::prepare_ask(uint64_t from) {
+  written_.clear();
+  ask_.from = from;
+  ask_.to = kLastPosition;
+  auto& manifest = ask_.manifest;
+  manifest.clear();
+  size_t covered = 0;
+  replica_.table.walk(from, [&](uint64_t position, const Row& row) {
+    const bool enough = manifest.size() >= kManifestRows || covered >= kManifestCoversBytes;
+    if (enough && position != manifest.back().position) {
+      ask_.to = position - 1;
+      return false;
+    }
+    manifest.push_back({position, row.version()});
+    covered += row.value_size();
+    return true;
+  });
+  std::ranges::sort(manifest);
+}
+
+void Learner::give_up_if_over(uint64_t bytes_to_come) {
+  if (services_.memory_bytes() + bytes_to_come <= services_.context.settings.memory_budget) return;
+  services_.context.count("learner_full");
+  ask_ = {ask_.term, ask_.copy, CopyStep::kFull};
+  ask_at_ = services_.context.now;
+}
+
+void Learner::on(CopyPage&& page) {
+  if (page.copy != ask_.copy || ask_.step != CopyStep::kPage || page.from != ask_.from) return;
+  Context& context = services_.context;
+  for (const Fingerprint& fingerprint : page.drop) drop(fingerprint);
+  for (const Item& item : page.items) {
+    if (written_.contains(item.key)) {
+      context.count("copy_overtaken_by_log");
+    } else {
+      replica_.table.store(item.key, item.version, item.value);
+    }
+  }
+
+  const uint64_t bytes = repair_bytes(page);
+  context.stats.repair_bytes_received += bytes;
+  ask_at_ = context.now;
+  if (page.to == kLastPosition) {
+    ask_ = {ask_.term, ask_.copy, CopyStep::kDone};
+    written_.clear();
+    return;
+  }
+  if (context.view->serves(ask_.term.range)) {
+    services_.repair_in.spend(context.now, bytes, context.settings.repair_rate);
+    ask_at_ = services_.repair_in.free_at();
+  }
+  prepare_ask(page.to + 1);
+  give_up_if_over(0);
+}
+
+void Learner::drop(const Fingerprint& fingerprint) {
+  std::vector<std::string> keys;
+  replica_.table.walk(fingerprint.position, [&](uint64_t position, const Row& row) {
+    if (position != fingerprint.position) return false;
+    if (row.version() == fingerprint.version) keys.emplace_back(row.key());
+    return true;
+  });
+  for (const std::string& key : keys) {
+    if (!written_.contains(key)) replica_.table.erase(key);
+  }
+}
+
+void Learner::on_commit(const Entry& entry) {
+  if (ask_.step == CopyStep::kPage && entry.effect != Effect::kNone) written_.insert(entry.key);
+}
+
+void Learner::on_link_lost(Member peer) {
+  if (peer == primary_) ask_at_ = std::min(ask_at_, services_.context.now + kAskAfterLinkLoss);
+}
+
+Time Learner::tick() {
+  Context& context = services_.context;
+  if (context.now >= ask_at_) {
+    context.stats.repair_bytes_sent += repair_bytes(ask_);
+    context.send(primary_, ask_);
+    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? kAskAgain : kReportAgain);
+  }
+  return ask_at_;
+}
+
+}  // namespace holdfast::core

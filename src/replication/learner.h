@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+
+#include "replication/replica.h"
+#include "replication/services.h"
+
+namespace holdfast::core {
+
+// The receiving end of a copy. It walks the table in order, tells the primary what it has, and is
+// sent only what differs. An empty rank and one back from a pause take the same path.
+class Learner {
+ public:
+  Learner(Services& services, Replica& replica, Member primary, const CopyStart& start);
+
+  void on(CopyPage&& page);
+  void on_commit(const Entry& entry);
+  void on_link_lost(Member peer);
+  Time tick();
+
+  [[nodiscard]] uint32_t copy() const { return ask_.copy; }
+
+ private:
+  void prepare_ask(uint64_t from);
+  void drop(const Fingerprint& fingerprint);
+  void give_up_if_over(uint64_t bytes_to_come);
+
+  Services& services_;
+  Replica& replica_;
+  Member primary_;
+  CopyAsk ask_;
+  Time ask_at_;
+  // Keys that the log has written since the manifest was made. The page may be older than that
+  // write, so for these keys the log decides.
+  absl::flat_hash_set<std::string> written_;
+};
+
+uint64_t repair_bytes(const CopyAsk& ask);
+uint64_t repair_bytes(const CopyPage& page);
+
+}  // namespace holdfast::core

@@ -1,0 +1,188 @@
+#include "replication/pipeline.h"
+
+namespace holdfast::core {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kAppendBytes = size_t{256} << 10;
+// While a round is out, work gathers for the next one, unless there is this much of it.
+constexpr Sequence kEntriesWorthOwnRound = 256;
+// Followers learn of a commit with the next round. An idle range tells them after this.
+constexpr Duration kAnnounceDelay = milliseconds(250);
+constexpr Duration kChaseInterval = milliseconds(100);
+constexpr Duration kChaseAfterLinkLoss = milliseconds(10);
+constexpr Duration kComplainAfter = milliseconds(400);
+constexpr Duration kRestageInterval = milliseconds(1000);
+
+}  // namespace
+
+Pipeline::Pipeline(Services& services, Replica& replica, Term term)
+    : services_(services),
+      replica_(replica),
+      term_(term),
+      inherited_(replica.last()),
+      shipped_(replica.committed()),
+      announced_(replica.committed()) {
+  const View& view = *services.context.view;
+  for (const Member holder : view.range(term.range).holders) {
+    if (holder == services.context.self || !view.is_up(holder)) continue;
+    links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
+  }
+  round_wanted_ = term.generation != view.range(term.range).born;
+}
+
+void Pipeline::add_learner(Member member, uint32_t copy) {
+  const Sequence start = replica_.committed();
+  links_.push_back({.member = member, .copy = copy, .sent = start, .matched = start});
+  begin_round();
+}
+
+void Pipeline::remove_learner(Member member) {
+  std::erase_if(links_, [&](const Link& link) { return link.member == member; });
+}
+
+Pipeline::Link* Pipeline::find(Member member) {
+  const auto link = std::ranges::find(links_, member, &Link::member);
+  return link == links_.end() ? nullptr : &*link;
+}
+
+uint64_t Pipeline::want_round() {
+  round_wanted_ = true;
+  return round_ + 1;
+}
+
+uint64_t Pipeline::confirmed() const {
+  uint64_t least = round_;
+  for (const Link& link : links_) least = std::min(least, link.round);
+  return least;
+}
+
+Sequence Pipeline::matched() const {
+  Sequence least = replica_.last();
+  for (const Link& link : links_) least = std::min(least, link.matched);
+  return least;
+}
+
+uint64_t Pipeline::room() const {
+  uint64_t least = services_.room();
+  // A learner that lacks room gives up its copy instead.
+  for (const Link& link : links_) least = link.copy == 0 ? std::min(least, link.room) : least;
+  return least;
+}
+
+void Pipeline::use_room(uint64_t bytes) {
+  for (Link& link : links_) link.room -= std::min(link.room, bytes);
+}
+
+void Pipeline::on(Member from, const Appended& appended) {
+  Link* link = find(from);
+  if (link == nullptr || link->copy != appended.copy) return;
+  const auto before = std::pair(confirmed(), matched());
+  link->round = std::max(link->round, appended.round);
+  // A follower may have committed more than this primary knows to be, but never holds more.
+  link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
+  link->room = appended.room_kib << 10;
+  if (appended.lack == Lack::kValue) restage(*link);
+  if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
+  if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
+    waiting_since_ = chase_at_ = kNever;
+  }
+}
+
+void Pipeline::on_value_restaged(Member from) {
+  Link* link = find(from);
+  if (link != nullptr && link->restage_at != Time::min() && link->matched < link->sent) {
+    rewind(*link);
+  }
+}
+
+void Pipeline::on_link_lost(Member peer) {
+  if (Link* link = find(peer); link != nullptr && owes(*link)) {
+    chase_at_ = std::min(chase_at_, services_.context.now + kChaseAfterLinkLoss);
+  }
+}
+
+void Pipeline::rewind(Link& link) {
+  services_.context.count("log_resent");
+  link.sent = link.matched;
+  link.rewound = round_;
+  begin_round();
+}
+
+void Pipeline::restage(Link& link) {
+  Context& context = services_.context;
+  if (context.now < link.restage_at) return;
+  link.restage_at = context.now + kRestageInterval;
+  for (Sequence sequence = link.matched + 1; sequence <= replica_.last(); ++sequence) {
+    const Entry& entry = replica_.at(sequence);
+    if (entry.effect != Effect::kStoreStaged) continue;
+    context.count("value_restaged");
+    context.send(link.member, Stage{term_, entry.id, entry.value});
+  }
+}
+
+bool Pipeline::owes(const Link& link) const {
+  return link.round < round_ || link.matched < link.sent;
+}
+
+Time Pipeline::flush() {
+  const Time now = services_.context.now;
+  if (announce_at_ == kNever && announced_ < replica_.committed()) {
+    announce_at_ = now + kAnnounceDelay;
+  }
+  const Sequence unshipped = replica_.last() - std::min(replica_.last(), shipped_);
+  if (unshipped >= kEntriesWorthOwnRound ||
+      ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_)) {
+    begin_round();
+  }
+
+  if (std::ranges::none_of(links_, [&](const Link& link) { return owes(link); })) {
+    waiting_since_ = chase_at_ = kNever;
+    return announce_at_;
+  }
+  waiting_since_ = std::min(waiting_since_, now);
+  if (now >= chase_at_) chase();
+  chase_at_ = std::min(chase_at_, now + kChaseInterval);
+  return chase_at_;
+}
+
+// Something was lost, or a follower is slow. An empty Append finds out which, and costs little.
+void Pipeline::chase() {
+  const Time now = services_.context.now;
+  // A rank that was itself held up has no grounds to blame others.
+  if (now - chase_at_ > kChaseInterval) waiting_since_ = now;
+  chase_at_ = kNever;
+  for (Link& link : links_) {
+    if (!owes(link)) continue;
+    if (link.round < round_ && now - waiting_since_ >= kComplainAfter) {
+      services_.membership.complain(link.member);
+    }
+    ship(link);
+  }
+}
+
+void Pipeline::begin_round() {
+  ++round_;
+  round_wanted_ = false;
+  shipped_ = replica_.last();
+  announced_ = replica_.committed();
+  announce_at_ = kNever;
+  for (Link& link : links_) ship(link);
+}
+
+void Pipeline::ship(Link& link) {
+  link.sent = std::max(link.sent, link.matched);
+  do {
+    Append append{term_, round_, replica_.committed(), inherited_, link.sent + 1};
+    append.entries.reserve(std::min(shipped_ - std::min(shipped_, link.sent), Sequence{256}));
+    for (size_t bytes = 0; link.sent < shipped_ && bytes < kAppendBytes;) {
+      Entry& entry = append.entries.emplace_back(replica_.at(++link.sent));
+      if (entry.effect == Effect::kStoreStaged) entry.value = {};
+      bytes += bytes_of(entry);
+    }
+    services_.context.send(link.member, std::move(append));
+  } while (link.sent < shipped_);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replica.h"
+#include "replication/services.h"
+
+namespace holdfast::core {
+
+// A primary's links to its followers: it ships the log in numbered rounds, and knows what all of
+// them have. A learner counts like a holder from its first moment, so it can never fall behind
+// what is committed, and a promotion needs no further step to be safe.
+class Pipeline {
+ public:
+  struct Link {
+    Member member;
+    uint32_t copy = 0;  // 0 for a holder.
+    Sequence sent = 0;
+    Sequence matched = 0;
+    uint64_t round = 0;    // The newest that it has confirmed.
+    uint64_t rewound = 0;  // Complaints from rounds up to this one are dealt with.
+    uint64_t room = 0;
+    Time restage_at = Time::min();
+  };
+
+  Pipeline(Services& services, Replica& replica, Term term);
+
+  void add_learner(Member member, uint32_t copy);
+  void remove_learner(Member member);
+  [[nodiscard]] const std::vector<Link>& links() const { return links_; }
+  [[nodiscard]] Link* find(Member member);
+
+  // The number of a round that begins after this call.
+  uint64_t want_round();
+  // The newest round, and the longest log, that every follower has confirmed.
+  [[nodiscard]] uint64_t confirmed() const;
+  [[nodiscard]] Sequence matched() const;
+  [[nodiscard]] Sequence inherited() const { return inherited_; }
+
+  // The least room that any copy has, as far as is known.
+  [[nodiscard]] uint64_t room() const;
+  void use_room(uint64_t bytes);
+
+  void on(Member from, const Appended& appended);
+  void on_value_restaged(Member from);
+  void on_link_lost(Member peer);
+  // Begins a round if one is due.
+  Time flush();
+
+ private:
+  [[nodiscard]] bool owes(const Link& link) const;
+  void begin_round();
+  void ship(Link& link);
+  void rewind(Link& link);
+  void restage(Link& link);
+  void chase();
+
+  Services& services_;
+  Replica& replica_;
+  Term term_;
+  Sequence inherited_;
+  std::vector<Link> links_;
+  uint64_t round_ = 0;
+  bool round_wanted_ = false;
+  Sequence shipped_;
+  Sequence announced_;  // The commit point that the followers were last told.
+  Time announce_at_ = kNever;
+  Time waiting_since_ = kNever;  // For a follower, with no progress meanwhile.
+  Time chase_at_ = kNever;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/reads.h"
+#include "replication/repair.h"
+#include "replication/staging.h"
+#include "replication/writes.h"
+
+namespace holdfast::core {
+
+// A range's primary for one generation. What it has not answered when the generation ends is
+// dropped with it: the origins learn of the same view, and send their calls again.
+class Primary {
+ public:
+  Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited);
+
+  [[nodiscard]] bool serves() const { return serves_; }
+  [[nodiscard]] Repair& repair() { return repair_; }
+  [[nodiscard]] const Repair& repair() const { return repair_; }
+
+  void on(Request&& request);  // Only if serves().
+  void on(Member from, const Appended& appended);
+  void on(Member from, const Staged& staged);
+  void on_link_lost(Member peer);
+  Time flush();
+
+ private:
+  struct Unconfirmed {
+    uint64_t round;
+    Request request;
+  };
+
+  void order(Request&& request);
+  void await_round(Request&& request);
+  void advance();
+
+  Services& services_;
+  Replica& replica_;
+  bool serves_;
+  Pipeline pipeline_;
+  Writes writes_;
+  Staging staging_;
+  Reads reads_;
+  Repair repair_;
+  std::deque<Unconfirmed> unconfirmed_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,110 @@
+#include "replication/range.h"
+
+#include "kademlia/placement.h"
+
+namespace holdfast::core {
+namespace {
+
+// How long a copy with no role waits to be of use in a repair.
+constexpr Duration kKeepUnlisted = std::chrono::seconds(60);
+
+}  // namespace
+
+Range::Range(Services& services, RangeId id) : services_(services), id_(id) { on_view(); }
+
+void Range::on_view() {
+  const RangeState& state = services_.context.view->range(id_);
+  if (state.generation != state_.generation) begin_generation(state);
+  if (primary_) primary_->repair().on_view();
+  consider_discarding();
+}
+
+// Dropping the old role is what fences an old primary: nothing here answers its generation again.
+void Range::begin_generation(const RangeState& state) {
+  Context& context = services_.context;
+  primary_.reset();
+  follower_.reset();
+  newest_copy_ = 0;
+  if (state.born != state_.born) replica_ = {};
+
+  const auto is_listed = [&](Member member) { return std::ranges::count(state.holders, member); };
+  absl::erase_if(awaited_, [&](const auto& pair) { return pair.second <= context.now; });
+  for (const Member holder : state_.holders) {
+    if (!is_listed(holder)) awaited_[holder.rank] = context.now + context.settings.repair_delay;
+  }
+  state_ = state;
+
+  const std::optional<Member> primary = context.view->primary(id_);
+  const Term term{id_, state.generation};
+  if (primary == context.self) {
+    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_);
+  } else if (primary && is_listed(context.self)) {
+    follower_ = std::make_unique<Follower>(services_, replica_, term, *primary);
+  }
+}
+
+void Range::consider_discarding() {
+  const Context& context = services_.context;
+  const View& view = *context.view;
+  // A learner may be listed by a view that it has yet to see, so it keeps what it acknowledged.
+  if (follower_ || std::ranges::count(state_.holders, context.self) || !view.is_up(context.self)) {
+    discard_at_ = kNever;
+    return;
+  }
+  const Placement wanted = place(view.layout(), id_, [&](Rank rank) { return view.is_up(rank); });
+  const bool is_wanted = std::ranges::count(wanted, context.self.rank) > 0;
+  discard_at_ = std::min(discard_at_, is_wanted ? context.now + kKeepUnlisted : context.now);
+}
+
+void Range::on(Member /*from*/, Append&& append) {
+  if (follower_) follower_->on(std::move(append));
+}
+
+void Range::on(Member from, Appended&& appended) {
+  if (primary_) primary_->on(from, appended);
+}
+
+void Range::on(Member /*from*/, Stage&& stage) {
+  if (follower_) follower_->on(std::move(stage));
+}
+
+void Range::on(Member from, Staged&& staged) {
+  if (primary_) primary_->on(from, staged);
+}
+
+void Range::on(Member from, CopyStart&& start) {
+  const Context& context = services_.context;
+  if (start.copy <= newest_copy_ || context.view->primary(id_) != from ||
+      std::ranges::count(state_.holders, context.self)) {
+    return;
+  }
+  newest_copy_ = start.copy;
+  follower_ = std::make_unique<Follower>(services_, replica_, from, start);
+  consider_discarding();
+}
+
+void Range::on(Member /*from*/, CopyStop&& stop) {
+  if (learner() == nullptr || learner()->copy() != stop.copy) return;
+  follower_.reset();
+  consider_discarding();
+}
+
+void Range::on(Member from, CopyAsk&& ask) {
+  if (primary_) primary_->repair().on(from, std::move(ask));
+}
+
+void Range::on(Member /*from*/, CopyPage&& page) {
+  if (learner() != nullptr) learner()->on(std::move(page));
+}
+
+void Range::on_link_lost(Member peer) {
+  if (primary_) primary_->on_link_lost(peer);
+  if (learner() != nullptr) learner()->on_link_lost(peer);
+}
+
+Time Range::flush() {
+  if (primary_) return primary_->flush();
+  return follower_ ? follower_->tick() : discard_at_;
+}
+
+}  // namespace holdfast::core

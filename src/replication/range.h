@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/follower.h"
+#include "replication/primary.h"
+
+namespace holdfast::core {
+
+// A copy of a range at this rank, and the role that the view gives it: primary, follower, or none
+// while it is kept only in case the rank is taken back.
+class Range {
+ public:
+  Range(Services& services, RangeId id);
+
+  void on_view();
+  // Messages of the current generation.
+  void on(Member from, Append&& append);
+  void on(Member from, Appended&& appended);
+  void on(Member from, Stage&& stage);
+  void on(Member from, Staged&& staged);
+  void on(Member from, CopyStart&& start);
+  void on(Member from, CopyStop&& stop);
+  void on(Member from, CopyAsk&& ask);
+  void on(Member from, CopyPage&& page);
+  void on_link_lost(Member peer);
+  Time flush();
+
+  [[nodiscard]] RangeId id() const { return id_; }
+  [[nodiscard]] const Replica& replica() const { return replica_; }
+  [[nodiscard]] Primary* primary() const { return primary_.get(); }
+  [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }
+
+ private:
+  void begin_generation(const RangeState& state);
+  void consider_discarding();
+  [[nodiscard]] Learner* learner() const { return follower_ ? follower_->learner() : nullptr; }
+
+  Services& services_;
+  RangeId id_;
+  Replica replica_;
+  RangeState state_;
+  RanksUntil awaited_;
+  uint32_t newest_copy_ = 0;  // In this generation.
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Follower> follower_;
+  Time discard_at_ = kNever;
+};
+
+}  // namespace holdfast::core

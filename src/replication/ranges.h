@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <type_traits>
+#include <vector>
+
+#include "replication/range.h"
+
+namespace holdfast::core {
+
+// All the ranges that one rank keeps.
+class Ranges {
+ public:
+  Ranges(Context& context, Membership& membership, Replier& replier);
+
+  void on_view(const ViewNews& news);
+  void on(Request&& request);
+  // A message between a primary and a follower, of the range's current generation.
+  template <class RangeMessage>
+  void on(Member from, RangeMessage message) {
+    Range* range = find(message.term.range);
+    if (range == nullptr && std::is_same_v<RangeMessage, CopyStart>) {
+      range = &add(message.term.range);
+    }
+    if (range != nullptr) range->on(from, std::move(message));
+  }
+  void on_link_lost(Member peer);
+  Time flush();
+
+  [[nodiscard]] const Replica* replica(RangeId id) const;
+  void add_to(Stats& stats) const;
+
+ private:
+  [[nodiscard]] Range* find(RangeId id) const;
+  Range& add(RangeId id);
+  void add_listed();
+  [[nodiscard]] uint64_t memory_bytes() const;
+
+  Services services_;
+  std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,92 @@
+#include "replication/reads.h"
+
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+// A page is made in one step of the state machine, so it is kept short.
+constexpr size_t kPageRows = 4096;
+constexpr size_t kPageBytes = size_t{1} << 20;
+constexpr size_t kMaxWaiters = size_t{1} << 20;
+constexpr Duration kSweepInterval = kWaitHold / 8;
+
+}  // namespace
+
+void Reads::answer(Request&& request) {
+  Outcome outcome;
+  if (request.op == Op::kScan || request.op == Op::kExport) {
+    outcome.value = encode_value(page(request));
+  } else if (const auto row = table_.find(request.key);
+             row && (request.op == Op::kGet || row->version() > request.argument)) {
+    outcome.version = row->version();
+    outcome.value = row->value();
+  } else if (request.op == Op::kGet) {
+    outcome.status = Status::kNotFound;
+  } else if (!request.hold) {
+    outcome.status = Status::kTimeout;
+  } else {
+    if (waiter_count_ >= kMaxWaiters) return;  // Its origin asks again.
+    const Time expires = services_.context.now + kWaitHold;
+    waiters_[request.key].push_back({std::move(request.path), request.argument, expires});
+    ++waiter_count_;
+    sweep_at_ = std::min(sweep_at_, expires);
+    return;
+  }
+  services_.replier.answer(std::move(request.path), std::move(outcome));
+}
+
+Page Reads::page(const Request& request) const {
+  Page page{.last = true};
+  size_t rows = 0;
+  size_t bytes = 0;
+  table_.walk(request.argument, [&](uint64_t position, const Row& row) {
+    // Keys that share a position stay on one page, since a position is all that a cursor holds.
+    const bool enough = (rows >= kPageRows || bytes >= kPageBytes) && position != page.next;
+    page.next = position;
+    if (enough) return page.last = false;
+    ++rows;
+    if (row.key().starts_with(request.key)) {
+      Value value = request.op == Op::kExport ? row.value() : Value{};
+      bytes += row.key().size() + value.size();
+      page.items.push_back({std::string(row.key()), row.version(), std::move(value)});
+    }
+    return true;
+  });
+  return page;
+}
+
+void Reads::release(std::vector<Waiter>& waiters, const Outcome& outcome,
+                    absl::FunctionRef<bool(const Waiter&)> due) {
+  waiter_count_ -= std::erase_if(waiters, [&](const Waiter& waiter) {
+    if (!due(waiter)) return false;
+    services_.replier.answer(waiter.path, outcome);
+    return true;
+  });
+}
+
+// A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
+// this value was the newest at some later moment of it.
+void Reads::on_commit(const Entry& entry) {
+  if (waiters_.empty() || !stores(entry.effect)) return;
+  const auto found = waiters_.find(entry.key);
+  if (found == waiters_.end()) return;
+  release(found->second, {.version = entry.result.version, .value = entry.value},
+          [&](const Waiter& waiter) { return entry.result.version > waiter.newer_than; });
+  if (found->second.empty()) waiters_.erase(found);
+}
+
+Time Reads::tick() {
+  const Time now = services_.context.now;
+  if (now < sweep_at_) return sweep_at_;
+  Time earliest = kNever;
+  for (auto& [key, waiters] : waiters_) {
+    release(waiters, {Status::kTimeout},
+            [&](const Waiter& waiter) { return waiter.expires <= now; });
+    if (!waiters.empty()) earliest = std::min(earliest, waiters.front().expires);
+  }
+  absl::erase_if(waiters_, [](const auto& pair) { return pair.second.empty(); });
+  return sweep_at_ = std::max(earliest, now + kSweepInterval);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "replication/replica.h"
+#include "replication/services.h"
+
+namespace holdfast::core {
+
+// Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
+class Reads {
+ public:
+  Reads(Services& services, const Table& table) : services_(services), table_(table) {}
+
+  // Every follower has confirmed the generation since `request` arrived.
+  void answer(Request&& request);
+  void on_commit(const Entry& entry);
+  Time tick();
+
+ private:
+  struct Waiter {
+    ReturnPath path;
+    Version newer_than;
+    Time expires;
+  };
+
+  [[nodiscard]] Page page(const Request& request) const;
+  // Answers and removes the waiters for which `due` holds.
+  void release(std::vector<Waiter>& waiters, const Outcome& outcome,
+               absl::FunctionRef<bool(const Waiter&)> due);
+
+  Services& services_;
+  const Table& table_;
+  absl::btree_map<std::string, std::vector<Waiter>> waiters_;
+  size_t waiter_count_ = 0;
+  Time sweep_at_ = kNever;
+};
+
+}  // namespace holdfast::core

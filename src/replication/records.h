@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "wire/replication_messages.h"
+
+namespace holdfast::core {
+
+// The results of a range's committed writes, kept until their origins release them, so that each
+// write happens once however often it is sent. An origin's window bounds its results.
+class Records {
+ public:
+  Records() = default;
+  explicit Records(const std::vector<OriginImage>& image);
+
+  [[nodiscard]] const WriteResult* find(const WriteId& id) const;
+  // Whether the origin has released this write or has restarted. Its result may be gone, so a
+  // late duplicate must not be taken for a new write.
+  [[nodiscard]] bool is_stale(const WriteId& id) const;
+  void add(const Entry& entry);
+
+  [[nodiscard]] size_t size() const;
+  [[nodiscard]] std::vector<OriginImage> image() const;
+
+ private:
+  struct Origin {
+    Incarnation incarnation;
+    uint64_t released = 0;
+    absl::InlinedVector<std::pair<uint64_t, WriteResult>, 1> results;  // By rising number.
+
+    [[nodiscard]] auto lower_bound(uint64_t number) const {
+      return std::ranges::lower_bound(results, number, {}, [](const auto& r) { return r.first; });
+    }
+  };
+
+  absl::flat_hash_map<Rank, Origin> origins_;
+};
+
+}  // namespace holdfast::core

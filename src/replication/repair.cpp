@@ -1,0 +1,151 @@
+#include "replication/repair.h"
+
+#include "kademlia/placement.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kSkipFullRank = std::chrono::seconds(10);
+
+bool contains(const Members& members, Member member) {
+  return std::ranges::find(members, member) != members.end();
+}
+
+}  // namespace
+
+Repair::Repair(Services& services, const Replica& replica, Pipeline& pipeline, Term term,
+               const RanksUntil& awaited)
+    : services_(services),
+      replica_(replica),
+      pipeline_(pipeline),
+      term_(term),
+      awaited_(awaited),
+      plan_at_(services.context.now) {}
+
+bool Repair::is_listed(Member member) const {
+  return contains(services_.context.view->range(term_.range).holders, member);
+}
+
+// The ranks that are up among those that the placement rule wants.
+Members Repair::wanted_ranks() {
+  const View& view = *services_.context.view;
+  const bool serves = view.serves(term_.range);
+  const auto in_force = [&](const RanksUntil& ranks, Rank rank) {
+    const auto found = ranks.find(rank);
+    if (found == ranks.end() || found->second <= services_.context.now) return false;
+    plan_at_ = std::min(plan_at_, found->second);
+    return true;
+  };
+  const Placement placement = place(view.layout(), term_.range, [&](Rank rank) {
+    if (view.is_up(rank)) return !in_force(full_, rank);
+    return serves && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
+  });
+  Members wanted;
+  for (const Rank rank : placement) {
+    if (view.is_up(rank)) wanted.push_back(view.member(rank));
+  }
+  return wanted;
+}
+
+Members Repair::choose_list(const Members& wanted) const {
+  const View& view = *services_.context.view;
+  const Layout& layout = view.layout();
+  Members holders;
+  std::ranges::copy_if(view.range(term_.range).holders, std::back_inserter(holders),
+                       [&](Member holder) { return view.is_up(holder); });
+  const auto on_new_node = [&](const Members& list, Member member) {
+    return std::ranges::none_of(list, [&](Member other) {
+      return layout.node_of(other.rank) == layout.node_of(member.rank);
+    });
+  };
+
+  if (view.serves(term_.range)) {
+    // A holder that is no longer wanted stays for as long as nobody takes its place.
+    Members list = wanted;
+    for (const Member holder : holders) {
+      if (list.size() < layout.copies() && on_new_node(list, holder)) list.push_back(holder);
+    }
+    return list;
+  }
+
+  // The range is unavailable until the copies end, so make only those that the floor needs.
+  Members list = holders;
+  for (const Member member : wanted) {
+    if (on_new_node(list, member)) list.push_back(member);
+  }
+  for (size_t index = list.size(); index-- > holders.size();) {
+    Members fewer = list;
+    fewer.erase(fewer.begin() + index);
+    if (view.meets_floor(fewer)) list = fewer;
+  }
+  return list;
+}
+
+void Repair::plan() {
+  Context& context = services_.context;
+  plan_at_ = kNever;
+  if (asked_) return;
+  next_list_ = choose_list(wanted_ranks());
+  if (context.view->closing() || !context.view->meets_floor(next_list_) ||
+      std::ranges::is_permutation(next_list_, context.view->range(term_.range).holders)) {
+    next_list_.clear();
+  }
+
+  Members learners;
+  for (const Copy& copy : copies_) learners.push_back(copy.learner());
+  for (const Member learner : learners) {
+    if (!contains(next_list_, learner)) stop(learner);
+  }
+  for (const Member member : next_list_) {
+    if (is_listed(member) || contains(learners, member)) continue;
+    if (context.now < services_.copying_held_until) {
+      context.count("copy_held_back");
+      plan_at_ = std::min(plan_at_, services_.copying_held_until);
+      next_list_.clear();
+      return;
+    }
+    if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
+    copies_.emplace_back(services_, replica_, term_, member, ++copies_begun_);
+    pipeline_.add_learner(member, copies_begun_);
+  }
+}
+
+void Repair::stop(Member learner) {
+  services_.context.count("copy_stopped");
+  copies_.remove_if([&](const Copy& copy) { return copy.learner() == learner; });
+  pipeline_.remove_learner(learner);
+}
+
+void Repair::on(Member from, CopyAsk&& ask) {
+  Context& context = services_.context;
+  const auto copy = std::ranges::find(copies_, ask.copy, &Copy::number);
+  if (copy == copies_.end() || copy->learner() != from) {
+    context.send(from, CopyStop{term_, ask.copy});
+  } else if (ask.step != CopyStep::kFull) {
+    copy->on(std::move(ask));
+  } else if (!copy->done()) {
+    full_[from.rank] = context.now + kSkipFullRank;
+    plan_at_ = context.now;
+  }
+}
+
+void Repair::promote_if_ready() {
+  // The inherited tail may hold acknowledged writes that this primary cannot tell from the rest.
+  const bool ready = std::ranges::all_of(copies_, [&](const Copy& copy) {
+    return copy.done() && pipeline_.find(copy.learner())->matched >= pipeline_.inherited();
+  });
+  if (!ready) return;
+  asked_ = true;
+  services_.context.count("promotion_asked");
+  services_.membership.promote({term_.range, term_.generation, next_list_});
+}
+
+Time Repair::tick() {
+  if (services_.context.now >= plan_at_) plan();
+  Time next = plan_at_;
+  for (Copy& copy : copies_) next = std::min(next, copy.tick(*pipeline_.find(copy.learner())));
+  if (!asked_ && !next_list_.empty()) promote_if_ready();
+  return next;
+}
+
+}  // namespace holdfast::core

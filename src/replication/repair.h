@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+
+#include "replication/copy.h"
+
+namespace holdfast::core {
+
+// Ranks that a range treats specially, each until a set time.
+using RanksUntil = absl::btree_map<Rank, Time>;
+
+// Brings a range's list to what the placement rule wants: starts the copies, and then asks the
+// council for the new list. Only the generation's primary does this, so each copy is made once.
+class Repair {
+ public:
+  // `awaited` names the holders that fell silent, and how long their places are kept.
+  Repair(Services& services, const Replica& replica, Pipeline& pipeline, Term term,
+         const RanksUntil& awaited);
+
+  void on_view() { plan_at_ = services_.context.now; }
+  void on(Member from, CopyAsk&& ask);
+  Time tick();
+
+  [[nodiscard]] size_t learners() const { return copies_.size(); }
+
+ private:
+  void plan();
+  [[nodiscard]] Members wanted_ranks();
+  [[nodiscard]] Members choose_list(const Members& wanted) const;
+  [[nodiscard]] bool is_listed(Member member) const;
+  void stop(Member learner);
+  void promote_if_ready();
+
+  Services& services_;
+  const Replica& replica_;
+  Pipeline& pipeline_;
+  Term term_;
+  const RanksUntil& awaited_;
+  RanksUntil full_;
+  std::list<Copy> copies_;
+  uint32_t copies_begun_ = 0;
+  Members next_list_;  // Empty while the list is as it should be.
+  // Once the council is asked, it may list the learners at any time. So they stay followers until
+  // the generation rises, whatever happens to them.
+  bool asked_ = false;
+  Time plan_at_;
+};
+
+}  // namespace holdfast::core

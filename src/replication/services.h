@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "membership/membership.h"
+
+namespace holdfast::core {
+
+// Spaces out transfers so that they keep to a rate.
+class Pacer {
+ public:
+  [[nodiscard]] Time free_at() const { return free_at_; }
+  void spend(Time now, uint64_t bytes, uint64_t bytes_per_second) {
+    free_at_ = std::max(free_at_, now) + Duration(bytes * 1'000'000 / bytes_per_second);
+  }
+
+ private:
+  Time free_at_ = Time::min();
+};
+
+// Sends answers back along the path that their requests took.
+class Replier {
+ public:
+  explicit Replier(Context& context) : context_(context) {}
+
+  void answer(ReturnPath path, Outcome outcome);
+  void pass_back(Reply&& reply);
+
+  // Replies to this rank's own requests, for the peer to pick up.
+  std::vector<Reply> own;
+
+ private:
+  Context& context_;
+};
+
+// What all the ranges of one rank share.
+struct Services {
+  Context& context;
+  Membership& membership;
+  Replier& replier;
+  std::function<uint64_t()> memory_bytes;
+  Pacer repair_out;
+  Pacer repair_in;
+  Time copying_held_until = Time::min();
+
+  // User data may take four fifths of the budget. The rest is for repair.
+  [[nodiscard]] uint64_t room() const {
+    const uint64_t limit = context.settings.memory_budget / 5 * 4;
+    return limit - std::min(limit, memory_bytes());
+  }
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,109 @@
+#include "replication/writes.h"
+
+namespace holdfast::core {
+namespace {
+
+// Past this, writes are dropped until the followers catch up. Their origins try again.
+constexpr size_t kMaxTailBytes = size_t{512} << 20;
+constexpr size_t kRowOverheadBytes = 32;
+
+Outcome outcome_of(const WriteResult& result) {
+  return {result.status, result.version, result.number};
+}
+
+}  // namespace
+
+Writes::Writes(Services& services, Replica& replica, Pipeline& pipeline, Generation generation)
+    : services_(services), replica_(replica), pipeline_(pipeline), generation_(generation) {
+  for (Sequence sequence = replica.committed() + 1; sequence <= replica.last(); ++sequence) {
+    services_.context.count("tail_inherited");
+    index(sequence);
+    askers_.emplace_back();
+  }
+}
+
+void Writes::index(Sequence sequence) {
+  const Entry& entry = replica_.at(sequence);
+  by_id_.emplace(entry.id, sequence);
+  if (entry.effect == Effect::kNone) return;
+  // The map's key must point into the newest entry, which is the last to leave the tail.
+  newest_by_key_.erase(entry.key);
+  newest_by_key_.emplace(entry.key, sequence);
+}
+
+bool Writes::admit(Request& request) {
+  Context& context = services_.context;
+  const WriteId id{request.path.origin, request.path.number};
+  if (const WriteResult* result = replica_.records.find(id)) {
+    context.count("write_repeated_after_commit");
+    services_.replier.answer(std::move(request.path), outcome_of(*result));
+  } else if (const auto ordered = by_id_.find(id); ordered != by_id_.end()) {
+    context.count("write_repeated_in_tail");
+    askers_[ordered->second - replica_.committed() - 1] = std::move(request.path);
+  } else if (replica_.records.is_stale(id) || !context.view->is_current(id.origin)) {
+    context.count("write_stale");
+  } else if (replica_.tail_bytes() > kMaxTailBytes) {
+    context.count("write_shed");
+  } else {
+    return true;
+  }
+  return false;
+}
+
+KeyState Writes::state_of(const Request& request) const {
+  const auto count = [&](size_t size, const auto& value) {
+    return request.op == Op::kAdd && size == kCounterBytes ? read_counter(value()) : 0;
+  };
+  if (const auto newest = newest_by_key_.find(request.key); newest != newest_by_key_.end()) {
+    const Entry& entry = replica_.at(newest->second);
+    if (entry.effect == Effect::kErase) return {};
+    const size_t size = entry.value.size();
+    return {entry.result.version, size, count(size, [&] { return entry.value; })};
+  }
+  const std::optional<Row> row = replica_.table.find(request.key);
+  if (!row) return {};
+  const size_t size = row->value_size();
+  return {row->version(), size, count(size, [&] { return row->value(); })};
+}
+
+bool Writes::order(Request& request, bool room_is_fresh) {
+  const Sequence sequence = replica_.last() + 1;
+  const KeyState current = state_of(request);
+  Entry entry{generation_, {request.path.origin, request.path.number}, request.released};
+  decide(request, current, make_version(generation_, sequence), entry);
+
+  // A write that takes no more memory always fits, so a full job can still count and hand over.
+  const size_t row_bytes = current.version == 0 ? request.key.size() + kRowOverheadBytes : 0;
+  if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
+    const size_t growth = entry.value.size() + row_bytes - current.size;
+    if (growth <= pipeline_.room()) {
+      pipeline_.use_room(growth);
+    } else if (room_is_fresh) {
+      services_.context.count("write_full");
+      entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
+    } else {
+      return false;
+    }
+  }
+
+  if (entry.effect != Effect::kNone) entry.key = std::move(request.key);
+  replica_.append(std::move(entry));
+  index(sequence);
+  askers_.emplace_back(std::move(request.path));
+  return true;
+}
+
+void Writes::commit_next() {
+  const Sequence sequence = replica_.committed() + 1;
+  const Entry& entry = replica_.at(sequence);
+  by_id_.erase(entry.id);
+  const auto newest = newest_by_key_.find(entry.key);
+  if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
+  if (auto& asker = askers_.front()) {
+    services_.replier.answer(std::move(*asker), outcome_of(entry.result));
+  }
+  askers_.pop_front();
+  replica_.commit_next();
+}
+
+}  // namespace holdfast::core

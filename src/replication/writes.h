@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "replication/decide.h"
+#include "replication/pipeline.h"
+
+namespace holdfast::core {
+
+// Orders a primary's writes, each exactly once, and answers them when they commit. Every result
+// goes through the log, so a conflict never rests on a write that might be lost.
+class Writes {
+ public:
+  Writes(Services& services, Replica& replica, Pipeline& pipeline, Generation generation);
+
+  // Whether the write is new. If not, it is answered now, or when it commits, or never.
+  bool admit(Request& request);
+  // Orders an admitted write. One that finds no room is left alone, and false is returned, unless
+  // `room_is_fresh`: then it is ordered as kFull.
+  bool order(Request& request, bool room_is_fresh);
+  // Commits the first entry of the tail, and answers it.
+  void commit_next();
+
+ private:
+  [[nodiscard]] KeyState state_of(const Request& request) const;
+  void index(Sequence sequence);
+
+  Services& services_;
+  Replica& replica_;
+  Pipeline& pipeline_;
+  Generation generation_;
+  // Indexes of the tail. The keys point into it.
+  absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;
+  absl::flat_hash_map<WriteId, Sequence> by_id_;
+  std::deque<std::optional<ReturnPath>> askers_;  // One for each entry; none if inherited.
+};
+
+}  // namespace holdfast::core
