@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "net/endpoint.h"
+#include "storage/snapshot_file.h"
+
+namespace holdfast::core {
+
+struct RestoreRole {
+  uint32_t rank = 0;
+  uint32_t size = 1;
+  bool rejoined = false;  // Such a rank loads nothing, and only waits for a restore under way.
+  Duration timeout = std::chrono::seconds(300);  // For any wait in which nothing advances.
+  std::function<bool()> interrupted;             // Optional; polled on the calling thread.
+};
+
+// Loads a snapshot into a job of any size, as it opens.
+class Restore {
+ public:
+  // Reads the manifest. A failure is kept for run(), because a rank learns only later whether it
+  // is rejoining, and then it needs no snapshot: the job may have deleted it since.
+  explicit Restore(std::string path);
+
+  // For RankConfig: new versions are above all that the saved job had given out.
+  [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
+  // Why the manifest could not be read; empty if it could.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
+  // Every rank calls this before its first other call. It returns when all keys are in the store.
+  // If any rank fails, all close the job and throw SnapshotError with that rank's reason.
+  void run(Endpoint& endpoint, const RestoreRole& role) const;
+
+ private:
+  std::string path_;
+  SnapshotManifest manifest_;
+  std::string problem_;
+};
+
+}  // namespace holdfast::core

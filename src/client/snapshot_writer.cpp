@@ -1,0 +1,161 @@
+#include "client/snapshot_writer.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "client/snapshot_patience.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+using Clock = Patience::Clock;
+
+constexpr size_t kMaxTasks = 1024;
+constexpr Duration kExportPatience = std::chrono::seconds(60);
+
+}  // namespace
+
+std::string unique_suffix() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
+Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string_view directory) {
+  const std::scoped_lock lock(mutex_);
+  auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
+    return known.range == range && known.directory == directory;
+  });
+  if (task == tasks_.end()) {
+    // Forgetting a result is safe: asked again, this rank writes another file.
+    if (tasks_.size() == kMaxTasks && tasks_.front().report.state != PartState::kWriting) {
+      tasks_.pop_front();
+    }
+    if (tasks_.size() == kMaxTasks) return {.value = encode_value(PartReport())};
+    task = tasks_.insert(tasks_.end(), {range, std::string(directory)});
+    wake();
+  }
+  task->report.generation = generation;
+  return {.value = encode_value(task->report)};
+}
+
+void SnapshotWriter::start(Endpoint& endpoint) {
+  const std::scoped_lock lock(mutex_);
+  endpoint_ = &endpoint;
+  if (!tasks_.empty()) wake();
+}
+
+void SnapshotWriter::stop() {
+  std::thread thread;
+  {
+    const std::scoped_lock lock(mutex_);
+    stopped_ = true;
+    thread.swap(thread_);
+  }
+  stop_requested_.notify_all();
+  if (thread.joinable()) thread.join();
+}
+
+void SnapshotWriter::wake() {
+  if (working_ || stopped_ || endpoint_ == nullptr) return;
+  if (thread_.joinable()) thread_.join();
+  // The thread takes none of the application's signals, and no SIGXFSZ from a limit on file size.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  try {
+    thread_ = std::thread([this] { work(); });
+    working_ = true;
+  } catch (const std::system_error& error) {
+    for (Task& task : tasks_) {
+      if (std::exchange(task.begun, true)) continue;
+      task.report = {.state = PartState::kFailed,
+                     .error = fmt::format("cannot start a thread: {}", error.what())};
+    }
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void SnapshotWriter::work() {
+  std::unique_lock lock(mutex_);
+  while (!stopped_) {
+    const auto task = std::ranges::find(tasks_, false, &Task::begun);
+    if (task == tasks_.end()) break;
+    task->begun = true;
+    lock.unlock();
+    std::optional<PartReport> report;
+    try {
+      if (const auto part = write_range(task->range, task->directory)) {
+        report = {.state = PartState::kWritten, .part = *part};
+      }
+    } catch (const std::exception& error) {
+      report = {.state = PartState::kFailed, .error = error.what()};
+    }
+    lock.lock();
+    if (report) {
+      task->report = *report;
+    } else {
+      tasks_.erase(task);
+    }
+  }
+  working_ = false;
+}
+
+// Returns nothing if this rank is stopping, which is no failure: its successor will be asked.
+std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
+                                                        const std::string& directory) {
+  // A deposed primary may still be writing this range, so each attempt has a name of its own.
+  const auto path =
+      std::filesystem::path(directory) / fmt::format("range-{}-{}", range.value, unique_suffix());
+  SnapshotFileWriter file(path);
+  Patience patience(kExportPatience);
+  Clock::time_point next_check = Clock::now();
+  for (uint64_t position = 0;;) {
+    const Clock::time_point began = Clock::now();
+    if (began >= next_check) {
+      // The asker deletes the directory when it gives up, and renames it when it is done.
+      std::error_code error;
+      if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
+      next_check = began + std::chrono::seconds(1);
+    }
+    // A confirmed read, so it is right even if this rank has stopped being the primary.
+    const Outcome outcome =
+        endpoint_->run({.op = Op::kExport, .argument = position, .target = range.value});
+    if (outcome.status == Status::kClosed) return std::nullopt;
+    if (outcome.status != Status::kOk) {
+      if (patience.exhausted()) throw unavailable_range(range);
+      if (!rest_until(Clock::now() + patience.rest())) return std::nullopt;
+      continue;
+    }
+    std::optional<Page> page = decode_value<Page>(outcome.value);
+    if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
+    // The one key that is not a user's: the barrier of a restore.
+    std::erase_if(page->items, [](const Item& item) { return item.key.empty(); });
+    file.add(page->items);
+    if (page->last) return file.finish();
+    position = page->next;
+    patience.renew();
+    if (!rest_until(began + Duration(outcome.value.size() * 1'000'000 / kBytesPerSecond))) {
+      return std::nullopt;
+    }
+  }
+}
+
+bool SnapshotWriter::rest_until(Clock::time_point time) {
+  std::unique_lock lock(mutex_);
+  return !stop_requested_.wait_until(lock, time, [this] { return stopped_; });
+}
+
+SnapshotError unavailable_range(RangeId range) {
+  return SnapshotError{
+      fmt::format("range {} stayed unavailable, so the snapshot would lack its keys; `holdfast "
+                  "status` says why",
+                  range.value)};
+}
+
+}  // namespace holdfast::core
