@@ -9,6 +9,7 @@ namespace holdfast::core {
 
 // Where a process sends its calls: its own rank, or for a guest a rank that it has attached to.
 // All methods are thread-safe. Every call ends within 2 s, or its own timeout if it has one.
+// In a forked child, shutdown does nothing and the other methods throw ForkedError.
 class Endpoint {
  public:
   virtual ~Endpoint() = default;
@@ -16,11 +17,18 @@ class Endpoint {
   // Runs the calls together, moving from them, and returns when each has its outcome.
   virtual void run(std::span<Call> calls, std::span<Outcome> outcomes) = 0;
   // Returns at once. `done` runs on whichever thread drives the rank, and must not call in here.
-  virtual void start(Call call, std::function<void(Outcome&&)> done) = 0;
+  virtual void start(std::span<Call> calls, std::function<void(size_t index, Outcome&&)> done) = 0;
   // Serves the job on the calling thread until `ready()` or `timeout`, and returns ready().
   // `ready` is evaluated under the lock that `done` callbacks run under.
   virtual bool drive(const std::function<bool()>& ready, Duration timeout) = 0;
+  // Sends what is queued, ends the thread and closes the sockets; so does the destructor. Pending
+  // writes end kUnknown; other pending calls, and all later ones, end kClosed.
+  virtual void shutdown() = 0;
 
+  void start(Call call, std::function<void(Outcome&&)> done) {
+    start({&call, 1},
+          [done = std::move(done)](size_t, Outcome&& outcome) { done(std::move(outcome)); });
+  }
   Outcome run(Call call) {
     Outcome outcome;
     run({&call, 1}, {&outcome, 1});

@@ -56,13 +56,14 @@ struct RankConfig {
   std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
   Generation first_generation{1};  // All ranks must agree on it, as on size and copies.
   Duration open_timeout = std::chrono::seconds(120);
+  std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 
   // These run on whichever thread drives the rank, and must neither block nor call the rank.
   std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
   std::function<void(std::string_view line)> log;
 };
 
-// This process's rank. In a forked child every method but shutdown throws ForkedError.
+// This process's rank. If it shuts down without Op::kClose first, the others see a crash.
 class LocalRank : public Endpoint {
  public:
   // Runs `look` while the rank stands still. It must be quick, and must not call the rank.
@@ -72,10 +73,6 @@ class LocalRank : public Endpoint {
   [[nodiscard]] virtual Member self() const = 0;
   // Whether this process replaced a dead rank of a running job.
   [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
-
-  // Sends what is queued, ends the thread and closes the sockets; so does the destructor. Pending
-  // writes end kUnknown, other calls kClosed. Without Op::kClose first, the others see a crash.
-  virtual void shutdown() = 0;
 };
 
 // Starts a rank of a new job together with the others, or rejoins the job that runs in
@@ -86,6 +83,7 @@ struct GuestConfig {
   std::string dir;
   std::optional<Rank> through;                 // Use only this rank, instead of any that answers.
   Duration timeout = std::chrono::seconds(5);  // For finding the first rank.
+  std::function<bool()> interrupted;           // As in RankConfig.
 };
 
 // Attaches to the job in config.dir without storing anything. Calls pass through one live rank,
