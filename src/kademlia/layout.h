@@ -42,7 +42,6 @@ class Layout {
   [[nodiscard]] uint32_t domain_count() const { return static_cast<uint32_t>(domains_.size()); }
   [[nodiscard]] NodeId node_of(Rank rank) const { return ranks_[rank.value].node; }
   [[nodiscard]] DomainId domain_of(Rank rank) const { return ranks_[rank.value].domain; }
-  [[nodiscard]] DomainId domain_of(NodeId node) const { return domain_of(ranks_of(node).front()); }
   [[nodiscard]] const std::string& name_of(NodeId node) const { return nodes_[node.value].name; }
   [[nodiscard]] const std::string& name_of(DomainId domain) const {
     return domains_[domain.value].name;
