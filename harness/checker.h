@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct Violation {
 struct Limits {
   Duration call = std::chrono::seconds(2);
   Duration recovery = std::chrono::seconds(30);  // Duration::max() for faults beyond P5.
+  Duration grace = std::chrono::seconds(3);  // After an incident, until its victims are healthy.
 };
 
 struct Verdict {
@@ -42,7 +44,7 @@ struct Verdict {
   uint64_t healthy_errors = 0;  // Unavailable or unknown, on a rank that no incident touched then.
   Duration slowest_call{};      // On a rank that was running; waits aside.
   // The longest that one key was unusable to healthy ranks: from the start of a call until it
-  // succeeded or, if it failed, until another on that key did.
+  // succeeded or, if it failed, until another on that key did. Retry failures to measure it.
   Duration stall{};
   std::string stalled_key;
 
@@ -52,12 +54,17 @@ struct Verdict {
   void report(Flaw flaw, std::string key, std::string explanation);
 };
 
-// Checks all five promises, in O(n log n). Every key must start out absent. Puts of one key are
-// told apart by version, and those with an unknown result by value, so make values unique.
+// Checks all five promises, in O(n log n). Every key must start out absent. It never rejects a
+// right history, and is exact unless the result of some write stayed unknown. Those are told
+// apart by value, so make values unique.
 Verdict check(const History& history, const Limits& limits = {});
 
 std::string_view name_of(Flaw flaw);
 // A table of the promises, then the examples.
 std::string to_text(const Verdict& verdict);
+void to_json(nlohmann::ordered_json& json, const Verdict& verdict);
+
+std::string to_text(Duration duration);  // "430 ms", "2.50 s".
+double milliseconds(Duration duration);
 
 }  // namespace holdfast::harness

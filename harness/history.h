@@ -23,7 +23,8 @@ struct Fingerprint {
 
   static Fingerprint of(std::string_view bytes);
   static Fingerprint of(const core::Value& value);  // Hollow values too.
-  bool operator==(const Fingerprint&) const = default;
+  auto operator<=>(const Fingerprint&) const = default;
+  HOLDFAST_FIELDS(bits, size)
 };
 
 // What a client sent. `client` must differ between processes, as tickets are local to one.
@@ -37,6 +38,7 @@ struct Request {
   Time begin;          // Read before the call was made.
 
   static Request of(core::Member client, const core::Call& call, Time begin);
+  HOLDFAST_FIELDS(client, op, audit, argument, value, timeout)  // Files keep times apart.
 };
 
 // What it got back.
@@ -49,6 +51,7 @@ struct Response {
   Time end = core::kNever;  // Read after the call returned; kNever if it did not.
 
   static Response of(const core::Outcome& outcome, Time end);
+  HOLDFAST_FIELDS(status, version, number, value, ticket)
 };
 
 struct Record {
@@ -66,6 +69,7 @@ struct Scan {
   std::vector<std::string> keys;
   Time begin;
   Time end;
+  HOLDFAST_FIELDS(client, prefix, keys)
 };
 
 // A fault, as it really happened.
@@ -75,6 +79,7 @@ struct Incident {
   bool stopped = false;             // The victims did not run, so their calls may overrun.
   Time begin;
   Time end = core::kNever;  // When it was undone or the victims were restarted.
+  HOLDFAST_FIELDS(label, victims, stopped)
 };
 
 // What clients saw. For each key it must hold every write, but need not hold every read.
@@ -90,6 +95,7 @@ class History {
   }
 
   [[nodiscard]] const std::string& key(KeyIndex index) const { return keys_[index.value]; }
+  [[nodiscard]] bool has_key(const std::string& key) const { return indices_.contains(key); }
   [[nodiscard]] const std::vector<std::string>& keys() const { return keys_; }
 
   std::vector<Record> records;  // In any order.

@@ -34,7 +34,11 @@ inline constexpr std::string_view kHistoryExtension = ".history";
 // Adds a file, or every *.history and *.jsonl file below a directory. Throws std::runtime_error.
 void load(const std::filesystem::path& path, History& history);
 
+// Writes a whole history as one new file.
+void save(const History& history, const std::filesystem::path& file);
+
 // One JSON object a line, for other checkers. load() reads it back from a *.jsonl file.
 void write_json_lines(const History& history, std::ostream& out);
+void read_json_lines(std::istream& in, History& history);
 
 }  // namespace holdfast::harness

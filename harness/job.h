@@ -18,6 +18,7 @@ struct Shape {
   uint32_t ranks_per_node = 1;
   uint32_t nodes_per_domain = 1;
 
+  void validate() const;  // Throws std::invalid_argument.
   [[nodiscard]] uint32_t ranks() const { return nodes * ranks_per_node; }
   [[nodiscard]] core::NodeId node_of(core::Rank rank) const {
     return {rank.value / ranks_per_node};

@@ -1,0 +1,96 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/shape_options.h"
+#include "harness/interrupts.h"
+#include "harness/job.h"
+
+namespace holdfast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr int kSignalExitBase = 128;  // As shells report a death by signal.
+constexpr auto kTimeToStop = 5s;
+
+// Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
+// fail it. A rank that crashed or reported an error does.
+class ExitCode {
+ public:
+  void note(const harness::Exit& exit) {
+    const bool killed = exit.signal == SIGKILL || exit.signal == SIGTERM;
+    const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
+    any_finished_ |= code == 0;
+    int& first = killed ? first_kill_ : first_failure_;
+    if (first == 0) first = code;
+  }
+
+  [[nodiscard]] int get() const {
+    return first_failure_ != 0 || any_finished_ ? first_failure_ : first_kill_;
+  }
+
+ private:
+  bool any_finished_ = false;
+  int first_failure_ = 0;
+  int first_kill_ = 0;
+};
+
+void announce(const harness::Exit& exit) {
+  if (exit.signal != 0) {
+    fmt::print(stderr, "holdfast: rank {} died of signal {} ({})\n", exit.rank.value, exit.signal,
+               sigdescr_np(exit.signal) != nullptr ? sigdescr_np(exit.signal) : "real-time");
+  } else if (exit.code != 0) {
+    fmt::print(stderr, "holdfast: rank {} exited with code {}\n", exit.rank.value, exit.code);
+  }
+}
+
+// Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
+int stop(harness::Job& job, harness::Interrupts& interrupts, int signal) {
+  job.signal_all(signal);
+  job.signal_all(SIGCONT);
+  const auto deadline = Clock::now() + kTimeToStop;
+  while (job.running() > 0 && Clock::now() < deadline && interrupts.take() == 0) job.reap(20ms);
+  return kSignalExitBase + signal;
+}
+
+int run(const harness::JobOptions& options, bool quiet) {
+  harness::Interrupts interrupts;
+  harness::Job job(options);
+  if (!quiet) {
+    fmt::print(stderr, "holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
+               options.shape.nodes, job.directory().string());
+  }
+  ExitCode code;
+  while (job.running() > 0) {
+    if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
+    for (const harness::Exit& exit : job.reap(50ms)) {
+      announce(exit);
+      code.note(exit);
+    }
+  }
+  return code.get();
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<harness::JobOptions>();
+  options->shape = {.nodes = 6, .ranks_per_node = 1, .nodes_per_domain = 1};
+  add_shape_options(app, options->shape);
+  app.add_option("--dir", options->directory, "Where the ranks meet; by default a new directory")
+      ->envname("HOLDFAST_DIR");
+  const CLI::Option* quiet = app.add_flag("--quiet")->description("Do not print the job's directory");
+  app.add_option("program", options->command, "What each rank runs, after --")->required();
+  app.footer(
+      "The job goes on when ranks die. The exit code is that of the first rank that failed or\n"
+      "crashed. Ranks ended by SIGKILL or SIGTERM count only if no rank finished.");
+  return [options, quiet] { return run(*options, quiet->count() > 0); };
+}
+
+const Command kRun("run", "Run a whole job on this machine", declare);
+
+}  // namespace
+}  // namespace holdfast::cli
