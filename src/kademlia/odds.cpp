@@ -10,8 +10,6 @@
 namespace holdfast::core {
 namespace {
 
-constexpr uint32_t kFloorNodes = 3;
-
 double choose(uint32_t from, uint32_t taken) {
   if (taken > from) return 0;
   double ways = 1;
@@ -51,14 +49,14 @@ Odds odds_of(const Layout& layout) {
   const uint32_t nodes = layout.node_count();
   const uint32_t copies = layout.copies();
   std::vector<std::array<NodeId, kMaxCopies>> sets(layout.size());
-  std::vector<uint32_t> held(nodes);
+  std::vector<uint32_t> held(layout.size());
   uint32_t most_in_domain = 0;
   for (RangeId range; range.value < layout.size(); range = range.next()) {
     const Placement holders = place(layout, range, [](Rank) { return true; });
     auto& set = sets[range.value];
     for (size_t i = 0; i < holders.size(); ++i) {
       set[i] = layout.node_of(holders[i]);
-      ++held[set[i].value];
+      ++held[holders[i].value];
       const auto together = std::ranges::count(holders, layout.domain_of(holders[i]),
                                                [&](Rank rank) { return layout.domain_of(rank); });
       most_in_domain = std::max(most_in_domain, static_cast<uint32_t>(together));
@@ -71,11 +69,17 @@ Odds odds_of(const Layout& layout) {
   odds.replica_sets = static_cast<uint32_t>(std::unique(sets.begin(), sets.end()) - sets.begin());
   for (NodeId node; node.value < nodes; node = node.next()) {
     const auto fair = static_cast<double>(layout.ranks_of(node).size() * copies);
-    odds.fullest_node = std::max(odds.fullest_node, held[node.value] / fair);
+    uint32_t total = 0;
+    for (const Rank rank : layout.ranks_of(node)) total += held[rank.value];
+    if (total / fair > odds.fullest_node) {
+      odds.fullest_node = total / fair;
+      odds.fullest = node;
+    }
   }
+  odds.fullest_rank = static_cast<double>(std::ranges::max(held)) / copies;
   odds.dead_nodes = five_percent_of(nodes);
   odds.loss = chance_of_any(chance_of_hits(nodes, copies, copies), odds.replica_sets);
-  const uint32_t spare = copies - std::min(copies, kFloorNodes);
+  const uint32_t spare = copies - std::min(copies, kHoldersToServe);
   odds.too_few = chance_of_any(chance_of_hits(nodes, copies, spare + 1), odds.replica_sets);
   odds.copies_after_domain_loss = copies - most_in_domain;
   odds.outvotes_two_nodes = nodes >= 5;

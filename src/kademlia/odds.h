@@ -6,6 +6,9 @@
 
 namespace holdfast::core {
 
+// A range with fewer holders up than this waits for a copy before it serves again.
+inline constexpr uint32_t kHoldersToServe = 3;
+
 // 5% of `nodes`, rounded up.
 constexpr uint32_t five_percent_of(uint32_t nodes) { return (nodes + 19) / 20; }
 
@@ -17,9 +20,11 @@ uint32_t default_copies(uint32_t nodes);
 struct Odds {
   uint32_t replica_sets = 0;  // Distinct sets of nodes that hold a range.
   double fullest_node = 0;    // Copies a rank on the fullest node, over the mean.
-  uint32_t dead_nodes = 0;    // 5% of the nodes. If a random so many die at once, the chance...
-  double loss = 0;            // ...that some range loses every copy,
-  double too_few = 0;         // ...and that some range is unavailable until it has been copied.
+  double fullest_rank = 0;    // The same for the fullest rank.
+  NodeId fullest;
+  uint32_t dead_nodes = 0;  // 5% of the nodes. If a random so many die at once, the chance...
+  double loss = 0;          // ...that some range loses every copy,
+  double too_few = 0;       // ...and that some range is unavailable until it has been copied.
   uint32_t copies_after_domain_loss = 0;  // The fewest that any range has left.
   // Whether a majority of a council outlives two nodes, and any one domain. If not, the data may
   // survive, but the job needs `holdfast recover` to carry on.

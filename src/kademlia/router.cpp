@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "kademlia/scatter.h"
 
@@ -94,14 +95,22 @@ std::vector<Rank> Router::neighbours() const {
   return ranks;
 }
 
+// A level counts the leading ID bits that the sender has dealt with, and not digits, so that ranks
+// with different link budgets still divide the job between them.
 void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visit) const {
-  if (level >= hops()) return;
-  for (uint32_t bucket = buckets_.first_at(level); bucket < buckets_.count(); ++bucket) {
+  constexpr uint32_t kIdBits = 64;
+  if (level >= kIdBits) return;
+  const auto is_covered = [&](Rank rank) {
+    const uint64_t apart = distance(layout_.id_of(rank), layout_.id_of(self_));
+    return std::cmp_greater_equal(std::countl_zero(apart), level);
+  };
+  const uint32_t bits = buckets_.digits().bits;
+  for (uint32_t bucket = buckets_.first_at(level / bits); bucket < buckets_.count(); ++bucket) {
     const auto contacts = buckets_.contacts(bucket);
-    if (contacts.empty()) continue;
+    if (contacts.empty() || !is_covered(contacts.front())) continue;
     const auto visit_first = [&](std::span<const Rank> ranks, auto wanted) {
       const auto found = std::ranges::find_if(ranks, wanted);
-      if (found != ranks.end()) visit(*found, buckets_.level_of(bucket) + 1);
+      if (found != ranks.end()) visit(*found, (buckets_.level_of(bucket) + 1) * bits);
       return found != ranks.end();
     };
     // The view that empties a bucket is itself spread from here, before any refill can run.
@@ -110,7 +119,7 @@ void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visi
     }
   }
   for (const Rank rank : buckets_.home()) {
-    if (rank != self_ && host_.is_up(rank)) visit(rank, hops());
+    if (rank != self_ && is_covered(rank) && host_.is_up(rank)) visit(rank, kIdBits);
   }
 }
 

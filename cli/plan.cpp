@@ -1,0 +1,228 @@
+// `holdfast plan`: copies, memory, hops and odds of loss for a job that is yet to be submitted.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/command.h"
+#include "client/topology.h"
+#include "client/topology_hosts.h"
+#include "kademlia/digits.h"
+#include "kademlia/odds.h"
+#include "membership/context.h"
+
+namespace holdfast::cli {
+namespace {
+
+using core::Layout;
+using core::Odds;
+
+constexpr uint32_t kMaxRanks = 1'000'000;
+constexpr double kNotablyFull = 1.5;
+
+struct Question {
+  uint32_t nodes = 0;
+  uint32_t ranks_per_node = 1;
+  uint32_t nodes_per_domain = 0;
+  std::string topology;
+  std::string hosts;
+  uint32_t copies = 0;
+  double data_bytes = 0;
+  uint32_t links = core::Settings{}.link_budget;
+  bool json = false;
+};
+
+void check_size(size_t nodes, uint32_t ranks_per_node) {
+  if (nodes == 0) throw std::invalid_argument("give the job's size with --nodes or --topology");
+  if (nodes * ranks_per_node > kMaxRanks) {
+    throw std::invalid_argument(fmt::format("{} nodes of {} ranks are past the limit of {} ranks",
+                                            nodes, ranks_per_node, kMaxRanks));
+  }
+}
+
+std::vector<core::Site> sites_of(const Question& question) {
+  if (question.topology.empty()) {
+    check_size(question.nodes, question.ranks_per_node);
+    return core::uniform_sites(question.nodes, question.ranks_per_node, question.nodes_per_domain);
+  }
+  const core::Topology topology(question.topology);
+  std::vector<std::string> hosts =
+      question.hosts.empty() ? topology.hosts() : core::expand_hosts(question.hosts);
+  if (question.nodes > hosts.size()) {
+    throw std::invalid_argument(fmt::format("--nodes is {}, but {:?} lists only {} hosts",
+                                            question.nodes, question.topology, hosts.size()));
+  }
+  if (question.nodes > 0) hosts.resize(question.nodes);
+  check_size(hosts.size(), question.ranks_per_node);
+  std::vector<core::Site> sites;
+  for (const std::string& host : std::set(hosts.begin(), hosts.end())) {
+    sites.insert(sites.end(), question.ranks_per_node, {host, topology.domain_of(host)});
+  }
+  return sites;
+}
+
+void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::string>& advice) {
+  if (layout.domain_count() == layout.node_count()) {
+    if (layout.sites().front().domain.empty()) {
+      advice.emplace_back(
+          "No failure domains are known, so a lost chassis could take every copy of a key. Plan "
+          "with --nodes-per-domain or --topology, and give the job HOLDFAST_TOPOLOGY.");
+    }
+  } else if (layout.domain_count() == 1) {
+    advice.emplace_back("Losing the one domain loses everything. Spread the job over 3 or more.");
+  } else if (!odds.outvotes_domain) {
+    advice.emplace_back(
+        "With 2 domains, one cannot tell a dead half from a cut cable, and waits for `holdfast "
+        "recover`. Spread the job over 3 or more.");
+  } else if (odds.copies_after_domain_loss < core::kHoldersToServe && layout.node_count() > 3) {
+    advice.push_back(fmt::format(
+        "A lost domain leaves some keys {} copies, and they are unavailable until they have {}. "
+        "With --copies {} or more domains, they would carry on at once.",
+        odds.copies_after_domain_loss, core::kHoldersToServe,
+        layout.domain_count() == 3 ? 5 : layout.copies() + 1));
+  }
+}
+
+std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t link_budget) {
+  std::vector<std::string> advice;
+  if (layout.on_one_host()) {
+    advice.emplace_back("Losing the one host loses everything. Use 5 or more nodes.");
+  } else {
+    if (!odds.outvotes_two_nodes) {
+      advice.emplace_back("Use 5 or more nodes for the job to carry on by itself after two die.");
+    }
+    advise_on_domains(layout, odds, advice);
+  }
+  const uint32_t usual = std::min(core::default_copies(layout.node_count()), layout.node_count());
+  if (layout.copies() < usual) {
+    advice.push_back(fmt::format(
+        "With {} copies, one dead node stalls its keys or a 5% loss is likely to take data. Leave "
+        "--copies unset for {}.",
+        layout.copies(), usual));
+  }
+  if (odds.fullest_node >= kNotablyFull) {
+    advice.push_back(fmt::format(
+        "Node {:?} holds {:.1f} times its share, because the domains are uneven, and fills first. "
+        "Ask for equal numbers of nodes in each domain.",
+        layout.name_of(odds.fullest), odds.fullest_node));
+  }
+  const uint32_t usual_budget = core::Settings{}.link_budget;
+  const uint32_t usual_hops = core::Digits::choose(layout, usual_budget).hops();
+  if (core::Digits::choose(layout, link_budget).hops() > usual_hops) {
+    advice.push_back(fmt::format("With the default of {} links, routes take at most {} hop{}.",
+                                 usual_budget, usual_hops, usual_hops == 1 ? "" : "s"));
+  }
+  return advice;
+}
+
+nlohmann::ordered_json answer(const Question& question) {
+  const Layout layout(sites_of(question), question.copies);
+  const Odds odds = core::odds_of(layout);
+  const auto digits = core::Digits::choose(layout, question.links);
+  const double per_rank = question.data_bytes * layout.copies() / layout.size();
+  std::map<std::string, uint32_t> domains;
+  for (core::DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
+    if (!question.topology.empty()) domains[layout.name_of(domain)] = layout.nodes_in(domain);
+  }
+  return {{"ranks", layout.size()},
+          {"nodes", layout.on_one_host() ? 1 : layout.node_count()},
+          {"domains", layout.domain_count()},
+          {"nodes_by_domain", domains},
+          {"copies", layout.copies()},
+          {"copies_after_domain_loss", odds.copies_after_domain_loss},
+          {"replica_sets", odds.replica_sets},
+          {"bytes_per_rank", std::llround(per_rank)},
+          {"bytes_on_fullest_rank", std::llround(per_rank * odds.fullest_rank)},
+          {"fullest_node_over_mean", odds.fullest_node},
+          {"hops", digits.hops()},
+          {"routing_links", digits.links},
+          {"five_percent_of_nodes", odds.dead_nodes},
+          {"chance_of_loss", odds.loss},
+          {"chance_of_too_few", odds.too_few},
+          {"survives", core::describe_survival(layout)},
+          {"advice", advise(layout, odds, question.links)}};
+}
+
+void print_table(const nlohmann::ordered_json& plan) {
+  const auto number = [&](const char* name) { return plan.at(name).get<double>(); };
+  const auto row = [](std::string_view name, const std::string& value) {
+    fmt::print("{:<18}{}\n", name, value);
+  };
+  row("Job", fmt::format("ranks {:.0f}, nodes {:.0f}, domains {:.0f}", number("ranks"),
+                         number("nodes"), number("domains")));
+  row("Copies",
+      fmt::format("{}, in {:.0f} replica sets; {} left after losing any one domain",
+                  number("copies"), number("replica_sets"), number("copies_after_domain_loss")));
+  if (number("bytes_per_rank") > 0) {
+    constexpr double kMebibyte = 1 << 20;
+    row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest; leave room for repair",
+                                     std::ceil(number("bytes_per_rank") / kMebibyte),
+                                     std::ceil(number("bytes_on_fullest_rank") / kMebibyte)));
+  }
+  row("Hops", fmt::format("at most {}, over about {} links a rank", number("hops"),
+                          number("routing_links")));
+  row("A random 5% die",
+      fmt::format("{} of the nodes, at one instant", number("five_percent_of_nodes")));
+  row("  data lost", core::describe_chance(number("chance_of_loss")));
+  row("  wait for a copy", core::describe_chance(number("chance_of_too_few")));
+  fmt::print("\n{}\n", plan.at("survives").get<std::string>());
+  for (const auto& line : plan.at("advice")) fmt::print("Advice: {}\n", line.get<std::string>());
+}
+
+CLI::Validator size_with_unit() {
+  std::map<std::string, double> units{{"b", 1}};
+  double power = 0;
+  for (const std::string prefix : {"k", "m", "g", "t", "p"}) {
+    units[prefix + "b"] = std::pow(1000, ++power);
+    units[prefix] = units[prefix + "ib"] = std::pow(1024, power);
+  }
+  return CLI::AsNumberWithUnit(units).description("SIZE");
+}
+
+Action declare(CLI::App& app) {
+  auto question = std::make_shared<Question>();
+  const auto count = CLI::Range(1U, kMaxRanks);
+  auto* nodes = app.add_option("--nodes", question->nodes, "Nodes; with --topology, its first N")
+                    ->check(count);
+  app.add_option("--ranks-per-node", question->ranks_per_node, "Ranks on each node")
+      ->check(count)
+      ->capture_default_str();
+  auto* topology = app.add_option("--topology", question->topology, "File of hosts and domains");
+  app.add_option("--nodes-per-domain", question->nodes_per_domain, "Nodes in each chassis")
+      ->check(count)
+      ->excludes(topology);
+  app.add_option("--hosts", question->hosts, "The job's hosts in the file, such as nid[001-128]")
+      ->needs(topology)
+      ->excludes(nodes);
+  app.add_option("--copies", question->copies, "Copies of each key; by default from the job's size")
+      ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
+  app.add_option("--data", question->data_bytes, "One copy of all keys and values, such as 4TB")
+      ->transform(size_with_unit());
+  app.add_option("--links", question->links, "Link budget of a rank")
+      ->check(count)
+      ->capture_default_str();
+  app.add_flag("--json", question->json, "Print JSON");
+  return [question] {
+    if (!(question->data_bytes >= 0 && question->data_bytes <= 1e18)) {
+      throw std::invalid_argument("--data must be from 0 to 1000PB");
+    }
+    const auto plan = answer(*question);
+    if (question->json) {
+      fmt::print("{}\n", plan.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+    } else {
+      print_table(plan);
+    }
+    return 0;
+  };
+}
+
+const Command kPlan("plan", "Copies, memory and odds of loss for a job, before it is submitted",
+                    declare);
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,133 @@
+#include "kademlia/odds.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "jobs.h"
+#include "kademlia/placement.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::HasSubstr;
+
+Layout tidewater(uint32_t copies) { return {uniform_sites(2000, 8, 64), copies}; }
+
+struct Repair {
+  size_t nodes = 0;    // That receive a copy.
+  double fullest = 0;  // The fullest node afterwards, over the mean before.
+};
+
+Repair repair_after(const Layout& layout, absl::FunctionRef<bool(Rank)> survives) {
+  std::map<NodeId, uint32_t> gained;
+  for (RangeId range; range.value < layout.size(); range = range.next()) {
+    const Placement before = place(layout, range, everyone);
+    for (const Rank rank : place(layout, range, survives)) {
+      if (std::ranges::count(before, rank) == 0) ++gained[layout.node_of(rank)];
+    }
+  }
+  uint32_t most = 0;
+  for (const auto& [node, copies] : gained) most = std::max(most, copies);
+  return {gained.size(), 1 + most / (8.0 * layout.copies())};
+}
+
+TEST(Odds, OfTidewaterWithGroupedIds) {
+  struct Row {
+    uint32_t copies;
+    uint32_t most_sets;
+    double loss;
+  };
+  for (const Row row : {Row{3, 672, 0.078}, Row{4, 500, 0.0029}, Row{5, 400, 0.00011}}) {
+    const Odds odds = odds_of(tidewater(row.copies));
+    fmt::print("{} copies: {} sets, loss {:.3g}%, too few {:.3g}%, fullest node {:.2f}\n",
+               row.copies, odds.replica_sets, 100 * odds.loss, 100 * odds.too_few,
+               odds.fullest_node);
+    EXPECT_LE(odds.replica_sets, row.most_sets);
+    EXPECT_NEAR(odds.loss, row.loss, row.loss * 0.05);
+    // 2,000 nodes leave two over when dealt in threes.
+    EXPECT_LE(odds.fullest_node, row.copies == 3 ? 1.2 : 1.0);
+    EXPECT_EQ(odds.copies_after_domain_loss, row.copies - 1);
+  }
+}
+
+TEST(Odds, AgreeWithDrawingDeadNodes) {
+  // Small and uneven as well, where the formula's assumption of independence is weakest.
+  for (const Layout& layout : {tidewater(3), tidewater(5), Layout(uniform_sites(103, 4, 20), 4)}) {
+    std::set<std::set<NodeId>> sets;
+    for (RangeId range; range.value < layout.size(); range = range.next()) {
+      std::set<NodeId> nodes;
+      for (const Rank rank : place(layout, range, everyone)) nodes.insert(layout.node_of(rank));
+      sets.insert(nodes);
+    }
+    std::vector<std::vector<size_t>> sets_of(layout.node_count());
+    for (size_t index = 0; const auto& set : sets) {
+      for (const NodeId node : set) sets_of[node.value].push_back(index);
+      ++index;
+    }
+    const Odds odds = odds_of(layout);
+    constexpr int kDraws = 20'000;
+    std::mt19937 random(1);
+    double lost = 0;
+    double too_few = 0;
+    for (int draw = 0; draw < kDraws; ++draw) {
+      std::vector<uint32_t> left(sets.size(), layout.copies());
+      for (const NodeId node : random_nodes(layout, odds.dead_nodes, random)) {
+        for (const size_t set : sets_of[node.value]) --left[set];
+      }
+      lost += std::ranges::min(left) == 0 ? 1.0 / kDraws : 0;
+      too_few += std::ranges::min(left) < kHoldersToServe ? 1.0 / kDraws : 0;
+    }
+    fmt::print(
+        "{} nodes, {} copies: loss {:.3g}% (drawn {:.3g}%), too few {:.3g}% (drawn {:.3g}%)\n",
+        layout.node_count(), layout.copies(), 100 * odds.loss, 100 * lost, 100 * odds.too_few,
+        100 * too_few);
+    EXPECT_NEAR(odds.loss, lost, 0.1 * lost + 0.0005);
+    EXPECT_NEAR(odds.too_few, too_few, 0.25 * too_few);
+  }
+}
+
+TEST(Odds, RepairIsWide) {
+  const Layout layout = tidewater(5);
+  const Repair node = repair_after(layout, [&](Rank r) { return layout.node_of(r).value != 77; });
+  const Repair chassis =
+      repair_after(layout, [&](Rank r) { return layout.domain_of(r).value != 3; });
+  fmt::print("a node is rebuilt on {} nodes, a chassis on {}; the fullest grows to {:.2f}\n",
+             node.nodes, chassis.nodes, chassis.fullest);
+  EXPECT_GE(node.nodes, 27);
+  EXPECT_GE(chassis.nodes, 1200);
+  EXPECT_LE(chassis.fullest, 1.4);
+}
+
+TEST(Odds, OneShortNodeAddsFewReplicaSets) {
+  std::vector<Site> sites = uniform_sites(2000, 8, 64);
+  sites.resize(sites.size() - 5);
+  EXPECT_LE(odds_of(Layout(sites, 0)).replica_sets, 430);
+}
+
+TEST(Odds, ChooseTheCopies) {
+  EXPECT_EQ(default_copies(1), 4);
+  EXPECT_EQ(default_copies(500), 4);
+  EXPECT_EQ(default_copies(2000), 5);
+  EXPECT_EQ(default_copies(20'000), 6);
+  for (uint32_t nodes = 5; nodes < 3000; nodes += 1 + nodes / 16) {
+    EXPECT_LT(odds_of(Layout(uniform_sites(nodes, 8, 16), 0)).loss, 0.001) << nodes << " nodes";
+  }
+}
+
+TEST(Odds, AreSaidInOneLine) {
+  const auto line = [](uint32_t nodes, uint32_t per_domain) {
+    return describe_survival(Layout(uniform_sites(nodes, 8, per_domain), 0));
+  };
+  EXPECT_THAT(line(2000, 64), HasSubstr("any 4 nodes or any one domain"));
+  EXPECT_THAT(line(2000, 64), HasSubstr("1 in 8,800"));
+  EXPECT_THAT(line(16, 16), HasSubstr("but not of the domain"));
+  EXPECT_THAT(line(16, 8), HasSubstr("holdfast recover"));
+  EXPECT_THAT(line(3, 1), HasSubstr("holdfast recover"));
+  EXPECT_THAT(line(16, 0), HasSubstr("no failure domains are known"));
+  EXPECT_THAT(line(1, 0), HasSubstr("but not of the host"));
+}
+
+}  // namespace
+}  // namespace holdfast::core
