@@ -1,18 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "kademlia/router.h"
 #include "membership/context.h"
+#include "membership/view_news.h"
 
 namespace holdfast::core {
-
-// How a new view differs from the one before it.
-struct ViewNews {
-  std::vector<Rank> down;  // Newly suspended, or replaced by a restart.
-  std::vector<Rank> up;    // Newly resumed or restarted.
-};
 
 enum class LinkLoss : uint8_t {
   kBroken,   // An open connection ended, or messages were dropped from a full queue.
@@ -24,6 +20,7 @@ class Membership {
  public:
   // `on_view` runs after each change of Context::view, once the router has been told.
   Membership(Context& context, Router& router, std::function<void(const ViewNews&)> on_view);
+  ~Membership();
 
   // Called for every message that arrives, before it is handled. Fetches a newer view.
   void on_heard(Member from, Epoch epoch);
@@ -41,6 +38,10 @@ class Membership {
 
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time tick();
+
+ private:
+  class Roles;
+  std::unique_ptr<Roles> roles_;
 };
 
 }  // namespace holdfast::core

@@ -49,8 +49,6 @@ std::vector<Rank> first_seats(std::vector<Candidate> found, size_t seats) {
   return council;
 }
 
-size_t odd_at_most(size_t count) { return count % 2 == 0 && count > 0 ? count - 1 : count; }
-
 }  // namespace
 
 std::vector<Rank> seat_council(const Layout& layout, std::span<const Rank> incumbents,
@@ -58,9 +56,9 @@ std::vector<Rank> seat_council(const Layout& layout, std::span<const Rank> incum
   auto found = candidates(layout, incumbents, eligible, false);
   if (found.size() < kFewestNodes) {
     found = candidates(layout, incumbents, eligible, true);
-    return first_seats(found, odd_at_most(std::min(found.size(), kFewestNodes)));
+    return first_seats(found, std::min(found.size(), kFewestNodes));
   }
-  const size_t most = odd_at_most(std::min(found.size(), kMaxSeats));
+  const size_t most = std::min((found.size() - 1) | 1U, kMaxSeats);
   for (size_t seats = most; seats >= kFewestNodes; seats -= 2) {
     const size_t largest_share = found[seats - 1].turn + 1;
     if (seats - largest_share >= majority_of(seats)) return first_seats(found, seats);

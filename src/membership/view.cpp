@@ -30,6 +30,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   }
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
+  view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
   return view;
 }
@@ -48,6 +49,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
     require(known(range.holders), "a range has no holder or an unknown one");
   }
   auto view = std::make_shared<View>();
+  view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
   view->epoch_ = image.epoch;
   view->ranks_ = std::move(image.ranks);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kademlia/layout.h"
+#include "membership/ring.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -33,6 +34,7 @@ class View {
   [[nodiscard]] std::optional<std::vector<Change>> changes_since(Epoch since) const;
   [[nodiscard]] const Layout& layout() const { return *layout_; }
   [[nodiscard]] const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
+  [[nodiscard]] const Ring& ring() const { return *ring_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] const std::vector<Member>& council() const { return council_; }
   [[nodiscard]] Floor floor() const { return floor_; }
@@ -78,6 +80,7 @@ class View {
   [[nodiscard]] Floor span_of(std::span<const Member> members) const;
 
   std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const Ring> ring_;
   Epoch epoch_;
   std::vector<RankState> ranks_;
   std::vector<RangeState> ranges_;

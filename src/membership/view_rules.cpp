@@ -53,9 +53,10 @@ void View::apply(const Change& change) {
 std::vector<Member> View::apply_standings(const Change& change) {
   std::map<Member, bool> was_up;
   const auto set = [&](Member who, Standing standing) {
-    if (!is_current(who)) return;
+    if (!is_current(who) || state(who.rank).standing == standing) return;
     was_up.try_emplace(who, is_up(who));
     ranks_[who.rank.value].standing = standing;
+    ranks_[who.rank.value].since = epoch_;
   };
   for (const Member who : change.resumed) set(who, Standing::kUp);
   for (const Member who : change.silent) {
@@ -75,7 +76,7 @@ std::vector<Member> View::apply_standings(const Change& change) {
     set(join.replaces, Standing::kDead);
     ranks_[join.replaces.rank.value] = {.incarnation = join.replaces.incarnation.next(),
                                         .address = join.address,
-                                        .nonce = join.nonce};
+                                        .nonce = join.nonce, .since = epoch_};
   }
   if (!was_up.empty()) index_suspended();
 

@@ -1,15 +1,154 @@
 #pragma once
 
 #include <variant>
+#include <vector>
 
 #include "wire/view_image.h"
 
 namespace holdfast::core {
 
+// Failure detection. A `stamp` is a reading of the asker's clock, which the answer repeats, so
+// that an answer that was delayed is not taken for a fresh one.
+
 struct Heartbeat {
+  Address address;      // The sender's, so that it can be told if a restart has replaced it.
+  uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
+  HOLDFAST_FIELDS(address, started)
+};
+
+struct Probe {
+  uint64_t stamp = 0;
+  HOLDFAST_FIELDS(stamp)
+};
+
+struct ProbeAnswer {
+  uint64_t stamp = 0;
+  HOLDFAST_FIELDS(stamp)
+};
+
+struct AskWitness {
+  Member suspect;
+  uint64_t stamp = 0;
+  bool hears_nobody = false;  // The fault may be the asker's own.
+  HOLDFAST_FIELDS(suspect, stamp, hears_nobody)
+};
+
+enum class Finding : uint8_t { kAnswers, kSilent, kRefuses, kLast = kRefuses };
+
+struct Testimony {
+  Member suspect;
+  uint64_t stamp = 0;
+  Finding finding = Finding::kAnswers;
+  HOLDFAST_FIELDS(suspect, stamp, finding)
+};
+
+// Requests to the council. An `epoch` is the view in which the request arose.
+
+struct Accusation {
+  Member suspect;
+  bool dead = false;
+  Member accuser;
+  Epoch epoch;
+  HOLDFAST_FIELDS(suspect, dead, accuser, epoch)
+};
+
+struct Comeback {
+  Member member;
+  Epoch epoch;
+  HOLDFAST_FIELDS(member, epoch)
+};
+
+struct Requests {
+  std::vector<Accusation> accusations;
+  std::vector<Comeback> comebacks;
+  std::vector<Member> finished;
+  std::vector<Join> joins;
+  std::vector<Promotion> promotions;
+  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions)
+};
+
+// Travels hop by hop to one seat of the council. A hop merges those for the same seat.
+struct Petition {
+  Rank seat;
+  uint8_t hops = 0;
+  Epoch epoch;  // No request in it arose in a later view.
+  Requests requests;
+  HOLDFAST_FIELDS(seat, hops, epoch, requests)
+};
+
+// Single-decree Paxos on the successor of the view whose epoch is on the envelope.
+
+struct Ballot {
+  uint32_t round = 0;  // From 1.
+  Member proposer;
+  auto operator<=>(const Ballot&) const = default;
+  HOLDFAST_FIELDS(round, proposer)
+};
+
+struct Prepare {
+  Ballot ballot;
+  HOLDFAST_FIELDS(ballot)
+};
+
+struct Promise {
+  Ballot ballot;
+  Ballot accepted;  // Round 0 if the voter has accepted nothing.
+  Change change;
+  HOLDFAST_FIELDS(ballot, accepted, change)
+};
+
+struct Accept {
+  Ballot ballot;
+  Change change;
+  std::vector<Rank> excluded;  // Declared dead by a recovery that goes over the council's head.
+  HOLDFAST_FIELDS(ballot, change, excluded)
+};
+
+struct Accepted {
+  Ballot ballot;
+  HOLDFAST_FIELDS(ballot)
+};
+
+struct Outbid {
+  Ballot by;
+  HOLDFAST_FIELDS(by)
+};
+
+// The spread of views.
+
+struct Decided {
+  Epoch epoch;  // Of the view that `change` makes.
+  Change change;
+  uint32_t level = 0;  // For Router::spread.
+  HOLDFAST_FIELDS(epoch, change, level)
+};
+
+// Says nothing but the epoch on its envelope.
+struct Nudge {
   HOLDFAST_FIELDS()
 };
 
-using MembershipMessage = std::variant<Heartbeat>;
+// Asks for everything after the epoch on its envelope.
+struct FetchView {
+  HOLDFAST_FIELDS()
+};
+
+// Leads to the view whose epoch is on the envelope: the last changes, or else a whole image,
+// which leaves out the sites.
+struct ViewUpdate {
+  std::vector<Change> changes;
+  std::vector<ViewImage> image;  // At most one.
+  HOLDFAST_FIELDS(changes, image)
+};
+
+// The job has closed, and the sender knows it.
+struct Farewell {
+  bool is_answer = false;
+  HOLDFAST_FIELDS(is_answer)
+};
+
+using MembershipMessage =
+    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Prepare, Promise,
+                 Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate, Farewell>;
 
 }  // namespace holdfast::core

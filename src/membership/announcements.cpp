@@ -1,0 +1,119 @@
+#include "membership/announcements.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMostNamed = 8;
+
+std::string counted(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::vector<Rank> ranks_in(std::span<const Member> members) {
+  std::vector<Rank> ranks;
+  for (const Member who : members) ranks.push_back(who.rank);
+  return ranks;
+}
+
+std::string describe_outage(const View& view, Outage outage) {
+  const uint32_t ranges = view.layout().size();
+  if (outage.lost > 0) {
+    return fmt::format(
+        "{} of {} ranges lost every copy: restart the job from a snapshot, or run `holdfast "
+        "recover --reset-lost` to carry on without their keys",
+        outage.lost, ranges);
+  }
+  if (outage.unavailable == 0) return "every range serves again";
+  return fmt::format(
+      "{} of {} ranges are unavailable until they are copied or their ranks return; if that "
+      "lasts and the nodes are gone for good, run `holdfast recover --dead NODE...`",
+      outage.unavailable, ranges);
+}
+
+}  // namespace
+
+std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
+  std::map<DomainId, std::map<NodeId, std::set<Rank>>> grouped;
+  for (const Rank rank : ranks) grouped[layout.domain_of(rank)][layout.node_of(rank)].insert(rank);
+  const auto whole = [&](const auto& node) {
+    return node.second.size() == layout.ranks_of(node.first).size();
+  };
+  std::vector<std::string> names;
+  for (const auto& [domain, nodes] : grouped) {
+    if (nodes.size() > 1 && nodes.size() == layout.nodes_in(domain).size() &&
+        std::ranges::all_of(nodes, whole)) {
+      names.push_back(fmt::format("domain {} ({} nodes)", layout.name_of(domain), nodes.size()));
+      continue;
+    }
+    for (const auto& node : nodes) {
+      const std::string& name = layout.name_of(node.first);
+      const bool own_domain = layout.name_of(domain) == name;
+      const std::string place = own_domain ? name : name + " in " + layout.name_of(domain);
+      std::vector<uint32_t> numbers;
+      for (const Rank rank : node.second) numbers.push_back(rank.value);
+      names.push_back(whole(node) ? "node " + place
+                                  : fmt::format("rank{} {} on {}", numbers.size() > 1 ? "s" : "",
+                                                fmt::join(numbers, ","), place));
+    }
+  }
+  if (names.size() > kMostNamed) {
+    names.resize(kMostNamed);
+    names.push_back(fmt::format("and more ({} in all)", counted(ranks.size(), "rank")));
+  }
+  std::string text = fmt::format("{}", fmt::join(names, ", "));
+  // Names come from the user, and must not forge log lines or drive a terminal.
+  std::ranges::replace_if(
+      text, [](unsigned char byte) { return byte < ' ' || byte == '\x7f'; }, '?');
+  return text;
+}
+
+Outage outage_of(const View& view) {
+  Outage outage;
+  for (uint32_t index = 0; index < view.layout().size(); ++index) {
+    if (view.serves({index})) continue;
+    ++outage.unavailable;
+    if (view.is_lost({index})) ++outage.lost;
+  }
+  return outage;
+}
+
+std::string describe_change(const Change& change, Outage before, const View& view) {
+  std::vector<std::string> parts;
+  const auto add = [&](std::string_view what, std::span<const Rank> ranks) {
+    if (ranks.empty()) return;
+    parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
+  };
+  add("silent, so suspended", ranks_in(change.silent));
+  add("dead", ranks_in(change.dead));
+  add("back", ranks_in(change.resumed));
+  std::vector<Rank> restarted;
+  restarted.reserve(change.joins.size());
+  for (const Join& join : change.joins) restarted.push_back(join.replaces.rank);
+  add("restarted empty", restarted);
+  for (const Recovery& recovery : change.recoveries) {
+    add("declared dead by the user", recovery.dead);
+    if (recovery.reset_lost) parts.emplace_back("lost ranges were reset and are empty");
+  }
+  const Outage after = outage_of(view);
+  const bool ended = before.unavailable > 0 && after.unavailable == 0;
+  if (ended || (after.unavailable > 0 && after != before && !parts.empty())) {
+    parts.push_back(describe_outage(view, after));
+  }
+  if (parts.empty()) return {};
+  return fmt::format("view {}: {}", view.epoch().value, fmt::join(parts, "; "));
+}
+
+std::string describe_deadlock(const View& view, std::span<const Member> unanswered) {
+  return fmt::format(
+      "view {}: no failure can be acted on, because {} of the council's {} do not answer: {}; if "
+      "their nodes are gone for good, run `holdfast recover --dead NODE...`",
+      view.epoch().value, unanswered.size(), counted(view.council().size(), "seat"),
+      describe_ranks(view.layout(), ranks_in(unanswered)));
+}
+
+}  // namespace holdfast::core

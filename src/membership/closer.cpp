@@ -1,0 +1,97 @@
+#include "membership/closer.h"
+
+#include "membership/petitions.h"
+#include "membership/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kFarewellWait = milliseconds(250);
+constexpr uint32_t kMaxNeighboursTried = 6;
+constexpr uint32_t kMaxSilentTold = 16;
+constexpr size_t kMaxKnowing = 64;
+constexpr size_t kMaxPending = 1024;
+
+}  // namespace
+
+void Closer::on_call(CallId id, Duration timeout) {
+  if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  pending_.push_back({id, context_.now + std::min<Duration>(timeout, std::chrono::years(100))});
+  if (!job_closed()) petitions_.request({.finished = {context_.self}});
+}
+
+void Closer::on_farewell(Member from, const Farewell& farewell) {
+  told_at_ = std::min(told_at_, context_.now);
+  if (knowing_.size() < kMaxKnowing) knowing_.push_back(from);
+  if (!farewell.is_answer) context_.send(from, Farewell{.is_answer = true});
+}
+
+void Closer::on_link_lost(Member peer) {
+  for (Walk& walk : walks_) {
+    if (walk.awaited == peer) walk.give_up_at = std::min(walk.give_up_at, context_.now);
+  }
+}
+
+void Closer::end_all(Status status) {
+  for (const Pending& pending : std::exchange(pending_, {})) {
+    context_.host.complete(pending.id, {status});
+  }
+}
+
+void Closer::advance(Walk& walk, bool forward) {
+  const View& view = *context_.view;
+  while (!walk.done) {
+    if (walk.tried > 0 && std::ranges::count(knowing_, walk.awaited) > 0) break;
+    if (context_.now < walk.give_up_at) return;
+    if (walk.tried == kMaxNeighboursTried || ++walk.steps >= view.layout().size()) break;
+    const Rank self = context_.self.rank;
+    const Member next = view.member(forward ? view.ring().after(self, walk.steps)
+                                            : view.ring().before(self, walk.steps));
+    // A paused rank finds this in its socket when it wakes, however long the others are gone.
+    if (view.is_up(next) || (!view.is_dead(next) && walk.steps <= kMaxSilentTold)) {
+      context_.send(next, Farewell{});
+    }
+    if (!view.is_up(next)) continue;
+    if (walk.tried++ > 0) context_.count("farewell_passed_on");
+    walk.awaited = next;
+    walk.give_up_at = context_.now + kFarewellWait;
+  }
+  walk.done = true;
+}
+
+// With one of two ranks dead, no view can say so, and nobody is left to serve.
+bool Closer::is_sole_survivor() const {
+  const View& view = *context_.view;
+  return view.layout().size() == 2 &&
+         petitions_.accuses_of_death(view.member({1 - context_.self.rank.value}));
+}
+
+Time Closer::tick() {
+  const Time now = context_.now;
+  Time next = kNever;
+  if (job_closed()) {
+    advance(walks_[0], true);
+    advance(walks_[1], false);
+    for (const Walk& walk : walks_) {
+      if (!walk.done) next = std::min(next, walk.give_up_at);
+    }
+    // Others may depend on this rank to pass the view down the buckets, which is the fast way.
+    if (!context_.view->closing() && now < told_at_ + kFarewellWait) {
+      next = std::min(next, told_at_ + kFarewellWait);
+    }
+    if (next == kNever) end_all(Status::kOk);
+  } else if (!pending_.empty() && is_sole_survivor()) {
+    end_all(Status::kOk);
+  }
+  std::erase_if(pending_, [&](const Pending& pending) {
+    if (now < pending.deadline) {
+      next = std::min(next, pending.deadline);
+      return false;
+    }
+    context_.host.complete(pending.id, {job_closed() ? Status::kOk : Status::kTimeout});
+    return true;
+  });
+  return next;
+}
+
+}  // namespace holdfast::core

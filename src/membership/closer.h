@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+class Petitions;
+
+// Serves Op::kClose. A process exits as soon as the call returns, so before that it makes sure
+// that its neighbours on the ring know of the closing view. Around the ring, everyone then does.
+class Closer {
+ public:
+  Closer(Context& context, Petitions& petitions) : context_(context), petitions_(petitions) {}
+
+  void on_call(CallId id, Duration timeout);
+  void on_farewell(Member from, const Farewell& farewell);
+  void on_link_lost(Member peer);
+  void end_all(Status status);
+  Time tick();
+
+  // Whether the job is known to have closed, from a view or from a neighbour.
+  [[nodiscard]] bool job_closed() const { return context_.view->closing() || told_at_ != kNever; }
+
+ private:
+  struct Pending {
+    CallId id;
+    Time deadline;
+  };
+  // Walks one way round the ring, until a rank that is up has answered.
+  struct Walk {
+    uint32_t steps = 0;
+    uint32_t tried = 0;
+    Member awaited;
+    Time give_up_at = Time::min();
+    bool done = false;
+  };
+
+  void advance(Walk& walk, bool forward);
+  [[nodiscard]] bool is_sole_survivor() const;
+
+  Context& context_;
+  Petitions& petitions_;
+  std::vector<Pending> pending_;
+  std::array<Walk, 2> walks_;
+  std::vector<Member> knowing_;
+  Time told_at_ = kNever;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+class Petitions;
+
+// Asks for a suspended rank to be taken back. One that keeps being suspended stays out longer each
+// time, since every return costs its ranges another stall; but not if a range needs it to serve.
+class Comebacks {
+ public:
+  Comebacks(Context& context, Petitions& petitions) : context_(context), petitions_(petitions) {}
+
+  void on_view();
+  Time tick();
+
+ private:
+  [[nodiscard]] bool is_needed() const;
+
+  Context& context_;
+  Petitions& petitions_;
+  Epoch suspension_;  // The view that began the latest one.
+  uint32_t strikes_ = 0;
+  Time strikes_lapse_;
+  Time ask_at_ = kNever;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,100 @@
+#include "membership/council.h"
+
+#include "membership/announcements.h"
+#include "membership/requests.h"
+#include "membership/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+// Reports of one failure arrive within a few milliseconds if its ports refuse connections, and
+// over a heartbeat period if it is silent. Each gap is the least time between two such views.
+constexpr Duration kGather = milliseconds(3);
+constexpr Duration kGapAfterRefusal = milliseconds(10);
+constexpr Duration kGapAfterSilence = milliseconds(40);
+// Every view costs every rank a message, so what can wait waits longer in a larger job.
+constexpr Duration kLazyWait = milliseconds(10);
+constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
+constexpr Duration kLongestLazyWait = milliseconds(400);
+// Accusers repeat themselves for as long as they are right.
+constexpr Duration kAccusationLife = milliseconds(400);
+constexpr Duration kDeadlock = seconds(5);
+
+}  // namespace
+
+void Council::on_requests(Requests&& requests, Epoch epoch) {
+  const View& view = *context_.view;
+  if (epoch <= view.epoch()) prune(requests, view);
+  if (is_empty(requests)) return;
+  if (agenda_.accusations.empty()) accusations_expire_ = context_.now + kAccusationLife;
+  due_ = std::min(due_, due_for(requests));
+  agenda_epoch_ = std::max(agenda_epoch_, epoch);
+  merge(agenda_, std::move(requests), view.layout());
+}
+
+Time Council::due_for(const Requests& requests) const {
+  const Time now = context_.now;
+  const View& view = *context_.view;
+  if (is_empty(requests)) return kNever;
+  if (!is_urgent(requests, view)) {
+    return now + std::min(kLazyWait + kLazyWaitPerRank * view.layout().size(), kLongestLazyWait);
+  }
+  const bool only_silence = requests.joins.empty() && requests.promotions.empty() &&
+                            std::ranges::none_of(requests.accusations, &Accusation::dead);
+  const Duration gap = only_silence ? kGapAfterSilence : kGapAfterRefusal;
+  return std::max(now + kGather, standings_changed_ + gap);
+}
+
+void Council::on_view(bool standings_changed) {
+  const View& view = *context_.view;
+  if (standings_changed) standings_changed_ = context_.now;
+  deadlock_reported_ = false;
+  if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
+  accusations_expire_ = context_.now + kAccusationLife;
+  due_ = due_for(agenda_);
+}
+
+Time Council::tick() {
+  const View& view = *context_.view;
+  if (!proposer_.idle()) {
+    if (proposer_.waited() >= kDeadlock) report_deadlock();
+    return kNever;
+  }
+  if (context_.now < due_ && !steward_.has_business()) return due_;
+  due_ = kNever;
+  const bool seated = std::ranges::count(view.council(), context_.self) > 0;
+  if (!seated) {
+    if (view.epoch() >= agenda_epoch_) agenda_ = {};
+  } else {
+    proposer_.propose(council_electorate(view), [this] { return draft(); });
+  }
+  return kNever;
+}
+
+std::optional<Change> Council::draft() {
+  const View& view = *context_.view;
+  if (context_.now >= accusations_expire_ && !agenda_.accusations.empty()) {
+    context_.count("accusations_expired");
+    agenda_.accusations.clear();
+  }
+  // A quorum is still in this view, so a request from a later one is rare, and will be repeated.
+  agenda_epoch_ = view.epoch();
+  prune(agenda_, view);
+  Change change = change_for(agenda_, view);
+  steward_.add_business(change);
+  if (change == Change{}) return std::nullopt;
+  return change;
+}
+
+// Petitions reach every seat in turn. Of those that can hear each other, the lowest speaks.
+void Council::report_deadlock() {
+  if (std::exchange(deadlock_reported_, true)) return;
+  context_.count("council_without_majority");
+  const std::vector<Member> missing = proposer_.unanswered();
+  const bool lowest = std::ranges::none_of(context_.view->council(), [&](Member seat) {
+    return seat < context_.self && std::ranges::count(missing, seat) == 0;
+  });
+  if (lowest) context_.host.log(describe_deadlock(*context_.view, missing));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "membership/proposer.h"
+#include "membership/steward.h"
+
+namespace holdfast::core {
+
+// A seat's agenda: gathers the requests that reach it, and proposes them in batches.
+class Council {
+ public:
+  Council(Context& context, Proposer& proposer, const Steward& steward)
+      : context_(context), proposer_(proposer), steward_(steward) {}
+
+  // `epoch` is the latest view that any of the requests arose in.
+  void on_requests(Requests&& requests, Epoch epoch);
+  void on_view(bool standings_changed);
+  void listen_afresh() { agenda_.accusations.clear(); }
+  // Must not run while a recovery has the proposer.
+  Time tick();
+
+ private:
+  [[nodiscard]] Time due_for(const Requests& requests) const;
+  std::optional<Change> draft();
+  void report_deadlock();
+
+  Context& context_;
+  Proposer& proposer_;
+  const Steward& steward_;
+  Requests agenda_;
+  Epoch agenda_epoch_;
+  Time due_ = kNever;
+  Time accusations_expire_ = kNever;
+  Time standings_changed_ = Time::min();
+  bool deadlock_reported_ = false;
+};
+
+}  // namespace holdfast::core

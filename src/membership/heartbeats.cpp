@@ -1,0 +1,129 @@
+#include "membership/heartbeats.h"
+
+#include "membership/inquiries.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kLaunchGrace = seconds(10);
+// A restarted process is up in the view before it has received that view and built its tables.
+constexpr Duration kRestartGrace = seconds(1);
+constexpr Duration kLookPeriod = seconds(1);
+constexpr Duration kDeafAfter = milliseconds(600);
+constexpr size_t kMaxSilentWatched = 16;
+constexpr uint32_t kMaxStarted = UINT8_MAX;
+
+}  // namespace
+
+Heartbeats::Heartbeats(Context& context, const Patience& patience, Inquiries& inquiries)
+    : context_(context),
+      patience_(patience),
+      inquiries_(inquiries),
+      epoch_(context.view->epoch()),
+      opened_(context.now),
+      last_heard_(context.now),
+      next_beat_(context.now),
+      next_look_(context.now + kLookPeriod),
+      started_(context.self.incarnation.value > 0 ? kMaxStarted : 0) {
+  on_view();
+}
+
+void Heartbeats::on_heard(Member from) {
+  last_heard_ = context_.now;
+  for (Watch& watch : watches_) {
+    if (watch.who == from) watch.expected = context_.now + kHeartbeatPeriod;
+  }
+}
+
+void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
+  if (started_ == kMaxStarted || !watches(from)) return;
+  const View& view = *context_.view;
+  const uint32_t steps = view.ring().steps(from.rank, context_.self.rank);
+  for (uint32_t between = started_ + 1U; between < steps; ++between) {
+    if (view.is_up(view.ring().before(context_.self.rank, between))) return;
+  }
+  started_ = std::max<uint32_t>(started_, std::min(steps + heartbeat.started, kMaxStarted));
+}
+
+void Heartbeats::on_view() {
+  const View& view = *context_.view;
+  const Rank self = context_.self.rank;
+  watchers_ = watchers_of(view, self);
+
+  const std::vector<Watch> before = std::exchange(watches_, {});
+  silent_.clear();
+  const Epoch previous = std::exchange(epoch_, view.epoch());
+  if (!view.is_up(self)) return;
+  for (const Member who : watched_by(view, self)) {
+    const bool restarted = who.incarnation.value > 0 && view.state(who.rank).since > previous;
+    const auto known = std::ranges::find(before, who, &Watch::who);
+    const Time expected = context_.now + (restarted ? kRestartGrace : kHeartbeatPeriod);
+    watches_.push_back(known != before.end() ? *known : Watch{who, expected});
+  }
+  for (uint32_t steps = 1; silent_.size() < kMaxSilentWatched; ++steps) {
+    const Rank rank = view.ring().before(self, steps);
+    if (view.is_up(rank)) break;
+    if (view.state(rank).standing == Standing::kSilent) silent_.push_back(view.member(rank));
+  }
+}
+
+void Heartbeats::listen_afresh() {
+  last_heard_ = context_.now;
+  for (Watch& watch : watches_) {
+    watch.expected = std::max(watch.expected, context_.now + kHeartbeatPeriod);
+  }
+}
+
+void Heartbeats::beat() {
+  for (const Member watcher : watchers_) send_heartbeat(watcher);
+  next_beat_ = context_.now + kHeartbeatPeriod;
+}
+
+void Heartbeats::send_heartbeat(Member to) {
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_});
+}
+
+Time Heartbeats::tick() {
+  const Time now = context_.now;
+  if (context_.layout().size() == 1) return kNever;
+  if (now >= next_beat_) {
+    beat();
+    if (now >= next_look_) look_around();
+  }
+  Time next = next_beat_;
+  const Duration overdue = patience_.stretch(kOverdue);
+  for (Watch& watch : watches_) {
+    if (now >= watch.expected + overdue) {
+      watch.expected = now + kHeartbeatPeriod;
+      if (!may_be_starting(watch.who)) inquiries_.open(watch.who, Doubt::kOverdue);
+    }
+    next = std::min(next, watch.expected + overdue);
+  }
+  return next;
+}
+
+void Heartbeats::look_around() {
+  next_look_ = context_.now + kLookPeriod;
+  for (const Member who : silent_) context_.send(who, Probe{stamp_of(context_.now)});
+  // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to
+  // bring it up to date.
+  if (hears_nobody()) {
+    const Rank anyone{static_cast<uint32_t>(context_.random() % context_.layout().size())};
+    send_heartbeat(context_.view->member(anyone));
+  }
+}
+
+bool Heartbeats::watches(Member who) const {
+  return std::ranges::find(watches_, who, &Watch::who) != watches_.end() ||
+         std::ranges::find(silent_, who) != silent_.end();
+}
+
+bool Heartbeats::may_be_starting(Member who) const {
+  const View& view = *context_.view;
+  return context_.now < opened_ + kLaunchGrace && view.state(who.rank).since == Epoch{} &&
+         view.ring().steps(who.rank, context_.self.rank) > started_;
+}
+
+bool Heartbeats::hears_nobody() const { return context_.now - last_heard_ > kDeafAfter; }
+
+}  // namespace holdfast::core

@@ -1,0 +1,63 @@
+#include "membership/joins.h"
+
+#include "membership/petitions.h"
+#include "membership/recoveries.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxPending = 1024;
+
+}  // namespace
+
+void Joins::on_call(CallId id, const Call& call) {
+  const std::optional<Join> join = decode_value<Join>(call.value);
+  if (!join || join->replaces.rank.value >= context_.layout().size()) {
+    return context_.host.complete(id, {Status::kInvalid});
+  }
+  if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
+  petitions_.request({.joins = {*join}});
+  on_view();
+  // Either half of a council of two is needed for a majority, even to replace that very half.
+  const auto& council = context_.view->council();
+  if (council.size() == 2 && std::ranges::count(council, join->replaces) > 0 &&
+      context_.view->is_current(join->replaces)) {
+    recoveries_.force_join(*join);
+  }
+}
+
+void Joins::on_view() {
+  const View& view = *context_.view;
+  Value image;
+  std::erase_if(pending_, [&](const Pending& pending) {
+    const Join& join = pending.join;
+    const RankState& state = view.state(join.replaces.rank);
+    if (state.incarnation <= join.replaces.incarnation) return false;
+    const bool granted = state.nonce == join.nonce && state.address == join.address;
+    if (image.bytes().empty()) image = encode_value(view.image());
+    context_.count(granted ? "join_granted" : "join_superseded");
+    context_.host.complete(pending.id,
+                           {.status = granted ? Status::kOk : Status::kConflict, .value = image});
+    return true;
+  });
+}
+
+void Joins::end_all(Status status) {
+  for (const Pending& pending : std::exchange(pending_, {})) {
+    context_.host.complete(pending.id, {status});
+  }
+}
+
+Time Joins::tick() {
+  while (!pending_.empty() && context_.now >= pending_.front().deadline) {
+    const Pending late = pending_.front();
+    pending_.erase(pending_.begin());
+    if (std::ranges::count(pending_, late.join, &Pending::join) == 0) petitions_.withdraw(late.join);
+    context_.host.complete(late.id, {Status::kUnavailable});
+  }
+  return pending_.empty() ? kNever : pending_.front().deadline;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,264 @@
+#include "membership/membership.h"
+
+#include "membership/closer.h"
+#include "membership/comebacks.h"
+#include "membership/council.h"
+#include "membership/heartbeats.h"
+#include "membership/inquiries.h"
+#include "membership/joins.h"
+#include "membership/petitions.h"
+#include "membership/recoveries.h"
+#include "membership/spread.h"
+#include "membership/witness.h"
+
+namespace holdfast::core {
+
+// Wires the roles together, and hands each event to those that it concerns.
+class Membership::Roles {
+  friend class Membership;
+
+ public:
+  Roles(Context& context, Router& router, std::function<void(const ViewNews&)> on_view)
+      : context_(context),
+        tell_owner_(std::move(on_view)),
+        spread_(context, router, [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
+        proposer_(context, acceptor_, [this](const Change& change) { spread_.decide(change); }),
+        petitions_(context, router, council_) {}
+
+ private:
+  struct EarlyBallot {
+    Member from;
+    Epoch epoch;
+    MembershipMessage message;
+  };
+
+  [[nodiscard]] bool replaced() const { return !context_.view->is_current(context_.self); }
+  [[nodiscard]] bool active() const { return !replaced() && !closer_.job_closed(); }
+
+  void adopt(const ViewNews& news, bool standings_changed) {
+    changed_ = true;
+    acceptor_.on_view();
+    proposer_.on_view();
+    if (!news.down.empty()) patience_.on_suspensions();
+    if (!replaced()) {
+      if (standings_changed) heartbeats_.on_view();
+      inquiries_.on_view();
+      comebacks_.on_view();
+      petitions_.on_view();
+      steward_.on_view(standings_changed);
+      council_.on_view(standings_changed);
+    }
+    recoveries_.on_view();
+    joins_.on_view();
+    tell_owner_(news);
+    if (early_ && early_->epoch <= context_.view->epoch()) {
+      EarlyBallot ballot = *std::exchange(early_, std::nullopt);
+      dispatch(ballot.from, ballot.epoch, std::move(ballot.message));
+    }
+  }
+
+  void dispatch(Member from, Epoch epoch, MembershipMessage&& message) {
+    if (replaced() || from.rank.value >= context_.layout().size()) return;
+    std::visit([&](auto& body) { handle(from, epoch, std::move(body)); }, message);
+  }
+
+  void handle(Member from, Epoch epoch, Heartbeat&& heartbeat) {
+    if (from.incarnation < context_.view->state(from.rank).incarnation) {
+      context_.count("replaced_process_told");
+      return spread_.update(from, heartbeat.address, epoch);
+    }
+    heartbeats_.on_heartbeat(from, heartbeat);
+    spread_.inform(from, epoch);
+  }
+
+  void handle(Member from, Epoch /*epoch*/, Probe&& probe) {
+    context_.send(from, ProbeAnswer{probe.stamp});
+  }
+
+  void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
+    const Time sent = time_of(answer.stamp);
+    inquiries_.on_probe_answer(from, sent);
+    witness_.on_probe_answer(from, sent);
+    steward_.on_probe_answer(from, sent);
+    recoveries_.on_probe_answer(from, sent);
+  }
+
+  void handle(Member from, Epoch epoch, AskWitness&& ask) {
+    if (!active() || !context_.view->is_up(from)) return spread_.inform(from, epoch);
+    witness_.on_ask(from, ask);
+    if (ask.hears_nobody) inquiries_.open(from, Doubt::kDeaf);
+  }
+
+  void handle(Member /*from*/, Epoch /*epoch*/, Testimony&& testimony) {
+    inquiries_.on_testimony(testimony);
+  }
+
+  void handle(Member from, Epoch epoch, Petition&& petition) {
+    spread_.inform(from, epoch);
+    if (active()) petitions_.on_petition(std::move(petition));
+  }
+
+  template <class Ask>
+  requires std::same_as<Ask, Prepare> || std::same_as<Ask, Accept>
+  void handle(Member from, Epoch epoch, Ask&& ask) {
+    const View& view = *context_.view;
+    if (epoch > view.epoch()) {
+      early_ = {from, epoch, std::forward<Ask>(ask)};
+    } else if (epoch < view.epoch()) {
+      context_.count("ballot_for_decided_view");
+      spread_.inform(from, epoch);
+    } else if (!acceptor_.excludes(from.rank)) {
+      context_.send(from, acceptor_.answer(ask));
+    }
+  }
+
+  template <class Vote>
+  requires std::same_as<Vote, Promise> || std::same_as<Vote, Accepted> || std::same_as<Vote, Outbid>
+  void handle(Member from, Epoch epoch, Vote&& vote) {
+    if (epoch == context_.view->epoch()) proposer_.on_vote(from, std::forward<Vote>(vote));
+  }
+
+  void handle(Member from, Epoch /*epoch*/, Decided&& decided) {
+    if (trusts(from)) spread_.on_decided(from, std::move(decided));
+  }
+
+  void handle(Member /*from*/, Epoch /*epoch*/, Nudge&& /*nudge*/) {}
+
+  void handle(Member from, Epoch epoch, FetchView&& /*fetch*/) {
+    const View& view = *context_.view;
+    if (view.is_current(from)) spread_.update(from, view.state(from.rank).address, epoch);
+  }
+
+  void handle(Member from, Epoch epoch, ViewUpdate&& update) {
+    // A view that had to be fetched has probably missed the next rank too.
+    if (trusts(from) && spread_.on_update(epoch, std::move(update)) && active()) heartbeats_.beat();
+  }
+
+  void handle(Member from, Epoch /*epoch*/, Farewell&& farewell) {
+    closer_.on_farewell(from, farewell);
+  }
+
+  [[nodiscard]] bool trusts(Member from) const { return !acceptor_.excludes(from.rank); }
+
+  void notice_own_absence() {
+    if (due_ == kNever || context_.now <= due_) return;
+    if (!patience_.note_lateness(context_.now - due_)) return;
+    context_.count("listened_afresh");
+    heartbeats_.listen_afresh();
+    inquiries_.listen_afresh();
+    witness_.listen_afresh();
+    council_.listen_afresh();
+    recoveries_.listen_afresh();
+  }
+
+  Time tick() {
+    if (!changed_ && context_.now < due_) return due_;
+    notice_own_absence();
+    // Deciding a view gives every role more to do.
+    do {
+      changed_ = false;
+      due_ = replaced() ? kNever : std::min(spread_.tick(), active() ? tick_roles() : kNever);
+    } while (changed_);
+    if (!active()) {
+      joins_.end_all(Status::kClosed);
+      recoveries_.end_all(Status::kClosed);
+    }
+    if (replaced()) {
+      closer_.end_all(Status::kClosed);
+      return due_;
+    }
+    return due_ = std::min(due_, closer_.tick());
+  }
+
+  // In this order, each role's output reaches the next within the same tick.
+  Time tick_roles() {
+    const Time next = std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(),
+                                comebacks_.tick(), joins_.tick(), petitions_.tick(),
+                                steward_.tick(), recoveries_.tick()});
+    return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
+  }
+
+  Context& context_;
+  std::function<void(const ViewNews&)> tell_owner_;
+  Spread spread_;
+  Acceptor acceptor_;
+  Proposer proposer_;
+  Steward steward_{context_};
+  Council council_{context_, proposer_, steward_};
+  Petitions petitions_;
+  Patience patience_{context_};
+  Heartbeats heartbeats_{context_, patience_, inquiries_};
+  Inquiries inquiries_{context_, patience_, heartbeats_, petitions_};
+  Witness witness_{context_, patience_};
+  Comebacks comebacks_{context_, petitions_};
+  Recoveries recoveries_{context_, proposer_};
+  Joins joins_{context_, petitions_, recoveries_};
+  Closer closer_{context_, petitions_};
+  std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
+  Time due_ = kNever;
+  bool changed_ = true;
+};
+
+Membership::Membership(Context& context, Router& router,
+                       std::function<void(const ViewNews&)> on_view)
+    : roles_(std::make_unique<Roles>(context, router, std::move(on_view))) {
+  roles_->comebacks_.on_view();
+}
+
+Membership::~Membership() = default;
+
+void Membership::on_heard(Member from, Epoch epoch) {
+  Roles& roles = *roles_;
+  roles.heartbeats_.on_heard(from);
+  roles.inquiries_.on_heard(from);
+  if (epoch > roles.context_.view->epoch()) {
+    roles.spread_.want(from, epoch);
+    roles.changed_ = true;
+  }
+}
+
+void Membership::on_message(Member from, Epoch epoch, MembershipMessage&& message) {
+  roles_->changed_ = true;
+  roles_->dispatch(from, epoch, std::move(message));
+}
+
+void Membership::on_link_lost(Member peer, LinkLoss loss) {
+  Roles& roles = *roles_;
+  roles.changed_ = true;
+  roles.closer_.on_link_lost(peer);
+  if (!roles.active() || !roles.context_.view->is_current(peer)) return;
+  roles.petitions_.on_link_lost(peer.rank);
+  if (loss == LinkLoss::kRefused) {
+    roles.inquiries_.on_refused(peer);
+    roles.witness_.on_refused(peer);
+  } else {
+    roles.inquiries_.on_broken(peer);
+    roles.witness_.on_broken(peer);
+  }
+}
+
+void Membership::on_call(CallId id, Call&& call) {
+  Roles& roles = *roles_;
+  roles.changed_ = true;
+  if (call.op == Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call.timeout);
+  if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
+  if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
+  if (call.op == Op::kRecover) return roles.recoveries_.on_call(id, call);
+  roles.context_.host.complete(id, {Status::kInvalid});
+}
+
+void Membership::promote(Promotion promotion) {
+  roles_->changed_ = true;
+  roles_->petitions_.request({.promotions = {std::move(promotion)}});
+}
+
+void Membership::complain(Member follower) {
+  roles_->changed_ = true;
+  roles_->inquiries_.open(follower, Doubt::kBlocks);
+}
+
+void Membership::inform(Member peer, Epoch its_epoch) { roles_->spread_.inform(peer, its_epoch); }
+
+Time Membership::tick() { return roles_->tick(); }
+
+}  // namespace holdfast::core

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "membership/context.h"
+#include "membership/timing.h"
+
+namespace holdfast::core {
+
+// Lengthens the detector's timeouts while silence is more likely to mean overload than failure:
+// when this rank's own timers have lately run late, or very many nodes have just been suspended.
+class Patience {
+ public:
+  explicit Patience(const Context& context) : context_(context) {}
+
+  // Takes note of a timer that ran `late`. Returns whether that is so late that what this rank
+  // has not heard proves nothing.
+  bool note_lateness(Duration late) {
+    const bool absent = late > stretch(kOverdue);
+    // A long pause says that the rank was stopped, not that it is short of processor time.
+    const Duration excess = std::min(late - kOrdinaryLateness, kMostLateness);
+    if (excess > strain()) {
+      strain_ = excess;
+      strained_at_ = context_.now;
+    }
+    return absent;
+  }
+
+  void on_suspensions() {
+    if (context_.view->mass_suspicion()) wary_until_ = context_.now + kWaryFor;
+  }
+
+  [[nodiscard]] Duration stretch(Duration timeout) const {
+    return (context_.now < wary_until_ ? 3 * timeout : timeout) + strain();
+  }
+
+ private:
+  static constexpr Duration kOrdinaryLateness = milliseconds(15);
+  static constexpr Duration kMostLateness = milliseconds(400);
+  static constexpr Duration kStrainHalfLife = seconds(1);
+  static constexpr Duration kWaryFor = seconds(5);
+
+  [[nodiscard]] Duration strain() const {
+    if (strain_ == Duration::zero()) return strain_;
+    const int64_t halvings = (context_.now - strained_at_) / kStrainHalfLife;
+    return strain_ / (int64_t{1} << std::min<int64_t>(halvings, 32));
+  }
+
+  const Context& context_;
+  Duration strain_{};
+  Time strained_at_;
+  Time wary_until_ = Time::min();
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,165 @@
+#include "membership/recoveries.h"
+
+#include "membership/seating.h"
+#include "membership/timing.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kProbePause = milliseconds(50);
+constexpr size_t kProbeRounds = 10;
+// Rounds take the nodes in turn, so that a long list costs few descriptors at a time.
+constexpr size_t kProbesInRound = 64;
+
+}  // namespace
+
+void Recoveries::on_call(CallId id, const Call& call) {
+  std::optional<Recovery> recovery = decode_value<Recovery>(call.value);
+  const auto unknown = [&](Rank rank) { return rank.value >= context_.layout().size(); };
+  if (!recovery || std::ranges::any_of(recovery->dead, unknown)) {
+    return context_.host.complete(id, {Status::kInvalid});
+  }
+  if (attempt_) return context_.host.complete(id, {Status::kUnavailable});
+  std::vector<Rank>& dead = recovery->dead;
+  std::ranges::sort(dead);
+  dead.erase(std::ranges::unique(dead).begin(), dead.end());
+  begin(id, {.recoveries = {*recovery}}, dead);
+}
+
+void Recoveries::force_join(const Join& join) {
+  if (!attempt_) begin(std::nullopt, {.joins = {join}}, {join.replaces.rank});
+}
+
+void Recoveries::begin(std::optional<CallId> id, Change change, std::vector<Rank> dead) {
+  const Time now = context_.now;
+  const View& view = *context_.view;
+  attempt_ = {.id = id,
+              .change = std::move(change),
+              .dead = std::move(dead),
+              .first_epoch = view.epoch(),
+              .epoch = view.epoch(),
+              .began = now,
+              .deadline = now + context_.settings.call_deadline,
+              .due = now};
+  if (std::ranges::binary_search(attempt_->dead, context_.self.rank)) {
+    return end(Status::kConflict, {context_.self.rank});
+  }
+  to_probe_.clear();
+  for (const Rank rank : attempt_->dead) to_probe_.push_back(view.member(rank));
+  // If the list is too long to probe whole, the ranks that are up come first. Any other that
+  // lives would have asked to come back.
+  std::ranges::stable_partition(to_probe_, [&](Member who) { return view.is_up(who); });
+}
+
+void Recoveries::on_probe_answer(Member from, Time sent) {
+  if (!attempt_ || sent < attempt_->began) return;
+  if (!std::ranges::binary_search(attempt_->dead, from.rank)) return;
+  if (std::ranges::count(attempt_->answering, from.rank) == 0) {
+    attempt_->answering.push_back(from.rank);
+  }
+}
+
+void Recoveries::on_view() {
+  if (!attempt_) return;
+  const View& view = *context_.view;
+  const Change& wanted = attempt_->change;
+  const auto changes = view.changes_since(std::exchange(attempt_->epoch, view.epoch()));
+  const auto includes_it = [&](const Change& change) {
+    return wanted.joins.empty() ? change.recoveries == wanted.recoveries
+                                : !view.is_current(wanted.joins.front().replaces);
+  };
+  if (changes && std::ranges::any_of(*changes, includes_it)) return end(Status::kOk);
+  // The user's word was about the processes that were probed, not about their replacements.
+  for (const Member who : to_probe_) {
+    const bool came_back = view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
+    if (came_back) return end(Status::kConflict, {who.rank});
+  }
+}
+
+void Recoveries::listen_afresh() {
+  if (attempt_ && !attempt_->proposing) attempt_->probes = 0;
+}
+
+void Recoveries::end_all(Status status) {
+  if (attempt_) end(status);
+}
+
+void Recoveries::end(Status status, const std::vector<Rank>& ranks) {
+  if (has_proposer()) proposer_.stop();
+  const std::optional<CallId> id = std::exchange(attempt_, std::nullopt)->id;
+  if (id) context_.host.complete(*id, {.status = status, .value = encode_value(ranks)});
+}
+
+Time Recoveries::tick() {
+  if (!attempt_) return kNever;
+  const Time now = context_.now;
+  if (now >= attempt_->deadline) {
+    std::vector<Rank> missing;
+    if (has_proposer()) {
+      for (const Member voter : proposer_.unanswered()) missing.push_back(voter.rank);
+    }
+    end(has_proposer() ? Status::kUnknown : Status::kUnavailable, missing);
+    return kNever;
+  }
+  if (attempt_->proposing) {
+    if (proposer_.idle()) propose();
+  } else if (now >= attempt_->due) {
+    if (!attempt_->answering.empty()) {
+      context_.count("recovery_refused");
+      end(Status::kConflict, std::vector(attempt_->answering));
+      return kNever;
+    }
+    if (attempt_->probes == kProbeRounds || to_probe_.empty()) {
+      propose();
+    } else {
+      probe();
+    }
+  }
+  return std::min(attempt_->due, attempt_->deadline);
+}
+
+void Recoveries::probe() {
+  const size_t count = std::min(to_probe_.size(), kProbesInRound);
+  for (size_t index = 0; index < count; ++index) {
+    const Member who = to_probe_[(attempt_->probes * count + index) % to_probe_.size()];
+    context_.send(who, Probe{stamp_of(context_.now)});
+  }
+  ++attempt_->probes;
+  attempt_->due = context_.now + kProbePause;
+}
+
+void Recoveries::propose() {
+  const View& view = *context_.view;
+  attempt_->proposing = true;
+  attempt_->due = kNever;
+  const auto survives = [&](Member who) {
+    if (std::ranges::binary_search(attempt_->dead, who.rank)) return false;
+    return who == context_.self || !view.is_dead(who);
+  };
+  Change change = attempt_->change;
+  Electorate electorate = council_electorate(view);
+  if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
+    context_.count("recovery_without_council");
+    electorate = {};
+    std::vector<Rank> incumbents;
+    for (const Member seat : view.council()) incumbents.push_back(seat.rank);
+    for (uint32_t index = 0; index < view.layout().size(); ++index) {
+      const Member who = view.member({index});
+      if (survives(who)) {
+        electorate.voters.push_back(who);
+        if (!view.is_up(who)) change.resumed.push_back(who);
+      } else {
+        electorate.excluded.push_back(who.rank);
+      }
+    }
+    electorate.quorum = electorate.voters.size();
+    const auto eligible = [&](Rank rank) { return survives(view.member(rank)); };
+    for (const Rank rank : seat_council(view.layout(), incumbents, eligible)) {
+      change.council.push_back(view.member(rank));
+    }
+  }
+  proposer_.propose(std::move(electorate), [change] { return change; });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,116 @@
+#include "membership/requests.h"
+
+#include <algorithm>
+#include <set>
+
+namespace holdfast::core {
+namespace {
+
+// Every rank receives every change, so one that is large delays the urgent one behind it.
+constexpr size_t kMaxPromotionsInChange = 1024;
+
+template <class Item, class Valid>
+void append(std::vector<Item>& into, std::vector<Item>& from, size_t bound, Valid valid) {
+  for (Item& item : from) {
+    if (into.size() < bound && valid(item)) into.push_back(std::move(item));
+  }
+}
+
+// Of items with the same key, the last to arrive stays.
+template <class Item, class Key, class Stale>
+void prune_list(std::vector<Item>& items, Key key, Stale stale) {
+  std::erase_if(items, stale);
+  if (items.size() < 2) return;
+  std::ranges::reverse(items);
+  std::ranges::stable_sort(items, {}, key);
+  items.erase(std::ranges::unique(items, {}, key).begin(), items.end());
+}
+
+bool is_stale(const Accusation& accusation, const View& view) {
+  const auto up_since_before = [&](Member who) {
+    return view.is_up(who) && view.state(who.rank).since <= accusation.epoch;
+  };
+  // The losing side of a partition accuses the winners, and its petitions arrive on healing.
+  if (!up_since_before(accusation.accuser) || view.is_dead(accusation.suspect)) return true;
+  if (!view.is_up(accusation.suspect)) return !accusation.dead;
+  return !up_since_before(accusation.suspect);
+}
+
+void add_suspensions(Change& change, const std::vector<Accusation>& accusations) {
+  // Both ends of a cut link accuse each other, and only one has to go.
+  std::set<Member> suspended;
+  for (const Accusation& accusation : accusations) {
+    if (accusation.accuser == accusation.suspect) suspended.insert(accusation.suspect);
+  }
+  std::set<Member> dead;
+  for (const Accusation& accusation : accusations) {
+    if (accusation.dead) dead.insert(accusation.suspect);
+    if (!suspended.contains(accusation.accuser)) suspended.insert(accusation.suspect);
+  }
+  change.dead.assign(dead.begin(), dead.end());
+  std::ranges::set_difference(suspended, dead, std::back_inserter(change.silent));
+}
+
+}  // namespace
+
+bool is_empty(const Requests& requests) {
+  return std::apply([](const auto&... lists) { return (lists.empty() && ...); }, requests.fields());
+}
+
+void merge(Requests& into, Requests&& from, const Layout& layout) {
+  const size_t bound = size_t{4} * layout.size() + 64;
+  const auto exists = [&](Member who) { return who.rank.value < layout.size(); };
+  append(into.accusations, from.accusations, bound,
+         [&](const Accusation& each) { return exists(each.suspect) && exists(each.accuser); });
+  append(into.comebacks, from.comebacks, bound,
+         [&](const Comeback& each) { return exists(each.member); });
+  append(into.finished, from.finished, bound, exists);
+  append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
+  append(into.promotions, from.promotions, bound,
+         [&](const Promotion& each) { return each.range.value < layout.size(); });
+}
+
+void prune(Requests& requests, const View& view) {
+  prune_list(
+      requests.accusations,
+      [](const Accusation& each) { return std::tuple(each.suspect, each.dead, each.accuser); },
+      [&](const Accusation& each) { return is_stale(each, view); });
+  prune_list(requests.comebacks, &Comeback::member, [&](const Comeback& each) {
+    const Rank rank = each.member.rank;
+    return !view.is_current(each.member) || view.is_up(rank) || view.state(rank).since > each.epoch;
+  });
+  prune_list(requests.finished, std::identity{},
+             [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
+  prune_list(requests.joins, &Join::replaces,
+             [&](const Join& each) { return !view.is_current(each.replaces); });
+  prune_list(requests.promotions, &Promotion::range, [&](const Promotion& each) {
+    return view.range(each.range).generation != each.generation;
+  });
+}
+
+bool is_urgent(const Promotion& promotion, const View& view) {
+  return !view.serves(promotion.range);
+}
+
+bool is_urgent(const Requests& requests, const View& view) {
+  return !requests.accusations.empty() || !requests.comebacks.empty() || !requests.joins.empty() ||
+         std::ranges::any_of(requests.promotions,
+                             [&](const Promotion& each) { return is_urgent(each, view); });
+}
+
+Change change_for(const Requests& requests, const View& view) {
+  Change change{.finished = requests.finished, .joins = requests.joins};
+  add_suspensions(change, requests.accusations);
+  for (const Comeback& comeback : requests.comebacks) change.resumed.push_back(comeback.member);
+  const auto add_promotions = [&](bool urgent) {
+    for (const Promotion& promotion : requests.promotions) {
+      if (change.promotions.size() == kMaxPromotionsInChange) return;
+      if (is_urgent(promotion, view) == urgent) change.promotions.push_back(promotion);
+    }
+  };
+  add_promotions(true);
+  if (requests.accusations.empty()) add_promotions(false);
+  return change;
+}
+
+}  // namespace holdfast::core

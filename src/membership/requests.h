@@ -1,0 +1,24 @@
+#pragma once
+
+#include "membership/view.h"
+#include "wire/membership_messages.h"
+
+// Sets of requests to the council, as origins, relays and seats keep them.
+namespace holdfast::core {
+
+bool is_empty(const Requests& requests);
+// Adds what fits within a bound. Origins repeat whatever is dropped.
+void merge(Requests& into, Requests&& from, const Layout& layout);
+// Drops duplicates, and whatever `view` has granted or made stale. No request may come from a
+// later view.
+void prune(Requests& requests, const View& view);
+
+// Whether a range waits for this promotion to serve again.
+bool is_urgent(const Promotion& promotion, const View& view);
+// Whether calls may be stalled until one of the requests is granted.
+bool is_urgent(const Requests& requests, const View& view);
+
+// The next change to propose, from pruned requests.
+Change change_for(const Requests& requests, const View& view);
+
+}  // namespace holdfast::core

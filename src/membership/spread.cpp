@@ -1,0 +1,174 @@
+#include "membership/spread.h"
+
+#include <stdexcept>
+
+#include "membership/announcements.h"
+#include "membership/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kFetchRetry = milliseconds(25);
+constexpr Duration kSlowestFetchRetry = milliseconds(400);
+constexpr uint32_t kMaxFetches = 12;
+constexpr Duration kInformGap = milliseconds(20);
+constexpr size_t kMaxInformed = 1024;
+
+}  // namespace
+
+void Spread::decide(const Change& change) {
+  const Outage before = outage_of(*context_.view);
+  const Epoch epoch = context_.view->epoch().next();
+  context_.count("view_decided");
+  owed_ = Decided{epoch, change, 0};
+  advance({&change, 1});
+  const std::string line = describe_change(change, before, *context_.view);
+  if (!line.empty()) context_.host.log(line);
+}
+
+void Spread::on_decided(Member from, Decided&& decided) {
+  const Epoch epoch = context_.view->epoch();
+  if (decided.epoch <= epoch) return relay(decided);
+  // Contacts are chosen in the new view, which knows more about who is dead. If that takes a
+  // fetch, the latest change stands in for the others: whoever gets it fetches the rest.
+  if (decided.epoch == epoch.next()) {
+    if (owed_) decided.level = std::min(decided.level, owed_->level);
+    const Change change = decided.change;
+    if (!owed_ || owed_->epoch <= decided.epoch) {
+      owed_ = std::move(decided);
+    } else {
+      owed_->level = decided.level;
+    }
+    return advance({&change, 1});
+  }
+  context_.count("view_gap");
+  want(from, decided.epoch);
+  const uint32_t level = owed_ ? std::min(owed_->level, decided.level) : decided.level;
+  if (!owed_ || owed_->epoch < decided.epoch) owed_ = std::move(decided);
+  owed_->level = level;
+}
+
+void Spread::relay(const Decided& decided) {
+  router_.spread(decided.level, [&](Rank contact, uint32_t level) {
+    context_.send(contact, Decided{decided.epoch, decided.change, level});
+  });
+}
+
+bool Spread::on_update(Epoch epoch, ViewUpdate&& update) {
+  const Epoch mine = context_.view->epoch();
+  if (epoch <= mine) return false;
+  if (const size_t missing = epoch.value - mine.value; missing <= update.changes.size()) {
+    context_.count("view_fetched");
+    advance(std::span(update.changes).last(missing));
+  } else if (!update.image.empty() && update.image.front().epoch == epoch) {
+    adopt(std::move(update.image.front()));
+  }
+  return context_.view->epoch() > mine;
+}
+
+void Spread::advance(std::span<const Change> changes) {
+  std::map<Rank, RankState> before;
+  const auto note = [&](Rank rank) {
+    if (rank.value < context_.layout().size()) before.try_emplace(rank, context_.view->state(rank));
+  };
+  for (const Change& change : changes) {
+    for (const auto* members : {&change.silent, &change.dead, &change.resumed}) {
+      for (const Member who : *members) note(who.rank);
+    }
+    for (const Join& join : change.joins) note(join.replaces.rank);
+    for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
+    context_.view = View::advance(std::move(context_.view), change);
+  }
+  publish(before);
+}
+
+void Spread::adopt(ViewImage&& image) {
+  ViewPtr view;
+  try {
+    view = View::from_image(std::move(image), context_.view->shared_layout());
+  } catch (const std::invalid_argument&) {
+    return context_.count("bad_view_image");
+  }
+  context_.count("view_image_adopted");
+  std::map<Rank, RankState> before;
+  for (uint32_t index = 0; index < context_.layout().size(); ++index) {
+    const RankState& state = context_.view->state({index});
+    if (state != view->state({index})) before.emplace(Rank{index}, state);
+  }
+  context_.view = std::move(view);
+  publish(before);
+}
+
+void Spread::publish(const std::map<Rank, RankState>& before) {
+  const View& view = *context_.view;
+  ViewNews news;
+  bool standings_changed = false;
+  for (const auto& [rank, old] : before) {
+    const RankState& state = view.state(rank);
+    if (state.since == old.since) continue;
+    standings_changed = true;
+    const bool was_up = old.standing == Standing::kUp;
+    if (state.incarnation != old.incarnation || (was_up && !view.is_up(rank))) {
+      news.down.push_back(rank);
+    }
+    if (view.is_up(rank)) news.up.push_back(rank);
+  }
+  for (const Rank rank : news.down) {
+    if (!view.is_up(rank)) router_.on_down(rank);
+  }
+  for (const Rank rank : news.up) router_.on_up(rank);
+
+  fetches_ = 0;
+  fetch_at_ = view.epoch() < wanted_ ? context_.now : kNever;
+  // The view goes out before this rank's own messages in it, which would make others fetch it.
+  if (owed_ && owed_->epoch <= view.epoch()) relay(*std::exchange(owed_, std::nullopt));
+  on_view_(news, standings_changed);
+}
+
+void Spread::want(Member source, Epoch epoch) {
+  wanted_ = std::max(wanted_, epoch);
+  if (context_.view->is_current(source)) source_ = source;
+  if (fetch_at_ == kNever) fetch_at_ = context_.now;
+}
+
+void Spread::inform(Member peer, Epoch its_epoch) {
+  const Time now = context_.now;
+  if (its_epoch >= context_.view->epoch()) return;
+  if (informed_.size() == kMaxInformed) informed_.clear();
+  const auto [entry, fresh] = informed_.try_emplace(peer, now);
+  if (!fresh && now < entry->second + kInformGap) return;
+  entry->second = now;
+  context_.send(peer, Nudge{});
+}
+
+void Spread::update(Member peer, const Address& address, Epoch its_epoch) {
+  const View& view = *context_.view;
+  if (its_epoch >= view.epoch() || peer == context_.self) return;
+  ViewUpdate update;
+  if (auto changes = view.changes_since(its_epoch)) {
+    update.changes = std::move(*changes);
+  } else {
+    update.image.push_back(view.image());
+    update.image.front().sites.clear();
+  }
+  ++context_.stats.messages_sent;
+  context_.host.send(peer, address, {view.epoch(), std::move(update)});
+}
+
+Time Spread::tick() {
+  if (context_.now < fetch_at_) return fetch_at_;
+  if (fetches_ == kMaxFetches) {
+    // The next message that shows a newer view starts this again.
+    wanted_ = context_.view->epoch();
+    fetches_ = 0;
+    return fetch_at_ = kNever;
+  }
+  if (source_) {
+    context_.send(*std::exchange(source_, std::nullopt), FetchView{});
+  } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
+    context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
+  }
+  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "kademlia/router.h"
+#include "membership/context.h"
+#include "membership/view_news.h"
+
+namespace holdfast::core {
+
+// The only writer of Context::view. Passes each decided change down the buckets, and fetches
+// those that this rank has missed.
+class Spread {
+ public:
+  using OnView = std::function<void(const ViewNews&, bool standings_changed)>;
+  Spread(Context& context, Router& router, OnView on_view)
+      : context_(context), router_(router), on_view_(std::move(on_view)) {}
+
+  // This rank's proposer has had `change` accepted.
+  void decide(const Change& change);
+  void on_decided(Member from, Decided&& decided);
+  // Returns whether it brought a newer view.
+  bool on_update(Epoch epoch, ViewUpdate&& update);
+
+  // `source` has a view that is newer than this rank's.
+  void want(Member source, Epoch epoch);
+  void inform(Member peer, Epoch its_epoch);
+  // Sends what follows `its_epoch`, even to a member that a restart has replaced.
+  void update(Member peer, const Address& address, Epoch its_epoch);
+  Time tick();
+
+ private:
+  void advance(std::span<const Change> changes);
+  void adopt(ViewImage&& image);
+  void publish(const std::map<Rank, RankState>& before);
+  void relay(const Decided& decided);
+
+  Context& context_;
+  Router& router_;
+  OnView on_view_;
+  Epoch wanted_;
+  std::optional<Member> source_;  // Not yet asked since it showed a newer view.
+  uint32_t fetches_ = 0;
+  Time fetch_at_ = kNever;
+  std::optional<Decided> owed_;  // Arrived ahead of its predecessor, and is yet to be passed on.
+  std::map<Member, Time> informed_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/types.h"
+
+namespace holdfast::core {
+
+// How a new view differs from the one before it.
+struct ViewNews {
+  std::vector<Rank> down;  // Newly suspended, or replaced by a restart.
+  std::vector<Rank> up;    // Newly resumed or restarted.
+};
+
+}  // namespace holdfast::core
