@@ -45,7 +45,7 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
   };
   std::vector<std::string> names;
   for (const auto& [domain, nodes] : grouped) {
-    if (nodes.size() > 1 && nodes.size() == layout.nodes_in(domain).size() &&
+    if (nodes.size() > 1 && nodes.size() == layout.nodes_in(domain) &&
         std::ranges::all_of(nodes, whole)) {
       names.push_back(fmt::format("domain {} ({} nodes)", layout.name_of(domain), nodes.size()));
       continue;

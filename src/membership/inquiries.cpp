@@ -50,14 +50,14 @@ void Inquiries::open(Member suspect, Doubt doubt) {
 
 void Inquiries::close_if(absl::FunctionRef<bool(const Inquiry&)> ends) {
   std::erase_if(inquiries_, [&](const Inquiry& inquiry) {
-           if (!ends(inquiry)) return false;
-           if (inquiry.accused) petitions_.withdraw(*inquiry.accused);
-           return true;
-         });
+    if (!ends(inquiry)) return false;
+    if (inquiry.accused) petitions_.withdraw(*inquiry.accused);
+    return true;
+  });
 }
 
 void Inquiries::on_heard(Member from) {
- if (inquiries_.empty()) return;
+  if (inquiries_.empty()) return;
   // What a dead process sent can still arrive after its port has refused a connection.
   close_if([&](const Inquiry& inquiry) {
     return inquiry.suspect == from && !inquiry.needs_answer && inquiry.breaks == 0 &&
@@ -66,7 +66,8 @@ void Inquiries::on_heard(Member from) {
 }
 
 void Inquiries::on_probe_answer(Member from, Time sent) {
-  close_if([&](const Inquiry& inquiry) { return inquiry.suspect == from && sent >= inquiry.opened; });
+  close_if(
+      [&](const Inquiry& inquiry) { return inquiry.suspect == from && sent >= inquiry.opened; });
 }
 
 void Inquiries::on_testimony(const Testimony& testimony) {

@@ -54,7 +54,8 @@ Time Joins::tick() {
   while (!pending_.empty() && context_.now >= pending_.front().deadline) {
     const Pending late = pending_.front();
     pending_.erase(pending_.begin());
-    if (std::ranges::count(pending_, late.join, &Pending::join) == 0) petitions_.withdraw(late.join);
+    if (std::ranges::count(pending_, late.join, &Pending::join) == 0)
+      petitions_.withdraw(late.join);
     context_.host.complete(late.id, {Status::kUnavailable});
   }
   return pending_.empty() ? kNever : pending_.front().deadline;

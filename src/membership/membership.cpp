@@ -172,10 +172,11 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next = std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(),
-                                comebacks_.tick(), joins_.tick(), petitions_.tick(),
-                                steward_.tick(), recoveries_.tick()});
-    return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
+    const Time next =
+        std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(), comebacks_.tick(),
+                  joins_.tick(), petitions_.tick(), steward_.tick(), recoveries_.tick()});
+    return std::min(
+        {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
 
   Context& context_;

@@ -70,7 +70,8 @@ void Petitions::on_petition(Petition&& petition) {
   if (!relayed_.contains(petition.seat) && relayed_.size() == kMaxSeatsRelayedTo) return;
   Requests valid;
   merge(valid, std::move(petition.requests), view.layout());
-  if (petition.seat == context_.self.rank) return council_.on_requests(std::move(valid), petition.epoch);
+  if (petition.seat == context_.self.rank)
+    return council_.on_requests(std::move(valid), petition.epoch);
 
   Waiting& waiting = relayed_[petition.seat];
   const Duration wait = is_urgent(valid, view) ? Duration::zero() : kLazyRelayWait;

@@ -72,7 +72,8 @@ void Recoveries::on_view() {
   if (changes && std::ranges::any_of(*changes, includes_it)) return end(Status::kOk);
   // The user's word was about the processes that were probed, not about their replacements.
   for (const Member who : to_probe_) {
-    const bool came_back = view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
+    const bool came_back =
+        view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
     if (came_back) return end(Status::kConflict, {who.rank});
   }
 }

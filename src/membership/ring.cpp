@@ -30,7 +30,8 @@ std::vector<Rank> interleave(const std::vector<std::vector<Rank>>& lists) {
 Ring::Ring(const Layout& layout) : position_(layout.size()) {
   std::vector<std::vector<std::vector<Rank>>> nodes_by_domain(layout.domain_count());
   for (uint32_t node = 0; node < layout.node_count(); ++node) {
-    nodes_by_domain[layout.domain_of(NodeId{node}).value].push_back(layout.ranks_of({node}));
+    const std::vector<Rank>& ranks = layout.ranks_of({node});
+    nodes_by_domain[layout.domain_of(ranks.front()).value].push_back(ranks);
   }
   std::vector<std::vector<Rank>> domains(nodes_by_domain.size());
   std::ranges::transform(nodes_by_domain, domains.begin(), interleave);

@@ -68,6 +68,7 @@ bool Spread::on_update(Epoch epoch, ViewUpdate&& update) {
 
 void Spread::advance(std::span<const Change> changes) {
   std::map<Rank, RankState> before;
+  bool reset = false;
   const auto note = [&](Rank rank) {
     if (rank.value < context_.layout().size()) before.try_emplace(rank, context_.view->state(rank));
   };
@@ -77,9 +78,10 @@ void Spread::advance(std::span<const Change> changes) {
     }
     for (const Join& join : change.joins) note(join.replaces.rank);
     for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
+    reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
     context_.view = View::advance(std::move(context_.view), change);
   }
-  publish(before);
+  publish(before, reset);
 }
 
 void Spread::adopt(ViewImage&& image) {
@@ -96,12 +98,12 @@ void Spread::adopt(ViewImage&& image) {
     if (state != view->state({index})) before.emplace(Rank{index}, state);
   }
   context_.view = std::move(view);
-  publish(before);
+  publish(before, true);
 }
 
-void Spread::publish(const std::map<Rank, RankState>& before) {
+void Spread::publish(const std::map<Rank, RankState>& before, bool reset) {
   const View& view = *context_.view;
-  ViewNews news;
+  ViewNews news{.reset = reset};
   bool standings_changed = false;
   for (const auto& [rank, old] : before) {
     const RankState& state = view.state(rank);

@@ -34,7 +34,7 @@ class Spread {
  private:
   void advance(std::span<const Change> changes);
   void adopt(ViewImage&& image);
-  void publish(const std::map<Rank, RankState>& before);
+  void publish(const std::map<Rank, RankState>& before, bool reset);
   void relay(const Decided& decided);
 
   Context& context_;

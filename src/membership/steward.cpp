@@ -58,7 +58,8 @@ void Steward::review() {
   const Epoch settled_before = settled_;
   on_view(false);
   closing_ = everyone_finished();
-  if (seats_in_question_ || settled_ != settled_before || (!seats_.empty() && now >= probed_ + kReviewPeriod)) {
+  if (seats_in_question_ || settled_ != settled_before ||
+      (!seats_.empty() && now >= probed_ + kReviewPeriod)) {
     seats_in_question_ = false;
     seats_ = better_council();
     // A seat is vacated only for ranks that have just answered. That includes those that stay,

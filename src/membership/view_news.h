@@ -10,6 +10,7 @@ namespace holdfast::core {
 struct ViewNews {
   std::vector<Rank> down;  // Newly suspended, or replaced by a restart.
   std::vector<Rank> up;    // Newly resumed or restarted.
+  bool reset = false;      // A lost range may have been given new, empty holders.
 };
 
 }  // namespace holdfast::core

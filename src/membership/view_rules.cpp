@@ -76,7 +76,8 @@ std::vector<Member> View::apply_standings(const Change& change) {
     set(join.replaces, Standing::kDead);
     ranks_[join.replaces.rank.value] = {.incarnation = join.replaces.incarnation.next(),
                                         .address = join.address,
-                                        .nonce = join.nonce, .since = epoch_};
+                                        .nonce = join.nonce,
+                                        .since = epoch_};
   }
   if (!was_up.empty()) index_suspended();
 

@@ -31,7 +31,7 @@ struct RankState {
   Standing standing = Standing::kUp;
   bool finished = false;  // It has called close.
   uint32_t nonce = 0;     // From the Join that made this incarnation.
-  Epoch since;  // The view that gave it this standing. Older reports about it are stale.
+  Epoch since;            // The view that gave it this standing. Older reports about it are stale.
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since)
 };
