@@ -10,7 +10,14 @@
 
 namespace holdfast::core {
 
+enum class ReadMode : uint8_t {
+  kConfirmed,  // Every holder confirms each read. Right whatever clocks do.
+  kLeased,     // A confirmation lasts a while. Wrong if a paused primary's clock stops.
+  kQuorum,     // Enough holders confirm to meet any failover above the floor; leased below it.
+};
+
 struct Settings {
+  ReadMode reads = ReadMode::kConfirmed;
   uint32_t link_budget = 384;
   uint64_t memory_budget = uint64_t{1} << 30;
   // Under the promised 2 s by enough for a busy machine to wake the caller.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "replication/lease.h"
 #include "replication/replica.h"
 #include "replication/services.h"
 
@@ -32,6 +33,10 @@ class Pipeline {
 
   // The number of a round that begins after this call.
   uint64_t want_round();
+  // The round that must be confirmed before a read that has just arrived is answered.
+  uint64_t want_read_round();
+  // The newest round whose reads may be answered now.
+  uint64_t readable_round();
   // The newest round, and the longest log, that every follower has confirmed.
   [[nodiscard]] uint64_t confirmed() const;
   [[nodiscard]] Sequence matched() const;
@@ -50,6 +55,7 @@ class Pipeline {
  private:
   [[nodiscard]] bool owes(const Link& link) const;
   void begin_round();
+  void begin_quorum_round();
   void ship(Link& link);
   void rewind(Link& link);
   void restage(Link& link);
@@ -62,6 +68,8 @@ class Pipeline {
   std::vector<Link> links_;
   uint64_t round_ = 0;
   bool round_wanted_ = false;
+  bool quorum_wanted_ = false;
+  Lease lease_;
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.
   Time announce_at_ = kNever;

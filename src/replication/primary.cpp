@@ -7,7 +7,8 @@ constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
 
 }  // namespace
 
-Primary::Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited)
+Primary::Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited,
+                 Time leases_end)
     : services_(services),
       replica_(replica),
       serves_(services.context.view->serves(term.range)),
@@ -15,11 +16,14 @@ Primary::Primary(Services& services, Replica& replica, Term term, const RanksUnt
       writes_(services, replica, pipeline_, term.generation),
       staging_(services.context, pipeline_, term),
       reads_(services, replica.table),
-      repair_(services, replica, pipeline_, term, awaited) {}
+      repair_(services, replica, pipeline_, term, awaited),
+      leases_end_(leases_end) {}
 
 void Primary::on(Request&& request) {
   if (!is_write(request.op)) {
-    await_round(std::move(request));
+    // The round begins after the read arrived. If every follower confirms it, no later generation
+    // can have served before then, however long this rank was paused and whatever its clock says.
+    await_round(unconfirmed_, pipeline_.want_read_round(), std::move(request));
   } else if (!writes_.admit(request)) {
     return;
   } else if (request.value.large()) {
@@ -31,17 +35,17 @@ void Primary::on(Request&& request) {
 
 // Room may have been freed since the followers last reported, so ask them before saying "full".
 void Primary::order(Request&& request) {
-  if (!writes_.order(request, /*room_is_fresh=*/false)) await_round(std::move(request));
+  if (!writes_.order(request, /*room_is_fresh=*/false)) {
+    await_round(short_of_room_, pipeline_.want_round(), std::move(request));
+  }
 }
 
-// The round begins after the request arrived. If every follower confirms it, no later generation
-// can have served before then, however long this rank was paused and whatever its clock says.
-void Primary::await_round(Request&& request) {
-  if (unconfirmed_.size() >= kMaxUnconfirmed) {
-    services_.context.count("read_shed");
+void Primary::await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request) {
+  if (queue.size() >= kMaxUnconfirmed) {
+    services_.context.count("request_shed");
     return;
   }
-  unconfirmed_.push_back({pipeline_.want_round(), std::move(request)});
+  queue.push_back({round, std::move(request)});
 }
 
 void Primary::on(Member from, const Appended& appended) { pipeline_.on(from, appended); }
@@ -64,19 +68,19 @@ void Primary::advance() {
   }
   // An earlier primary may have acknowledged any part of the inherited tail.
   if (replica_.committed() < pipeline_.inherited()) return;
-  const uint64_t confirmed = pipeline_.confirmed();
-  for (; !unconfirmed_.empty() && unconfirmed_.front().round <= confirmed;
-       unconfirmed_.pop_front()) {
-    Request& request = unconfirmed_.front().request;
-    if (!is_write(request.op)) {
-      reads_.answer(std::move(request));
-    } else if (writes_.admit(request)) {
-      writes_.order(request, /*room_is_fresh=*/true);
-    }
+  for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
+       !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
+    reads_.answer(std::move(unconfirmed_.front().request));
+  }
+  for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
+       short_of_room_.pop_front()) {
+    Request& request = short_of_room_.front().request;
+    if (writes_.admit(request)) writes_.order(request, /*room_is_fresh=*/true);
   }
 }
 
 Time Primary::flush() {
+  if (services_.context.now < leases_end_) return std::min(leases_end_, pipeline_.flush());
   const Time repair_at = repair_.tick();
   for (Request& request : staging_.take_ready()) {
     if (writes_.admit(request)) order(std::move(request));
@@ -85,7 +89,8 @@ Time Primary::flush() {
   Time pipeline_at = pipeline_.flush();
   // With no follower to wait for, a round is confirmed as it begins.
   while (serves_ && pipeline_.links().empty() &&
-         (!unconfirmed_.empty() || replica_.committed() < replica_.last())) {
+         (!unconfirmed_.empty() || !short_of_room_.empty() ||
+          replica_.committed() < replica_.last())) {
     advance();
     pipeline_at = pipeline_.flush();
   }

@@ -13,7 +13,9 @@ namespace holdfast::core {
 // dropped with it: the origins learn of the same view, and send their calls again.
 class Primary {
  public:
-  Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited);
+  // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
+  Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited,
+          Time leases_end);
 
   [[nodiscard]] bool serves() const { return serves_; }
   [[nodiscard]] Repair& repair() { return repair_; }
@@ -32,7 +34,7 @@ class Primary {
   };
 
   void order(Request&& request);
-  void await_round(Request&& request);
+  void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
   void advance();
 
   Services& services_;
@@ -43,7 +45,9 @@ class Primary {
   Staging staging_;
   Reads reads_;
   Repair repair_;
+  Time leases_end_;
   std::deque<Unconfirmed> unconfirmed_;
+  std::deque<Unconfirmed> short_of_room_;
 };
 
 }  // namespace holdfast::core

@@ -37,7 +37,10 @@ void Range::begin_generation(const RangeState& state) {
   const std::optional<Member> primary = context.view->primary(id_);
   const Term term{id_, state.generation};
   if (primary == context.self) {
-    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_);
+    const bool must_wait =
+        context.settings.reads != ReadMode::kQuorum || !context.view->serves(id_);
+    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_,
+                                         must_wait ? leases_end_ : Time::min());
   } else if (primary && is_listed(context.self)) {
     follower_ = std::make_unique<Follower>(services_, replica_, term, *primary);
   }
@@ -57,7 +60,9 @@ void Range::consider_discarding() {
 }
 
 void Range::on(Member /*from*/, Append&& append) {
-  if (follower_) follower_->on(std::move(append));
+  if (!follower_) return;
+  if (append.leases) leases_end_ = services_.context.now + Lease::kPromise;
+  follower_->on(std::move(append));
 }
 
 void Range::on(Member from, Appended&& appended) {

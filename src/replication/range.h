@@ -44,6 +44,7 @@ class Range {
   uint32_t newest_copy_ = 0;  // In this generation.
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
+  Time leases_end_ = Time::min();  // Of all that this rank has granted.
   Time discard_at_ = kNever;
 };
 

@@ -54,7 +54,8 @@ struct Append {
   Sequence inherited = 0;  // The end of the primary's log when the generation began.
   Sequence first = 0;
   std::vector<Entry> entries;
-  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries)
+  bool leases = false;  // Confirming the round also grants a lease.
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases)
 };
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
