@@ -35,7 +35,7 @@ void Ranges::on_view(const ViewNews& news) {
     services_.copying_held_until = context.now + kHoldAfterMassSuspicion;
   }
   for (const auto& range : ranges_) range->on_view();
-  add_listed();
+  if (news.reset) add_listed();
 }
 
 void Ranges::on(Request&& request) {
