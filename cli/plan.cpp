@@ -12,6 +12,7 @@
 #include "cli/command.h"
 #include "client/topology.h"
 #include "client/topology_hosts.h"
+#include "kademlia/copies.h"
 #include "kademlia/digits.h"
 #include "kademlia/odds.h"
 #include "membership/context.h"
@@ -80,11 +81,17 @@ void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::
         "With 2 domains, one cannot tell a dead half from a cut cable, and waits for `holdfast "
         "recover`. Spread the job over 3 or more.");
   } else if (odds.copies_after_domain_loss < core::kHoldersToServe && layout.node_count() > 3) {
+    uint32_t enough = layout.copies();
+    const uint32_t most = std::min<uint32_t>(core::kMaxCopies, layout.node_count());
+    while (enough <= most &&
+           enough - core::domain_share_for(layout, enough) < core::kHoldersToServe) {
+      ++enough;
+    }
     advice.push_back(fmt::format(
-        "A lost domain leaves some keys {} copies, and they are unavailable until they have {}. "
-        "With --copies {} or more domains, they would carry on at once.",
+        "A lost domain leaves some keys with {} of the {} holders that they need, and they wait "
+        "for a copy. Use {}more domains.",
         odds.copies_after_domain_loss, core::kHoldersToServe,
-        layout.domain_count() == 3 ? 5 : layout.copies() + 1));
+        enough <= most ? fmt::format("--copies {}, or ", enough) : ""));
   }
 }
 
@@ -98,11 +105,10 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
     }
     advise_on_domains(layout, odds, advice);
   }
-  const uint32_t usual = std::min(core::default_copies(layout.node_count()), layout.node_count());
+  const uint32_t usual = core::choose_copies(layout, 0);
   if (layout.copies() < usual) {
     advice.push_back(fmt::format(
-        "With {} copies, one dead node stalls its keys or a 5% loss is likely to take data. Leave "
-        "--copies unset for {}.",
+        "{} copies are too few for this job's size or shape. Leave --copies unset for {}.",
         layout.copies(), usual));
   }
   if (odds.fullest_node >= kNotablyFull) {
@@ -131,10 +137,10 @@ nlohmann::ordered_json answer(const Question& question) {
   }
   return {{"ranks", layout.size()},
           {"nodes", layout.on_one_host() ? 1 : layout.node_count()},
-          {"domains", layout.domain_count()},
+          {"domains", layout.on_one_host() ? 1 : layout.domain_count()},
           {"nodes_by_domain", domains},
           {"copies", layout.copies()},
-          {"copies_after_domain_loss", odds.copies_after_domain_loss},
+          {"copies_after_domain_loss", layout.on_one_host() ? 0 : odds.copies_after_domain_loss},
           {"replica_sets", odds.replica_sets},
           {"bytes_per_rank", std::llround(per_rank)},
           {"bytes_on_fullest_rank", std::llround(per_rank * odds.fullest_rank)},
@@ -156,8 +162,8 @@ void print_table(const nlohmann::ordered_json& plan) {
   row("Job", fmt::format("ranks {:.0f}, nodes {:.0f}, domains {:.0f}", number("ranks"),
                          number("nodes"), number("domains")));
   row("Copies",
-      fmt::format("{}, in {:.0f} replica sets; {} left after losing any one domain",
-                  number("copies"), number("replica_sets"), number("copies_after_domain_loss")));
+      fmt::format("{}, in {:.0f} replica sets; {} left after losing a domain", number("copies"),
+                  number("replica_sets"), number("copies_after_domain_loss")));
   if (number("bytes_per_rank") > 0) {
     constexpr double kMebibyte = 1 << 20;
     row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest; leave room for repair",
@@ -166,8 +172,7 @@ void print_table(const nlohmann::ordered_json& plan) {
   }
   row("Hops", fmt::format("at most {}, over about {} links a rank", number("hops"),
                           number("routing_links")));
-  row("A random 5% die",
-      fmt::format("{} of the nodes, at one instant", number("five_percent_of_nodes")));
+  row("A random 5% die", fmt::format("{} at one instant", number("five_percent_of_nodes")));
   row("  data lost", core::describe_chance(number("chance_of_loss")));
   row("  wait for a copy", core::describe_chance(number("chance_of_too_few")));
   fmt::print("\n{}\n", plan.at("survives").get<std::string>());

@@ -21,6 +21,9 @@ constexpr auto kDomainNames =
     std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
                                      "domain", "rack", "cabinet", "switch", "block"});
 
+constexpr auto kPlaceholders =
+    std::to_array<std::string_view>({"-", "?", "n/a", "nan", "null", "none", "unknown", "tbd"});
+
 struct Line {
   size_t number = 0;
   std::string text;
@@ -172,6 +175,11 @@ TopologyRow table_row(const Line& line, const std::optional<Columns>& header) {
            "has more columns than expected; quote a name that has spaces, or name the columns in "
            "a header such as \"host,chassis,rack\"");
   }
+  // Hosts with a placeholder are not in one domain, and may be in any of the others.
+  const std::string domain = lower_case(cells[columns.domain]);
+  if (std::ranges::find(kPlaceholders, domain) != kPlaceholders.end()) {
+    refuse(line, "has a placeholder for its domain; fill it in, or remove the line");
+  }
   std::string_view hosts = cells[columns.host];
   if (hosts.ends_with(':')) hosts.remove_suffix(1);
   if (cells[columns.domain].find('[') != std::string_view::npos) {
@@ -185,7 +193,7 @@ bool is_slurm_line(const Line& line) {
   const std::string text = lower_case(trim_blanks(line.text));
   const std::string_view key = trim_blanks(std::string_view(text).substr(0, text.find('=')));
   return key.size() < text.size() &&
-         (key == "switchname" || key == "blockname" || key == "blocksizes");
+         (key == "switchname" || key == "blockname" || key == "blocksizes" || key == "nodes");
 }
 
 // A switch of switches gives no host a domain.
@@ -195,10 +203,16 @@ std::optional<TopologyRow> slurm_row(const Line& line) {
   if (words.size() % 2 != 0) refuse(line, "needs a value for each name, as in Nodes=nid[001-064]");
   for (size_t i = 0; i < words.size(); i += 2) {
     const std::string key = lower_case(words[i]);
-    if (key == "switchname" || key == "blockname") row.domain = words[i + 1];
-    if (key == "nodes") row.hosts = words[i + 1];
+    if (key == "switchname" || key == "blockname") {
+      row.domain = words[i + 1];
+    } else if (key == "nodes") {
+      row.hosts = words[i + 1];
+    } else if (key != "switches" && key != "linkspeed" && key != "blocksizes") {
+      refuse(line, fmt::format("has {:?}, which is no key of topology.conf", words[i]));
+    }
   }
-  if (row.hosts.empty() || row.domain.empty()) return std::nullopt;
+  if (row.hosts.empty()) return std::nullopt;
+  if (row.domain.empty()) refuse(line, "needs a SwitchName or BlockName for its nodes");
   return row;
 }
 
@@ -225,6 +239,8 @@ std::vector<TopologyRow> topology_rows(std::string_view text) {
       if (auto row = slurm_row(*line)) rows.push_back(std::move(*row));
     } else if (const auto found = header_of(line->text)) {
       header = found;
+    } else if (line->text.starts_with("sep=")) {
+      continue;  // Excel's hint.
     } else if (first_header == titles_end || line > first_header) {
       rows.push_back(table_row(*line, header));
     }

@@ -8,8 +8,8 @@
 #include <bit>
 #include <stdexcept>
 
+#include "kademlia/copies.h"
 #include "kademlia/groups.h"
-#include "kademlia/odds.h"
 
 namespace holdfast::core {
 namespace {
@@ -59,29 +59,6 @@ std::vector<Machine> machines_of(const std::vector<Site>& sites, bool on_one_hos
   return machines;
 }
 
-uint32_t checked_copies(uint32_t asked, uint32_t nodes) {
-  if (asked == 0) return std::min(default_copies(nodes), nodes);
-  // A job of one or two nodes has that many copies, and its views name that number.
-  if (asked > kMaxCopies || asked < std::min(kMinCopies, nodes)) {
-    throw std::invalid_argument(
-        fmt::format("copies must be from {} to {}, not {}; leave HOLDFAST_COPIES unset to have "
-                    "them chosen from the job's size",
-                    kMinCopies, kMaxCopies, asked));
-  }
-  return std::min(asked, nodes);
-}
-
-// The smallest share with which the domains have room for all copies.
-uint32_t choose_domain_share(const Layout& layout) {
-  for (uint32_t share = 1;; ++share) {
-    uint32_t room = 0;
-    for (DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
-      room += std::min(share, layout.nodes_in(domain));
-    }
-    if (room >= layout.copies()) return share;
-  }
-}
-
 // The place nearest the middle that cuts no group, or the middle itself inside one group.
 uint32_t fork_between(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end) {
   const uint32_t middle = begin + (end - begin + 1) / 2;
@@ -97,8 +74,8 @@ uint32_t fork_between(const std::vector<uint32_t>& group_starts, uint32_t begin,
 Layout::Layout(std::vector<Site> sites, uint32_t copies) : sites_(std::move(sites)) {
   if (sites_.empty()) throw std::invalid_argument("a job needs at least one rank");
   number_hardware();
-  copies_ = checked_copies(copies, node_count());
-  domain_share_ = choose_domain_share(*this);
+  copies_ = choose_copies(*this, copies);
+  domain_share_ = domain_share_for(*this, copies_);
   Seating seating = seat_ranks(*this);
   by_id_ = std::move(seating.ranks);
   forks_.resize(size());

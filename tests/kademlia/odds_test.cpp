@@ -46,8 +46,7 @@ TEST(Odds, OfTidewaterWithGroupedIds) {
                odds.fullest_node);
     EXPECT_LE(odds.replica_sets, row.most_sets);
     EXPECT_NEAR(odds.loss, row.loss, row.loss * 0.05);
-    // 2,000 nodes leave two over when dealt in threes.
-    EXPECT_LE(odds.fullest_node, row.copies == 3 ? 1.2 : 1.0);
+    EXPECT_NEAR(odds.fullest_node, 1.0, 0.05);
     EXPECT_EQ(odds.copies_after_domain_loss, row.copies - 1);
   }
 }
@@ -113,6 +112,32 @@ TEST(Odds, ChooseTheCopies) {
   EXPECT_EQ(default_copies(20'000), 6);
   for (uint32_t nodes = 5; nodes < 3000; nodes += 1 + nodes / 16) {
     EXPECT_LT(odds_of(Layout(uniform_sites(nodes, 8, 16), 0)).loss, 0.001) << nodes << " nodes";
+  }
+}
+
+TEST(Odds, ASmallDomainIsNotMadeToHoldEveryKey) {
+  const std::vector<std::vector<uint32_t>> shapes{
+      {64, 64, 64, 1}, {64, 64, 30, 10}, {40, 20, 3, 1}, {16, 16, 16, 15}, {64, 8}};
+  for (const auto& shape : shapes) {
+    std::vector<Site> sites;
+    for (size_t domain = 0; domain < shape.size(); ++domain) {
+      for (const Site& site : uniform_sites(shape[domain], 8, 0)) {
+        sites.push_back({fmt::format("{}-{}", domain, site.node), fmt::format("c{}", domain)});
+      }
+    }
+    const Layout layout(sites, 0);
+    const Odds chosen = odds_of(layout);
+    const Odds four = odds_of(Layout(sites, 4));
+    fmt::print("{}: fullest node {:.2f} with 4 copies, {:.2f} with {}; loss {:.2g} and {:.2g}\n",
+               fmt::join(shape, "+"), four.fullest_node, chosen.fullest_node, layout.copies(),
+               four.loss, chosen.loss);
+    EXPECT_GE(chosen.copies_after_domain_loss, four.copies_after_domain_loss);
+    EXPECT_LE(chosen.fullest_node * layout.copies(), four.fullest_node * 4);
+    if (shape.front() == 16) {
+      EXPECT_EQ(layout.copies(), 4);
+    } else if (shape.size() == 4 && shape.front() == 64) {
+      EXPECT_LT(chosen.fullest_node, 2);
+    }
   }
 }
 

@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+
+#include <array>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+namespace holdfast::cli {
+namespace {
+
+using testing::HasSubstr;
+
+// What `holdfast plan` prints, on either stream.
+std::string plan(const std::string& arguments, const std::string& input = "") {
+  const std::string command =
+      "printf '" + input + "' | '" HOLDFAST_BINARY_DIR "/bin/holdfast' plan 2>&1 " + arguments;
+  FILE* pipe = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+  std::array<char, 8192> output{};
+  const size_t size = fread(output.data(), 1, output.size(), pipe);
+  pclose(pipe);
+  return {output.data(), size};
+}
+
+TEST(Plan, SizesTidewater) {
+  const auto answer = nlohmann::json::parse(
+      plan("--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --json"));
+  EXPECT_EQ(answer["copies"], 5);
+  EXPECT_EQ(answer["bytes_per_rank"], 1'250'000'000);
+  EXPECT_EQ(answer["hops"], 2);
+  EXPECT_TRUE(answer["advice"].empty());
+}
+
+TEST(Plan, TakesTheJobsHostsFromATopologyFile) {
+  const auto answer = nlohmann::json::parse(
+      plan("--topology /dev/stdin --hosts 'n[3-9]' --json", "n[1-4] a\\nn[5-8] b\\nn[9-12] c\\n"));
+  EXPECT_EQ(answer["nodes_by_domain"], nlohmann::json({{"a", 2}, {"b", 4}, {"c", 1}}));
+  EXPECT_THAT(plan("--topology /dev/stdin --hosts n7", "n1 a\\n"), HasSubstr("no host \"n7\""));
+}
+
+TEST(Plan, AdvisesOnWeakLayouts) {
+  EXPECT_THAT(plan("--nodes 64"), HasSubstr("Advice: No failure domains"));
+  EXPECT_THAT(plan("--nodes 4 --nodes-per-domain 1"), HasSubstr("Advice: Use 5 or more nodes"));
+  EXPECT_THAT(plan("--nodes 70 --nodes-per-domain 64"), HasSubstr("times its share"));
+  EXPECT_THAT(plan("--nodes 12 --nodes-per-domain 4"), HasSubstr("Use --copies 5"));
+  EXPECT_THAT(plan("--nodes 12 --nodes-per-domain 4 --copies 5"), Not(HasSubstr("Advice")));
+  EXPECT_THAT(plan("--nodes 999999 --ranks-per-node 9"), HasSubstr("limit of 1000000 ranks"));
+}
+
+}  // namespace
+}  // namespace holdfast::cli
