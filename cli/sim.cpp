@@ -1,0 +1,114 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <thread>
+
+#include "cli/command.h"
+#include "sim/search.h"
+
+namespace holdfast::cli {
+namespace {
+
+struct Options {
+  std::string seeds = "1..1000";
+  std::optional<uint64_t> seed;
+  sim::SearchOptions search{.jobs = std::max(1U, std::thread::hardware_concurrency())};
+  bool trace = false;
+  sim::TraceFilter filter;
+  bool json = false;
+};
+
+void name_the_crashing_seed(int signal) {
+  std::array<char, 64> line{};
+  const auto text = fmt::format_to_n(line.data(), line.size(), "seed {}: crash: signal {}\n",
+                                     sim::seed_in_progress(), signal);
+  std::ignore = write(STDERR_FILENO, line.data(), text.size);
+  _exit(1);
+}
+
+void print_table(const sim::SearchResult& result) {
+  const sim::TrialResult& total = result.total;
+  fmt::print("{:<44}{:>10}{:>14}\n", "Rare path", "Seeds", "Times");
+  for (const auto& [name, count] : total.rare_paths) {
+    fmt::print("{:<44}{:>10}{:>14}\n", name, result.seeds_reaching.at(name), count);
+  }
+  fmt::print("\n{} seeds: {:.1f} simulated hours, {} faults, {} calls ({} of them errors)\n",
+             result.seeds, total.seconds / 3600, total.faults, total.calls, total.errors);
+  if (result.failures.empty()) return fmt::print("No violation.\n");
+  fmt::print("{} seeds failed. Replay one with: holdfast sim --seed {} --trace\n",
+             result.failures.size(), result.failures.begin()->first);
+}
+
+void print_json(const sim::SearchResult& result) {
+  const nlohmann::json report = {
+      {"seeds", result.seeds},         {"simulated_seconds", result.total.seconds},
+      {"faults", result.total.faults}, {"calls", result.total.calls},
+      {"errors", result.total.errors}, {"rare_paths", result.total.rare_paths},
+      {"failures", result.failures}};
+  fmt::print("{}\n", report.dump(2));
+}
+
+int search(Options& options) {
+  std::smatch bounds;
+  if (options.seed) options.seeds = fmt::format("{0}..{0}", *options.seed);
+  if (!std::regex_match(options.seeds, bounds, std::regex(R"((\d{1,18})\.\.(\d{1,18}))")) ||
+      std::stoull(bounds[1]) > std::stoull(bounds[2])) {
+    throw std::invalid_argument("--seeds takes FIRST..LAST, such as 1..1000");
+  }
+  options.search.first = std::stoull(bounds[1]);
+  options.search.last = std::stoull(bounds[2]);
+  if (!options.json) {
+    options.search.on_failure = [](uint64_t seed, const std::string& violation) {
+      std::cout << "seed " << seed << ": " << violation << '\n' << std::flush;
+    };
+  }
+  for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) {
+    std::ignore = std::signal(signal, name_the_crashing_seed);
+  }
+  const sim::SearchResult result = sim::search(options.search);
+  options.json ? print_json(result) : print_table(result);
+  return result.failures.empty() ? 0 : 1;
+}
+
+int replay(const Options& options) {
+  const sim::TrialResult result = sim::run_trial(*options.seed, &std::cout, options.filter);
+  std::cout << (result.violation.empty() ? "No violation." : result.violation) << '\n';
+  return result.violation.empty() ? 0 : 1;
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  auto* seed = app.add_option("--seed", options->seed, "Run this one seed");
+  app.add_option("--seeds", options->seeds, "Search FIRST..LAST")
+      ->capture_default_str()
+      ->excludes(seed);
+  app.add_option("--jobs", options->search.jobs, "Seeds to run at once")
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--most-failures", options->search.most_failures, "Stop after this many")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--json", options->json, "Report as JSON");
+
+  auto* trace = app.add_flag("--trace", options->trace, "Print the seed's events")->needs(seed);
+  sim::TraceFilter& filter = options->filter;
+  for (CLI::Option* option :
+       {app.add_option("--rank", filter.rank, "Trace only this rank"),
+        app.add_option("--range", filter.range, "Trace only this range"),
+        app.add_option("--key", filter.key, "Trace only this key's range"),
+        app.add_option("--from", filter.from_seconds, "Trace messages from this second on"),
+        app.add_option("--to", filter.to_seconds, "Trace messages up to this second"),
+        app.add_flag("--heartbeats", filter.heartbeats, "Trace heartbeats too")}) {
+    option->needs(trace);
+  }
+  return [options] { return options->trace ? replay(*options) : search(*options); };
+}
+
+const Command kSim("sim", "Run the protocol in a simulated job, under faults", declare);
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,236 @@
+#include "sim/aftermath.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "kademlia/placement.h"
+#include "sim/describe.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr Span kPromisedRecovery = 30s;
+constexpr Span kPatience = 2min;  // For what has no promised time.
+constexpr Span kPollInterval = 50ms;
+
+}  // namespace
+
+std::vector<std::string> key_in_each_range(const Layout& layout, std::string_view prefix) {
+  std::vector<std::string> keys(layout.size());
+  for (uint32_t found = 0, number = 0; found < keys.size(); ++number) {
+    std::string key = fmt::format("{}{}", prefix, number);
+    std::string& slot = keys[layout.range_of(key).value];
+    if (!slot.empty()) continue;
+    slot = std::move(key);
+    ++found;
+  }
+  return keys;
+}
+
+bool is_in_place(const View& view, RangeId range) {
+  Members wanted;
+  for (const Rank rank : place(view.layout(), range, [&](Rank rank) { return view.is_up(rank); })) {
+    wanted.push_back(view.member(rank));
+  }
+  return view.range(range).holders == wanted;
+}
+
+Aftermath::Aftermath(Cluster& cluster, Clients& clients, uint64_t seed)
+    : cluster_(cluster),
+      clients_(clients),
+      dice_(seed),
+      probe_keys_(key_in_each_range(cluster.layout(), "probe/")) {}
+
+// `lack` says what is still missing, or nothing.
+void Aftermath::demand(std::string_view property, Span limit,
+                       const std::function<std::string()>& lack) {
+  cluster_.announce(fmt::format("demand: {}", property));
+  const Instant end = cluster_.now() + limit;
+  for (std::string missing = lack(); !missing.empty(); missing = lack()) {
+    if (cluster_.now() >= end) {
+      throw Violation(property, fmt::format("{} after {:.0f} s", missing, seconds_of(limit)));
+    }
+    cluster_.agenda().run_for(kPollInterval);
+    // A view that was decided before the healing may show only now that the council is gone.
+    if (property != "recover" && council_is_lost()) recover_if_needed();
+  }
+}
+
+bool Aftermath::is_lost(RangeId range) {
+  return std::ranges::none_of(cluster_.view().range(range).holders,
+                              [&](Member holder) { return cluster_.find(holder) != nullptr; });
+}
+
+bool Aftermath::council_is_lost() {
+  const std::vector<Member>& council = cluster_.view().council();
+  const auto alive = [&](Member member) { return cluster_.find(member) != nullptr; };
+  return static_cast<size_t>(std::ranges::count_if(council, alive)) * 2 <= council.size();
+}
+
+Process& Aftermath::any_survivor() {
+  std::vector<Process*> survivors;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    if (Process* process = cluster_.find(cluster_.view().member(rank)))
+      survivors.push_back(process);
+  }
+  if (survivors.empty()) throw NothingLeft();
+  return *dice_.pick(survivors);
+}
+
+void Aftermath::recover(const Recovery& recovery) {
+  demand("recover", kPromisedRecovery, [&]() -> std::string {
+    const Outcome outcome = clients_.call_and_wait(
+        any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)});
+    return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
+  });
+}
+
+void Aftermath::recover_if_needed() {
+  if (!council_is_lost()) return;
+  // As a user would, this stops the restarts first, and names every rank that has no process.
+  for (Process& process : cluster_.processes()) {
+    if (process.state() == Process::State::kJoining) cluster_.kill(process);
+  }
+  cluster_.agenda().run_for(2s);
+  if (!council_is_lost()) return;
+  Recovery recovery;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    if (cluster_.find(cluster_.view().member(rank)) == nullptr) recovery.dead.push_back(rank);
+  }
+  recover(recovery);
+}
+
+bool Aftermath::survivors_span_floor() {
+  Members survivors;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    const Member member = cluster_.view().member(rank);
+    if (cluster_.find(member) != nullptr) survivors.push_back(member);
+  }
+  return cluster_.view().meets_floor(survivors);
+}
+
+void Aftermath::restart_the_dead() {
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    const bool joining = cluster_.process(rank).state() == Process::State::kJoining;
+    if (!joining && cluster_.find(cluster_.view().member(rank)) == nullptr) cluster_.restart(rank);
+  }
+}
+
+void Aftermath::probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable) {
+  if (is_lost(range)) return;
+  const Answer answer = [=, this](std::optional<Outcome> outcome) {
+    // A refusal for want of memory is replicated, so it too shows that the range serves.
+    if (outcome && (outcome->status == Status::kOk || outcome->status == Status::kFull)) {
+      (*usable)[range.value] = true;
+    } else {
+      cluster_.agenda().after(kPollInterval, [=, this] { probe(range, usable); });
+    }
+  };
+  clients_.call(any_survivor(), {.op = Op::kAdd, .key = probe_keys_[range.value], .argument = 1},
+                answer);
+}
+
+void Aftermath::demand_usable() {
+  auto usable = std::make_shared<std::vector<bool>>(probe_keys_.size());
+  for (RangeId id; id.value < usable->size(); id = id.next()) probe(id, usable);
+  demand("usable", kPromisedRecovery, [&]() -> std::string {
+    if (!survivors_span_floor()) restart_the_dead();
+    for (RangeId id; id.value < usable->size(); id = id.next()) {
+      if ((*usable)[id.value] || is_lost(id)) continue;
+      return fmt::format("range {} with holders {} does not serve", id.value,
+                         describe(cluster_.view().range(id).holders));
+    }
+    return "";
+  });
+}
+
+void Aftermath::demand_everyone_back() {
+  demand("everyone back", kPatience, [&]() -> std::string {
+    restart_the_dead();
+    const View& view = cluster_.view();
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      const Process* process = cluster_.find(view.member(rank));
+      if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
+        return fmt::format("rank {} has not joined", rank.value);
+      }
+      if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
+      if (process->peer().view().epoch() != view.epoch()) {
+        return fmt::format("rank {} holds an old view", rank.value);
+      }
+    }
+    return "";
+  });
+}
+
+void Aftermath::demand_full_copies() {
+  demand("full copies", kPatience, [&]() -> std::string {
+    for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+      if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
+      return fmt::format("range {} has holders {}", id.value,
+                         describe(cluster_.view().range(id).holders));
+    }
+    return "";
+  });
+}
+
+void Aftermath::audit(const std::vector<std::string>& keys) {
+  cluster_.announce("audit");
+  auto left = std::make_shared<size_t>(keys.size());
+  for (const std::string& key : keys) {
+    const bool lost = is_lost(cluster_.layout().range_of(key));
+    const Answer answer = [=](std::optional<Outcome> outcome) {
+      --*left;
+      if (outcome && (outcome->status == Status::kUnavailable) == lost) return;
+      throw Violation("audit",
+                      fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
+                                  outcome ? describe(*outcome) : "no answer"));
+    };
+    clients_.call(any_survivor(), {.op = Op::kGet, .key = key}, answer, true);
+  }
+  demand("deadline", kPromisedRecovery, [&]() -> std::string {
+    return *left + clients_.in_flight() == 0 ? "" : "a call is still unanswered";
+  });
+}
+
+void Aftermath::reset_lost_ranges() {
+  bool any_lost = false;
+  for (RangeId id; id.value < probe_keys_.size(); id = id.next()) any_lost |= is_lost(id);
+  if (!any_lost) return;
+  recover({.reset_lost = true});
+  demand("reset", kPromisedRecovery, [&]() -> std::string {
+    for (RangeId id; id.value < probe_keys_.size(); id = id.next()) {
+      if (is_lost(id)) return fmt::format("range {} is still lost", id.value);
+    }
+    return "";
+  });
+  demand_usable();
+}
+
+void Aftermath::demand_close() {
+  auto open = std::make_shared<size_t>();
+  auto called = std::make_shared<size_t>();
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    Process& process = *cluster_.find(cluster_.view().member(rank));
+    ++*open;
+    const Answer answer = [=, this, &process](std::optional<Outcome> outcome) {
+      if (!outcome || outcome->status != Status::kOk || *called < cluster_.layout().size()) {
+        throw Violation("close", fmt::format("rank {} got {} after {} ranks had called", rank.value,
+                                             describe(outcome.value_or(Outcome{})), *called));
+      }
+      --*open;
+      cluster_.kill(process);
+    };
+    cluster_.agenda().after(dice_.magnitude(1ms, 1s), [=, this, &process] {
+      ++*called;
+      clients_.call(process, {.op = Op::kClose, .timeout = 60s}, answer);
+    });
+  }
+  cluster_.announce("close");
+  if (!cluster_.agenda().run_until([&] { return *open == 0; }, kPatience)) {
+    throw Violation("close", "it never returned");
+  }
+}
+
+}  // namespace holdfast::sim

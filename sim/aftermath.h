@@ -1,0 +1,48 @@
+#pragma once
+
+#include "sim/clients.h"
+#include "sim/injector.h"
+
+namespace holdfast::sim {
+
+// A key in each range, by range.
+std::vector<std::string> key_in_each_range(const Layout& layout, std::string_view prefix);
+// Whether the range is listed, in full, where the placement rule wants it.
+bool is_in_place(const View& view, RangeId range);
+
+// Thrown when no process is left that the job knows, so that nothing more can be asked of it.
+struct NothingLeft : std::exception {};
+
+// What a job must do once its faults have been healed. Each step throws Violation if it does not.
+class Aftermath {
+ public:
+  Aftermath(Cluster& cluster, Clients& clients, uint64_t seed);
+
+  // Runs `holdfast recover`, if deaths have left the council without a majority.
+  void recover_if_needed();
+  [[nodiscard]] bool survivors_span_floor();
+  void restart_the_dead();
+  // Promise 5, for every range that still has a holder.
+  void demand_usable();
+  void demand_everyone_back();
+  void demand_full_copies();
+  // Reads every key for the history. A key of a lost range must be unavailable.
+  void audit(const std::vector<std::string>& keys);
+  void reset_lost_ranges();
+  void demand_close();
+
+ private:
+  void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
+  void probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable);
+  void recover(const Recovery& recovery);
+  [[nodiscard]] bool is_lost(RangeId range);
+  [[nodiscard]] bool council_is_lost();
+  [[nodiscard]] Process& any_survivor();
+
+  Cluster& cluster_;
+  Clients& clients_;
+  Dice dice_;
+  std::vector<std::string> probe_keys_;
+};
+
+}  // namespace holdfast::sim

@@ -1,0 +1,114 @@
+#include "sim/clients.h"
+
+#include <fmt/core.h>
+
+#include "sim/describe.h"
+#include "sim/injector.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr Span kPromisedDeadline = 2s;
+
+}  // namespace
+
+Clients::Clients(Cluster& cluster, harness::History& history, harness::WorkloadOptions options,
+                 uint64_t seed)
+    : cluster_(cluster),
+      history_(history),
+      options_(std::move(options)),
+      seed_(seed),
+      dice_(seed) {}
+
+harness::Workload& Clients::workload_of(const Process& process) {
+  while (workloads_.size() <= process.index()) {
+    workloads_.emplace_back(options_, seed_, static_cast<uint32_t>(workloads_.size()));
+  }
+  return workloads_[process.index()];
+}
+
+void Clients::act(Process& process) { call(process, workload_of(process).next()); }
+
+void Clients::timed(Process& process, const Call& call, Answer answer) {
+  for (Observer* observer : cluster_.observers()) observer->on_call(process, call, nullptr);
+  ++in_flight_;
+  const Span deadline = process.time_awake() + kPromisedDeadline + call.timeout;
+  process.call(
+      call, [=, this, &process, answer = std::move(answer)](std::optional<Outcome> outcome) {
+        --in_flight_;
+        if (!outcome) return answer(std::nullopt);
+        for (Observer* observer : cluster_.observers()) observer->on_call(process, call, &*outcome);
+        if (process.time_awake() > deadline) {
+          throw Violation("deadline", fmt::format("{} on rank {} was {:.3f} s overdue",
+                                                  describe(call), describe(process.member()),
+                                                  seconds_of(process.time_awake() - deadline)));
+        }
+        answer(std::move(outcome));
+      });
+}
+
+void Clients::call(Process& process, Call call, Answer answer, bool audit) {
+  if (call.key.empty()) return timed(process, call, std::move(answer));
+  const size_t record = history_.begin(process.member(), call, history_time(cluster_.now()));
+  history_.records[record].request.audit = audit;
+  const std::string key = call.key;
+  const uint64_t settled = call.op == Op::kSettle ? call.argument : 0;
+  if (call.op == Op::kSettle) call.key.clear();
+  timed(process, call, [=, this, &process](std::optional<Outcome> outcome) {
+    if (outcome) {
+      history_.end(record, *outcome, history_time(cluster_.now()));
+      workload_of(process).observe(key, *outcome);
+      if (outcome->status == Status::kUnknown) {
+        settle_later(process, key, settled != 0 ? settled : outcome->ticket);
+      }
+    }
+    if (answer) answer(std::move(outcome));
+  });
+}
+
+Outcome Clients::call_and_wait(Process& process, Call call, bool audit) {
+  auto answer = std::make_shared<std::optional<Outcome>>();
+  this->call(
+      process, std::move(call),
+      [answer](std::optional<Outcome> outcome) { *answer = std::move(outcome); }, audit);
+  if (!cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min)) {
+    throw Violation("deadline", fmt::format("rank {} never answered", describe(process.member())));
+  }
+  return std::move(**answer);
+}
+
+void Clients::settle_later(Process& process, const std::string& key, uint64_t ticket) {
+  if (dice_.chance(0.2)) return;  // Not every application asks.
+  cluster_.agenda().after(dice_.magnitude(100us, 5s), [=, this, &process] {
+    if (process.live() && !stopped_) {
+      call(process, {.op = Op::kSettle, .key = key, .argument = ticket});
+    }
+  });
+}
+
+void Clients::scan(Process& process) {
+  scan_page(process,
+            std::make_shared<harness::Scan>(harness::Scan{.client = process.member(),
+                                                          .prefix = options_.prefix,
+                                                          .begin = history_time(cluster_.now())}),
+            0, 0);
+}
+
+void Clients::scan_page(Process& process, const std::shared_ptr<harness::Scan>& scan,
+                        uint32_t range, uint64_t position) {
+  if (range == cluster_.layout().size()) {
+    scan->end = history_time(cluster_.now());
+    return history_.scans.push_back(*scan);
+  }
+  const Call call{.op = Op::kScan, .key = scan->prefix, .argument = position, .target = range};
+  timed(process, call, [=, this, &process](std::optional<Outcome> outcome) {
+    if (!outcome || outcome->status != Status::kOk) return;
+    const std::optional<Page> page = decode_value<Page>(outcome->value);
+    if (!page) throw Violation("scan", "its answer is not a page");
+    for (const Item& item : page->items) scan->keys.push_back(item.key);
+    scan_page(process, scan, page->last ? range + 1 : range, page->last ? 0 : page->next);
+  });
+}
+
+}  // namespace holdfast::sim

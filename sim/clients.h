@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "harness/history.h"
+#include "harness/workload.h"
+#include "sim/cluster.h"
+
+namespace holdfast::sim {
+
+// The application: it makes calls on the ranks, records them, and holds each to its deadline.
+class Clients {
+ public:
+  Clients(Cluster& cluster, harness::History& history, harness::WorkloadOptions options,
+          uint64_t seed);
+
+  // The workload's next call on this process.
+  void act(Process& process);
+  // A recorded call. A write that ends unknown is settled later, by the same process.
+  void call(Process& process, Call call, Answer answer = nullptr, bool audit = false);
+  // Runs the job until the answer comes. Calls that name no key are not recorded.
+  Outcome call_and_wait(Process& process, Call call, bool audit = false);
+  // Pages through every range, and records the scan if it meets no error.
+  void scan(Process& process);
+
+  [[nodiscard]] harness::Workload& workload_of(const Process& process);
+  [[nodiscard]] size_t in_flight() const { return in_flight_; }
+  // No more settles are begun.
+  void stop() { stopped_ = true; }
+
+ private:
+  void timed(Process& process, const Call& call, Answer answer);
+  void settle_later(Process& process, const std::string& key, uint64_t ticket);
+  void scan_page(Process& process, const std::shared_ptr<harness::Scan>& scan, uint32_t range,
+                 uint64_t position);
+
+  Cluster& cluster_;
+  harness::History& history_;
+  harness::WorkloadOptions options_;
+  uint64_t seed_;
+  Dice dice_;
+  std::deque<harness::Workload> workloads_;  // By process.
+  size_t in_flight_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace holdfast::sim

@@ -1,0 +1,109 @@
+#include "sim/cluster.h"
+
+#include <fmt/core.h>
+
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr Span kJoinRetryDelay = 100ms;
+
+}  // namespace
+
+Violation::Violation(std::string_view property, std::string_view detail)
+    : std::runtime_error(fmt::format("{}: {}", property, detail)) {}
+
+Cluster::Cluster(const Job& job, uint64_t seed)
+    : settings_(job.settings),
+      model_(job.model),
+      layout_(std::make_shared<Layout>(job.sites, job.copies)),
+      dice_(seed),
+      network_(agenda_, *layout_, model_, dice_.next()),
+      latest_(layout_->size()) {
+  std::vector<Address> addresses;
+  for (uint32_t rank = 0; rank < layout_->size(); ++rank) {
+    addresses.push_back(spawn({rank}).address());
+  }
+  view_ = View::launch(layout_, addresses);
+  for (Process& process : processes_) {
+    process.start(process.member(), model_.share_views ? view_ : View::launch(layout_, addresses),
+                  settings_);
+  }
+}
+
+Process& Cluster::spawn(Rank rank) {
+  const auto index = static_cast<uint32_t>(processes_.size());
+  latest_[rank.value] = &processes_.emplace_back(*this, index, rank, dice_.next());
+  return processes_.back();
+}
+
+Process* Cluster::find(Member member) {
+  if (!view_->is_current(member)) return nullptr;
+  Process& process = processes_[Process::index_at(view_->state(member.rank).address)];
+  return process.live() ? &process : nullptr;
+}
+
+void Cluster::kill(Process& process) {
+  if (process.dead()) return;
+  process.end(Process::State::kKilled);
+  for (Process& other : processes_) {
+    if (!other.live() || !network_.linked(process, other)) continue;
+    if (network_.blocked(process.rank(), other.rank())) continue;
+    other.lose_link(process, LinkLoss::kBroken, model_.latency + dice_.up_to(model_.jitter));
+  }
+}
+
+void Cluster::power_off(Process& process) { process.end(Process::State::kPoweredOff); }
+
+void Cluster::restart(Rank rank) {
+  for (Process& earlier : processes_) {
+    if (earlier.rank() == rank) earlier.power_on();
+  }
+  if (process(rank).state() == Process::State::kJoining) kill(process(rank));
+  join(spawn(rank));
+}
+
+void Cluster::join(Process& joiner) {
+  agenda_.after(dice_.up_to(kJoinRetryDelay), [this, &joiner] {
+    if (joiner.dead()) return;
+    Process& sponsor = *dice_.pick(latest_);
+    const bool reachable = !network_.blocked(joiner.rank(), sponsor.rank()) &&
+                           !network_.blocked(sponsor.rank(), joiner.rank());
+    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner);
+    join_through(joiner, sponsor);
+  });
+}
+
+void Cluster::join_through(Process& joiner, Process& sponsor) {
+  const View& known = sponsor.peer().view();
+  const Join request{known.member(joiner.rank()), joiner.address(), joiner.index()};
+  const auto joined = [this, &joiner](std::optional<Outcome> outcome) {
+    if (joiner.dead()) return;
+    if (!outcome || outcome->status != Status::kOk) return join(joiner);
+    std::optional<ViewImage> image = decode_value<ViewImage>(outcome->value);
+    if (!image) throw Violation("join", "its answer is not a view");
+    ViewPtr view = View::from_image(std::move(*image), layout_);
+    if (view->state(joiner.rank()).address != joiner.address()) return join(joiner);
+    const Member self = view->member(joiner.rank());
+    joiner.start(self, std::move(view), settings_);
+    note(joiner, "joined");
+  };
+  sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
+}
+
+void Cluster::note(const Process& process, std::string_view text) {
+  for (Observer* observer : observers_) observer->on_note(process, text);
+}
+
+void Cluster::announce(std::string_view fault) {
+  for (Observer* observer : observers_) observer->on_fault(fault);
+}
+
+void Cluster::on_view(const Process& process) {
+  const View& view = process.peer().view();
+  if (view.epoch() > view_->epoch()) view_ = View::from_image(view.image(), layout_);
+  for (Observer* observer : observers_) observer->on_view(process);
+}
+
+}  // namespace holdfast::sim

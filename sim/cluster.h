@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <stdexcept>
+#include <vector>
+
+#include "sim/observer.h"
+#include "sim/process.h"
+
+namespace holdfast::sim {
+
+// A broken promise or invariant. It ends the run.
+class Violation : public std::runtime_error {
+ public:
+  Violation(std::string_view property, std::string_view detail);
+};
+
+// What to launch.
+struct Job {
+  std::vector<Site> sites;
+  uint32_t copies = 0;
+  Settings settings;
+  Model model;
+};
+
+// A whole job in one thread. The same job, seed and calls give the same run.
+class Cluster {
+ public:
+  Cluster(const Job& job, uint64_t seed);
+
+  [[nodiscard]] Agenda& agenda() { return agenda_; }
+  [[nodiscard]] Instant now() const { return agenda_.now(); }
+  [[nodiscard]] Network& network() { return network_; }
+  [[nodiscard]] const Model& model() const { return model_; }
+  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  // The latest view that any rank has held.
+  [[nodiscard]] const View& view() const { return *view_; }
+  [[nodiscard]] const ViewPtr& shared_view() const { return view_; }
+
+  // Every process there has been, by index.
+  [[nodiscard]] std::deque<Process>& processes() { return processes_; }
+  [[nodiscard]] Process& process(Rank rank) { return *latest_[rank.value]; }
+  // The live process that is this member, if there is one.
+  [[nodiscard]] Process* find(Member member);
+
+  void kill(Process& process);       // Its connections end, and new ones are refused.
+  void power_off(Process& process);  // It falls silent.
+  // Starts another process for the rank, which joins through a live one. An earlier process that
+  // is still alive is left running.
+  void restart(Rank rank);
+
+  void watch(Observer& observer) { observers_.push_back(&observer); }
+  [[nodiscard]] const std::vector<Observer*>& observers() const { return observers_; }
+  void note(const Process& process, std::string_view text);
+  void announce(std::string_view fault);
+  void on_view(const Process& process);
+
+ private:
+  Process& spawn(Rank rank);
+  void join(Process& joiner);
+  void join_through(Process& joiner, Process& sponsor);
+
+  Settings settings_;
+  Model model_;
+  std::shared_ptr<const Layout> layout_;
+  Dice dice_;
+  Agenda agenda_;
+  Network network_;
+  ViewPtr view_;
+  std::deque<Process> processes_;
+  std::vector<Process*> latest_;
+  std::vector<Observer*> observers_;
+};
+
+}  // namespace holdfast::sim

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/model.h"
+#include "wire/message.h"
+
+namespace holdfast::sim {
+
+// Messages as text, derived from their field lists. Fields that are zero or empty are left out,
+// a member is written rank.incarnation, and a version generation:sequence.
+std::string describe(const Message& message);
+std::string describe(const Call& call);
+std::string describe(const Outcome& outcome);
+std::string describe(const Members& members);
+std::string describe(Member member);
+
+// The name of the message's type, such as "Append" or "Heartbeat".
+std::string_view kind_of(const Message& message);
+// Every such name.
+const std::vector<std::string_view>& message_kinds();
+
+}  // namespace holdfast::sim

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "harness/fault.h"
+#include "harness/history.h"
+#include "sim/cluster.h"
+
+namespace holdfast::sim {
+
+using harness::FaultKind;
+using Ranks = std::vector<Rank>;
+
+inline constexpr Span kForGood{};  // As a fault's length: until heal().
+
+inline Time history_time(Instant instant) { return Time(std::chrono::floor<Duration>(instant)); }
+
+// Applies faults to a cluster, undoes each after its length, and records them in the history.
+class Injector {
+ public:
+  Injector(Cluster& cluster, harness::History& history, uint64_t seed);
+
+  // The faults that real processes can be given too.
+  void apply(FaultKind kind, const Ranks& victims, Span length);
+  // Those that only a simulator can apply.
+  void pause_with_clock_stopped(const Ranks& victims, Span length);
+  void obstruct(const Ranks& from, const Ranks& to, Span delay, Span length);
+  void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
+  void break_connections(const Ranks& victims);
+  void replace_while_alive(const Ranks& victims);
+
+  // Undoes every fault but the deaths, and calms the network.
+  void heal();
+
+  [[nodiscard]] Ranks ranks_of(std::span<const NodeId> nodes) const;
+  [[nodiscard]] Ranks all_but(const Ranks& ranks) const;
+
+ private:
+  using Undo = std::function<void()>;
+  struct Active {
+    Undo undo;
+    bool outlasts_healing;
+  };
+
+  void begin(std::string_view name, const Ranks& victims, Span length, Undo undo,
+             bool outlasts_healing = false);
+  void finish(size_t incident);
+  Undo destroy(FaultKind kind, const Ranks& victims);
+  Undo pause(const Ranks& victims, bool clock_stops);
+  Undo block(std::vector<Obstacle> obstacles);
+  Undo starve(const Ranks& victims);
+  void starve_once(Process& process, const std::shared_ptr<bool>& over);
+  [[nodiscard]] Obstacle between(const Ranks& from, const Ranks& to, Span delay = {}) const;
+
+  Cluster& cluster_;
+  harness::History& history_;
+  Dice dice_;
+  std::map<size_t, Active> active_;  // By place in History::incidents.
+};
+
+}  // namespace holdfast::sim

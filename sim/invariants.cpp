@@ -1,0 +1,172 @@
+#include "sim/invariants.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "harness/checker.h"
+#include "replication/replica.h"
+#include "sim/describe.h"
+#include "wire/checksum.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+// Counted here, and not by View, so that a mistake there cannot hide itself.
+Floor spanned_by(const Layout& layout, const Members& members) {
+  std::set<NodeId> nodes;
+  std::set<DomainId> domains;
+  for (const Member member : members) {
+    nodes.insert(layout.node_of(member.rank));
+    domains.insert(layout.domain_of(member.rank));
+  }
+  return {static_cast<uint32_t>(nodes.size()), static_cast<uint32_t>(domains.size())};
+}
+
+bool holds(const Peer& peer, RangeId range, const std::string& key, Version version,
+           bool erasable) {
+  const Replica* replica = peer.replica(range);
+  if (replica == nullptr) return erasable;
+  const std::optional<Row> row = replica->table.find(key);
+  if (row ? row->version() >= version : erasable) return true;
+  return std::ranges::any_of(replica->tail(), [&](const Entry& entry) {
+    return entry.key == key && entry.result.version == version && entry.effect != Effect::kNone;
+  });
+}
+
+using Contents = std::map<std::string, std::pair<Version, uint32_t>>;
+
+Contents contents_of(const Table* table) {
+  Contents contents;
+  if (table == nullptr) return contents;
+  table->walk(0, [&](uint64_t /*position*/, const Row& row) {
+    contents[std::string(row.key())] = {row.version(), row.value().checksum()};
+    return true;
+  });
+  return contents;
+}
+
+}  // namespace
+
+void ViewAgreement::on_view(const Process& process) {
+  ViewImage image = process.peer().view().image();
+  const uint64_t digest = hash_of(encode(image));
+  if (digests_.try_emplace(image.epoch, digest).first->second == digest) return;
+  throw Violation("view agreement", fmt::format("rank {} holds another view {} than others did",
+                                                describe(process.member()), image.epoch.value));
+}
+
+void ListRules::on_call(const Process& /*at*/, const Call& call, const Outcome* /*outcome*/) {
+  recovered_ = recovered_ || call.op == Op::kRecover;
+}
+
+void ListRules::on_view(const Process& /*process*/) {
+  const View& view = cluster_.view();
+  if (view.epoch() == last_->epoch()) return;
+  const Layout& layout = view.layout();
+  const Floor floor =
+      recovered_ ? view.floor()
+                 : Floor{std::min(3U, layout.node_count()), std::min(2U, layout.domain_count())};
+  for (RangeId id; id.value < layout.size(); id = id.next()) {
+    const RangeState& now = view.range(id);
+    const RangeState& before = last_->range(id);
+    const auto fail = [&](std::string_view property) {
+      throw Violation(property, fmt::format("view {} takes range {} from {} in generation {} to {}",
+                                            view.epoch().value, id.value, describe(before.holders),
+                                            before.generation.value, describe(now.holders)));
+    };
+    const Floor span = spanned_by(layout, now.holders);
+    if (span.nodes < floor.nodes || span.domains < floor.domains) fail("floor");
+    const bool same = now.holders == before.holders && view.primary(id) == last_->primary(id);
+    if (now.generation < before.generation || (now.generation == before.generation && !same)) {
+      fail("generation");
+    }
+  }
+  last_ = cluster_.shared_view();
+}
+
+void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
+  if (call.op == Op::kErase || call.op == Op::kEraseIf) {
+    keys_[call.key].erasable = true;
+  } else if (names_key(call.op) && outcome != nullptr && outcome->status == Status::kOk) {
+    // What a read has returned must last as surely as what a write was told.
+    Written& written = keys_[call.key];
+    written.acknowledged = std::max(written.acknowledged, outcome->version);
+    check(call.key, written);
+  }
+}
+
+void Durability::on_view(const Process& /*process*/) {
+  if (std::exchange(checked_, cluster_.view().epoch()) == cluster_.view().epoch()) return;
+  for (const auto& [key, written] : keys_) check(key, written);
+}
+
+void Durability::check(const std::string& key, const Written& written) {
+  const RangeId range = cluster_.layout().range_of(key);
+  const RangeState& state = cluster_.view().range(range);
+  if (generation_of(written.acknowledged) < state.born) return;
+  for (const Member holder : state.holders) {
+    const Process* process = cluster_.find(holder);
+    if (process == nullptr) continue;
+    if (holds(process->peer(), range, key, written.acknowledged, written.erasable)) continue;
+    throw Violation("durability",
+                    fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
+                                describe(holder), range.value, cluster_.view().epoch().value,
+                                describe(Outcome{.version = written.acknowledged}), key));
+  }
+}
+
+Invariants::Invariants(Cluster& cluster) : lists_(cluster), durability_(cluster) {
+  cluster.watch(agreement_);
+  cluster.watch(lists_);
+  cluster.watch(durability_);
+}
+
+void check_history(const harness::History& history) {
+  const harness::Verdict verdict =
+      harness::check(history, {.call = std::chrono::hours(24), .recovery = Duration::max()});
+  if (verdict.ok()) return;
+  const harness::Violation& first = verdict.examples.front();
+  throw Violation(fmt::format("history, {}", harness::name_of(first.flaw)),
+                  fmt::format("\"{}\": {}", first.key, first.explanation));
+}
+
+void check_copies_agree(Cluster& cluster) {
+  for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+    if (!cluster.view().serves(id)) continue;
+    std::optional<Contents> first;
+    for (const Member holder : cluster.view().range(id).holders) {
+      const Process* process = cluster.find(holder);
+      if (process == nullptr) continue;
+      const Contents contents = contents_of(process->peer().table(id));
+      if (!first) first = contents;
+      if (contents == *first) continue;
+      throw Violation("copies agree", fmt::format("{} differs from the primary of range {}",
+                                                  describe(holder), id.value));
+    }
+  }
+}
+
+void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
+  const View& view = cluster.view();
+  for (const Process& process : cluster.processes()) {
+    if (!process.live() || !view.is_up(process.member())) continue;
+    for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+      const Replica* replica = process.peer().replica(id);
+      if (replica == nullptr) continue;
+      const auto fail = [&](std::string_view what) {
+        throw Violation("bounded memory", fmt::format("{} keeps {} of range {}",
+                                                      describe(process.member()), what, id.value));
+      };
+      if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
+      if (!replica->tail().empty()) fail("an uncommitted tail");
+      if (id == just_written && replica->records.size() > cluster.layout().size()) {
+        fail("released results");
+      }
+    }
+  }
+}
+
+}  // namespace holdfast::sim

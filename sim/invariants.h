@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "harness/history.h"
+#include "sim/cluster.h"
+
+// Checkers that watch a cluster from outside, one for each property. They throw Violation.
+namespace holdfast::sim {
+
+// Ranks that hold the same epoch hold the same view.
+class ViewAgreement final : public Observer {
+ public:
+  void on_view(const Process& process) override;
+
+ private:
+  std::map<Epoch, uint64_t> digests_;
+};
+
+// Every list spans three nodes and two domains, or all that there are, unless the user has lowered
+// the floor; and a range's generation rises whenever its list or primary changes.
+class ListRules final : public Observer {
+ public:
+  explicit ListRules(const Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  void on_view(const Process& process) override;
+
+ private:
+  const Cluster& cluster_;
+  ViewPtr last_;
+  bool recovered_ = false;
+};
+
+// Every acknowledged write is on every listed holder that still has its memory.
+class Durability final : public Observer {
+ public:
+  explicit Durability(Cluster& cluster) : cluster_(cluster) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  void on_view(const Process& process) override;
+
+ private:
+  struct Written {
+    Version acknowledged = 0;
+    bool erasable = false;  // An erase has been asked for, so absence proves nothing.
+  };
+  void check(const std::string& key, const Written& written);
+
+  Cluster& cluster_;
+  std::map<std::string, Written> keys_;
+  Epoch checked_;
+};
+
+// Starts all of the above.
+class Invariants {
+ public:
+  explicit Invariants(Cluster& cluster);
+
+ private:
+  ViewAgreement agreement_;
+  ListRules lists_;
+  Durability durability_;
+};
+
+// Every key is linearizable. Clients and Aftermath check the time limits, as only they know which
+// pauses and faults excuse a delay.
+void check_history(const harness::History& history);
+
+// These two hold only once the job is at rest.
+void check_copies_agree(Cluster& cluster);
+// Every rank has lately made one write in `just_written`, which releases its earlier results.
+void check_nothing_lingers(Cluster& cluster, RangeId just_written);
+
+}  // namespace holdfast::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sim/dice.h"
+#include "wire/types.h"
+
+namespace holdfast::sim {
+
+using namespace core;  // NOLINT(google-build-using-namespace): the simulator speaks its words.
+using namespace std::chrono_literals;
+
+// How the simulated machines and the network between them behave while no fault is applied.
+struct Model {
+  Span latency = 20us;  // One way.
+  Span jitter = 10us;   // The most that is added to it.
+  double node_bytes_per_second = 25e9 / 8;
+  // A connection that delivers nothing for this long ends, and what it held is lost.
+  Span stall_limit = 5s;
+
+  // A rank wakes up to this long after its input arrives, and takes all that has gathered.
+  Span wake_delay = 0us;
+  size_t inputs_per_waking = 4096;
+  // A rank's processor time. It does one thing at a time, so input queues while it is busy.
+  Span wake_cost = 0us;
+  Span packet_cost = 0us;   // For each peer written to, or read from, in one waking.
+  Span message_cost = 0us;  // For each message sent or received, and each call.
+  double nanoseconds_per_byte = 0;
+
+  // The chance, for each message, of worse.
+  double hiccup_chance = 0;  // Its connection stalls for up to `hiccup`.
+  Span hiccup = 0us;
+  double break_chance = 0;   // Its connection breaks.
+  double late_chance = 0;    // A request or reply is set aside, and arrives up to `lateness` later.
+  double double_chance = 0;  // The same happens to a copy of it.
+  Span lateness = 1s;
+
+  bool through_codec = false;  // Encode and decode every message, as the TCP runtime does.
+  bool share_views = true;     // Otherwise each rank derives its own.
+};
+
+}  // namespace holdfast::sim

@@ -1,0 +1,188 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+
+#include "sim/describe.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr uint32_t kMostBursts = 80;
+constexpr size_t kMostCallsInFlight = 300;
+
+}  // namespace
+
+Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan,
+                 uint64_t seed)
+    : cluster_(cluster),
+      injector_(injector),
+      clients_(clients),
+      plan_(plan),
+      dice_(seed),
+      bursts_left_(kMostBursts) {
+  cluster.watch(*this);
+  repeat(std::chrono::duration_cast<Span>(1s / plan.calls_per_second),
+         [this] { call_on(cluster_.processes()[dice_.below(cluster_.processes().size())]); });
+  repeat(plan.fault_gap, [this] {
+    // Calls are under way when the fault comes.
+    burst();
+    cluster_.agenda().after(dice_.up_to(6 * cluster_.model().latency),
+                            [this] { strike(draw_victims()); });
+  });
+  if (plan.aims.empty()) return;
+  repeat(plan.fault_gap / 2, [this] { aim_ = dice_.pick(plan_.aims); });
+}
+
+void Nemesis::repeat(Span mean_gap, const std::function<void()>& action) {
+  cluster_.agenda().after(dice_.up_to(2 * mean_gap), [=, this] {
+    if (stopped_) return;
+    action();
+    repeat(mean_gap, action);
+  });
+}
+
+void Nemesis::call_on(Process& process) {
+  if (stopped_ || !process.live() || clients_.in_flight() >= kMostCallsInFlight) return;
+  dice_.chance(plan_.scan_chance) ? clients_.scan(process) : clients_.act(process);
+}
+
+void Nemesis::burst() {
+  if (bursts_left_ == 0) return;
+  --bursts_left_;
+  const Span width = dice_.magnitude(cluster_.model().latency, 30 * cluster_.model().latency);
+  for (uint32_t calls = dice_.below(16); calls > 0; --calls) {
+    Process& process = cluster_.processes()[dice_.below(cluster_.processes().size())];
+    cluster_.agenda().after(dice_.up_to(width), [this, &process] { call_on(process); });
+  }
+}
+
+void Nemesis::on_send(const Process& from, Member to, const Envelope& envelope) {
+  if (aim_.empty() || kind_of(envelope.message) != aim_ || dice_.chance(0.6)) return;
+  aim_ = {};
+  const Rank target = dice_.chance(0.5) ? from.rank() : to.rank;
+  cluster_.agenda().after(dice_.up_to(2 * cluster_.model().latency),
+                          [this, target] { strike(around(target)); });
+}
+
+void Nemesis::on_view(const Process& /*process*/) {
+  if (std::exchange(epoch_, cluster_.view().epoch()) != cluster_.view().epoch()) burst();
+}
+
+void Nemesis::on_fault(std::string_view /*text*/) { burst(); }
+
+Ranks Nemesis::around(Rank rank) {
+  if (dice_.chance(0.3)) return {rank};
+  return cluster_.layout().ranks_of(cluster_.layout().node_of(rank));
+}
+
+Ranks Nemesis::some_of(Ranks ranks) {
+  dice_.shuffle(ranks);
+  if (!ranks.empty()) ranks.resize(1 + dice_.below(ranks.size()));
+  return ranks;
+}
+
+Ranks Nemesis::draw_victims() {
+  const Layout& layout = cluster_.layout();
+  const View& view = cluster_.view();
+  const Rank anyone{dice_.below(layout.size())};
+  const RangeId busy = layout.range_of(clients_.workload_of(cluster_.process(anyone)).key(0));
+  const auto ranks_in = [](std::span<const Member> members) {
+    Ranks ranks;
+    for (const Member member : members) ranks.push_back(member.rank);
+    return ranks;
+  };
+  switch (dice_.below(8)) {
+    case 0:
+    case 1:
+      return around(view.primary(busy).value_or(Member{anyone}).rank);
+    case 2:
+      return some_of(ranks_in(view.range(busy).holders));
+    case 3:
+      return some_of(ranks_in(view.council()));
+    case 4: {
+      Ranks domain = injector_.all_but({});
+      std::erase_if(domain,
+                    [&](Rank rank) { return layout.domain_of(rank) != layout.domain_of(anyone); });
+      return domain;
+    }
+    case 5:
+      return some_of(injector_.all_but({}));
+    default:
+      return around(anyone);
+  }
+}
+
+void Nemesis::strike(const Ranks& victims) {
+  if (stopped_) return;
+  const Span length = dice_.chance(0.25) ? dice_.magnitude(100us, plan_.longest_fault)
+                                         : dice_.magnitude(150ms, 150ms + plan_.longest_fault);
+  switch (const Trouble trouble = dice_.pick(plan_.troubles)) {
+    case Trouble::kKill:
+    case Trouble::kPowerLoss:
+    case Trouble::kSecondProcess:
+      return destroy(trouble, victims, dice_.chance(0.25) ? kForGood : length);
+    case Trouble::kPause:
+      return injector_.apply(FaultKind::kPause, victims, length);
+    case Trouble::kStoppedClock:
+      return injector_.pause_with_clock_stopped(victims, length);
+    case Trouble::kFreeze:
+      for (const Rank rank : injector_.all_but({})) {
+        injector_.apply(FaultKind::kPause, {rank}, length + dice_.magnitude(100us, 500ms));
+      }
+      return;
+    case Trouble::kPartition:
+      return injector_.apply(FaultKind::kPartition, victims, length);
+    case Trouble::kMute:
+      return injector_.apply(FaultKind::kMute, victims, length);
+    case Trouble::kDeafen:
+      return injector_.apply(FaultKind::kDeafen, victims, length);
+    case Trouble::kCut: {
+      Ranks ends = victims;
+      ends.push_back({dice_.below(cluster_.layout().size())});
+      return injector_.apply(FaultKind::kCut, ends, length);
+    }
+    case Trouble::kOneWayLink:
+    case Trouble::kSlowLinks: {
+      const Span delay = trouble == Trouble::kSlowLinks ? dice_.magnitude(2ms, 1s) : Span{};
+      const Ranks others = some_of(injector_.all_but(victims));
+      return dice_.chance(0.5) ? injector_.obstruct(victims, others, delay, length)
+                               : injector_.obstruct(others, victims, delay, length);
+    }
+    case Trouble::kBrokenConnections:
+      return injector_.break_connections(victims);
+    case Trouble::kSkew:
+      // A slower clock than this would rightly make calls overrun their 2 s.
+      return injector_.skew_clocks(victims, dice_.one_of({0.95, 1.1, 3.0}),
+                                   dice_.chance(0.5) ? dice_.magnitude(1ms, 1h) : Span{}, length);
+    case Trouble::kStarvation:
+      return injector_.apply(FaultKind::kSaturate, victims, length);
+  }
+}
+
+void Nemesis::destroy(Trouble trouble, const Ranks& victims, Span length) {
+  Ranks doomed = victims;
+  while (!doomed.empty() && !can_spare(doomed)) doomed.pop_back();
+  if (doomed.empty()) return;
+  if (trouble == Trouble::kSecondProcess) return injector_.replace_while_alive(doomed);
+  injector_.apply(trouble == Trouble::kKill ? FaultKind::kKill : FaultKind::kPowerLoss, doomed,
+                  length);
+}
+
+bool Nemesis::can_spare(const Ranks& victims) {
+  const auto survives = [&](Member member) {
+    const Process& latest = cluster_.process(member.rank);
+    return latest.live() && latest.member() == member &&
+           std::ranges::count(victims, member.rank) == 0;
+  };
+  const View& view = cluster_.view();
+  const auto seats = static_cast<size_t>(std::ranges::count_if(view.council(), survives));
+  if (plan_.spares_council && seats * 2 <= view.council().size()) return false;
+  bool anyone_left = false;
+  for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+    if (plan_.spares_data && std::ranges::none_of(view.range(id).holders, survives)) return false;
+    anyone_left = anyone_left || survives(view.member({id.value}));
+  }
+  return anyone_left;
+}
+
+}  // namespace holdfast::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "harness/workload.h"
+#include "sim/cluster.h"
+
+namespace holdfast::sim {
+
+// The kinds of trouble that the nemesis draws from.
+enum class Trouble : uint8_t {
+  kKill,
+  kPowerLoss,
+  kPause,
+  kStoppedClock,
+  kFreeze,  // Of the whole job, with a staggered thaw.
+  kPartition,
+  kMute,
+  kDeafen,
+  kCut,
+  kOneWayLink,
+  kSlowLinks,
+  kBrokenConnections,
+  kSkew,
+  kStarvation,
+  kSecondProcess,  // A rank is restarted while its old process still runs.
+  kLast = kSecondProcess,
+};
+
+// All that a seed decides before its run starts. Each seed turns on only some kinds of trouble and
+// of call: a run with everything at once spends its time unavailable, and finds little.
+struct Plan {
+  Job job;
+  harness::WorkloadOptions workload;
+  double calls_per_second = 0;
+  double scan_chance = 0;
+  bool short_of_memory = false;
+
+  Span storm{};  // How long faults go on.
+  Span fault_gap{};
+  Span longest_fault{};
+  std::vector<Trouble> troubles;
+  // Sending a message of one of these kinds may draw a fault on its sender or receiver.
+  std::vector<std::string_view> aims;
+  bool spares_council = true;  // Deaths leave a majority.
+  bool spares_data = true;     // Deaths leave each range a holder.
+  bool closes = false;
+};
+
+Plan draw_plan(uint64_t seed);
+std::string describe(const Plan& plan);
+
+}  // namespace holdfast::sim

@@ -1,0 +1,245 @@
+#include "sim/process.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "sim/cluster.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr size_t kFrameOverheadBytes = 8;
+// A protocol that asks to be woken at once, again and again, still lets the world go on.
+constexpr Span kShortestSleep = 1us;
+
+}  // namespace
+
+Process::Process(Cluster& cluster, uint32_t index, Rank rank, uint64_t seed)
+    : cluster_(cluster),
+      agenda_(cluster.agenda()),
+      index_(index),
+      self_{rank},
+      node_(cluster.layout().node_of(rank)),
+      dice_(seed),
+      clock_set_at_(agenda_.now()),
+      clock_then_(1h + dice_.up_to(1000h)) {}
+
+void Process::start(Member self, ViewPtr view, const Settings& settings) {
+  self_ = self;
+  state_ = State::kLive;
+  epoch_ = view->epoch();
+  const Time now(std::chrono::floor<Duration>(clock()));
+  peer_ = std::make_unique<Peer>(self, std::move(view), settings, static_cast<Host&>(*this), now,
+                                 dice_.next());
+  wake_by(agenda_.now() + dice_.up_to(1ms));
+}
+
+Address Process::address() const {
+  Address address{.port = 1};
+  std::memcpy(address.ip.data(), &index_, sizeof(index_));
+  return address;
+}
+
+uint32_t Process::index_at(const Address& address) {
+  uint32_t index = 0;
+  std::memcpy(&index, address.ip.data(), sizeof(index));
+  return index;
+}
+
+void Process::call(Call call, Answer answer) {
+  if (dead()) return agenda_.after({}, [answer = std::move(answer)] { answer(std::nullopt); });
+  answers_.emplace(next_call_, std::move(answer));
+  enqueue(Submission{next_call_++, std::make_unique<Call>(std::move(call))});
+}
+
+void Process::arrive(Packet& packet) {
+  if (!dead()) return enqueue(&packet);
+  packet.from->enqueue(LostLink{packet.addressee, LinkLoss::kRefused});
+  cluster_.network().recycle(packet);
+}
+
+void Process::lose_link(const Process& peer, LinkLoss loss, Span delay) {
+  agenda_.after(delay, [this, lost = LostLink{peer.member(), loss}] { enqueue(lost); });
+}
+
+void Process::enqueue(Input&& input) {
+  if (dead()) return;
+  inbox_.push_back(std::move(input));
+  const Span delay = cluster_.model().wake_delay;
+  wake_by(std::max(busy_until_, agenda_.now() + dice_.up_to(delay)));
+}
+
+// The agenda cannot forget an event, so a waking is added only if none comes earlier.
+void Process::wake_by(Instant when) {
+  next_run_ = std::min(next_run_, when);
+  if (!running() || next_run_ == Instant::max()) return;
+  if (!alarms_.empty() && alarms_.back() <= next_run_) return;
+  alarms_.push_back(next_run_);
+  agenda_.wake_at(next_run_, *this);
+}
+
+void Process::wake() {
+  alarms_.pop_back();
+  if (running() && next_run_ <= agenda_.now()) run();
+  wake_by(next_run_);
+}
+
+void Process::run() {
+  const Model& model = cluster_.model();
+  const Span clock_now = clock();
+  busy_until_ = agenda_.now() + model.wake_cost;
+  next_run_ = Instant::max();
+  exchanged_with_.clear();
+
+  peer_->set_time(Time(std::chrono::floor<Duration>(clock_now)));
+  const size_t count = std::min(inbox_.size(), model.inputs_per_waking);
+  for (size_t next = 0; next < count; ++next) take(std::move(inbox_[next]));
+  inbox_.erase(inbox_.begin(), inbox_.begin() + static_cast<ptrdiff_t>(count));
+  const Time due = peer_->flush();
+  traffic_.busy += busy_until_ - agenda_.now();
+
+  if (due != kNever) {
+    const auto sleep = std::chrono::ceil<Span>((due.time_since_epoch() - clock_now) / clock_rate_);
+    next_run_ = std::max(busy_until_, agenda_.now() + std::max(sleep, kShortestSleep));
+  }
+  if (!inbox_.empty()) next_run_ = busy_until_;
+  if (const Epoch epoch = peer_->view().epoch(); epoch != epoch_) {
+    epoch_ = epoch;
+    cluster_.on_view(*this);
+  }
+}
+
+void Process::take(Input&& input) {
+  if (auto* submission = std::get_if<Submission>(&input)) {
+    busy_until_ += cluster_.model().message_cost;
+    return peer_->submit(submission->id, std::move(*submission->call));
+  }
+  if (const auto* lost = std::get_if<LostLink>(&input)) {
+    cluster_.note(
+        *this, fmt::format("link to {}.{} {}", lost->peer.rank.value, lost->peer.incarnation.value,
+                           lost->loss == LinkLoss::kBroken ? "broken" : "refused"));
+    return peer_->link_lost(lost->peer, lost->loss);
+  }
+  Packet& packet = *std::get<Packet*>(input);
+  ++traffic_.messages_received;
+  traffic_.bytes_received += packet.bytes;
+  charge(packet.from->index() * 2, packet.bytes);
+  const Member from = packet.from->member();
+  for (Observer* observer : cluster_.observers()) {
+    observer->on_receive(*this, from, packet.envelope);
+  }
+  peer_->receive(from, std::move(packet.envelope));
+  cluster_.network().recycle(packet);
+}
+
+void Process::charge(uint32_t connection, size_t bytes) {
+  const Model& model = cluster_.model();
+  busy_until_ +=
+      model.message_cost +
+      Span(static_cast<int64_t>(static_cast<double>(bytes) * model.nanoseconds_per_byte));
+  if (model.packet_cost == Span{} || std::ranges::count(exchanged_with_, connection) > 0) return;
+  exchanged_with_.push_back(connection);
+  busy_until_ += model.packet_cost;
+}
+
+void Process::send(Member to, const Address& address, Envelope&& envelope) {
+  for (Observer* observer : cluster_.observers()) observer->on_send(*this, to, envelope);
+  const size_t bytes = encoded_size(envelope) + kFrameOverheadBytes;
+  if (cluster_.model().through_codec) {
+    std::optional<Envelope> decoded = decode<Envelope>(encode(envelope));
+    if (!decoded) throw Violation("codec", "a message that was sent cannot be decoded");
+    envelope = std::move(*decoded);
+  }
+  Process& listener = cluster_.processes()[index_at(address)];
+  ++traffic_.messages_sent;
+  traffic_.bytes_sent += bytes;
+  charge(listener.index() * 2 + 1, bytes);
+  cluster_.network().send(*this, listener, to, std::move(envelope), bytes, busy_until_);
+}
+
+void Process::complete(CallId call, Outcome&& outcome) {
+  auto entry = answers_.extract(call);
+  if (!entry) throw Violation("completion", "a call was answered twice");
+  agenda_.after(busy_until_ - agenda_.now(),
+                [answer = std::move(entry.mapped()), outcome = std::move(outcome)]() mutable {
+                  answer(std::move(outcome));
+                });
+}
+
+void Process::log(std::string_view line) { cluster_.note(*this, line); }
+
+Outcome Process::snapshot(RangeId /*range*/, std::string_view /*description*/) {
+  return {.status = Status::kInvalid};  // There is no file system here.
+}
+
+void Process::end(State how) {
+  if (dead()) return;
+  state_ = how;
+  if (peer_) last_stats_ = peer_->stats();
+  peer_.reset();
+  for (Input& input : std::exchange(inbox_, {})) {
+    if (auto* packet = std::get_if<Packet*>(&input)) cluster_.network().recycle(**packet);
+  }
+  for (auto& [id, answer] : std::exchange(answers_, {})) call({}, std::move(answer));
+}
+
+void Process::power_on() {
+  if (!powered()) state_ = State::kKilled;
+}
+
+void Process::pause(bool clock_stops) {
+  if (pauses_++ > 0) return;
+  rebase_clock();
+  clock_stopped_ = clock_stops;
+  paused_at_ = agenda_.now();
+}
+
+void Process::resume() {
+  if (--pauses_ > 0) return;
+  rebase_clock();
+  clock_stopped_ = false;
+  time_paused_ += agenda_.now() - paused_at_;
+  interleave_inbox();
+  wake_by(agenda_.now());
+}
+
+// A process that wakes reads its sockets one by one, not in the order that their contents arrived.
+void Process::interleave_inbox() {
+  const uint64_t salt = dice_.next();
+  const auto place = [salt](const Input& input) {
+    const auto* packet = std::get_if<Packet*>(&input);
+    const uint64_t source = packet == nullptr ? input.index()
+                                              : ((*packet)->from->index() + 2) * 2 +
+                                                    static_cast<uint64_t>((*packet)->lane);
+    return harness::Random::mix(salt + source);
+  };
+  std::ranges::stable_sort(inbox_, {}, place);
+}
+
+Span Process::time_awake() const { return (paused() ? paused_at_ : agenda_.now()) - time_paused_; }
+
+Span Process::clock() const {
+  if (clock_stopped_) return clock_then_;
+  return clock_then_ + std::chrono::floor<Span>((agenda_.now() - clock_set_at_) * clock_rate_);
+}
+
+void Process::rebase_clock() {
+  clock_then_ = clock();
+  clock_set_at_ = agenda_.now();
+}
+
+void Process::set_clock_rate(double rate) {
+  rebase_clock();
+  clock_rate_ = rate;
+  wake_by(agenda_.now());
+}
+
+void Process::jump_clock(Span forward) {
+  clock_then_ += forward;
+  wake_by(agenda_.now());
+}
+
+}  // namespace holdfast::sim

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "peer/peer.h"
+#include "sim/network.h"
+
+namespace holdfast::sim {
+
+class Cluster;
+
+// Gets nothing if the process died before it answered.
+using Answer = std::function<void(std::optional<Outcome>)>;
+
+struct Traffic {
+  uint64_t messages_sent = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  Span busy{};
+};
+
+// One life of one rank: a real Peer, driven as the TCP runtime drives it, with its own clock.
+class Process final : Host, Sleeper {
+ public:
+  enum class State : uint8_t { kJoining, kLive, kKilled, kPoweredOff };
+
+  Process(Cluster& cluster, uint32_t index, Rank rank, uint64_t seed);
+  void start(Member self, ViewPtr view, const Settings& settings);
+
+  void call(Call call, Answer answer);
+  void arrive(Packet& packet);
+  void lose_link(const Process& peer, LinkLoss loss, Span delay);
+
+  void end(State how);
+  void power_on();  // The node is back, so connections to this dead process are refused.
+  void pause(bool clock_stops);
+  void resume();  // Pauses may overlap; each needs its own resume.
+  void set_clock_rate(double rate);
+  void jump_clock(Span forward);
+
+  [[nodiscard]] uint32_t index() const { return index_; }
+  [[nodiscard]] Address address() const;
+  static uint32_t index_at(const Address& address);
+  [[nodiscard]] Member member() const { return self_; }
+  [[nodiscard]] Rank rank() const { return self_.rank; }
+  [[nodiscard]] NodeId node() const { return node_; }
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] bool live() const { return state_ == State::kLive; }
+  [[nodiscard]] bool dead() const { return state_ >= State::kKilled; }
+  [[nodiscard]] bool powered() const { return state_ != State::kPoweredOff; }
+  [[nodiscard]] bool paused() const { return pauses_ > 0; }
+  [[nodiscard]] bool running() const { return live() && !paused(); }
+  // How long it has existed without being paused. Deadlines are measured by this.
+  [[nodiscard]] Span time_awake() const;
+  [[nodiscard]] const Peer& peer() const { return *peer_; }  // While it is live.
+  [[nodiscard]] Stats stats() const { return peer_ ? peer_->stats() : last_stats_; }
+  [[nodiscard]] const Traffic& traffic() const { return traffic_; }
+
+ private:
+  struct Submission {
+    CallId id;
+    std::unique_ptr<Call> call;
+  };
+  struct LostLink {
+    Member peer;
+    LinkLoss loss;
+  };
+  using Input = std::variant<Packet*, Submission, LostLink>;
+
+  void send(Member to, const Address& address, Envelope&& envelope) override;
+  void complete(CallId call, Outcome&& outcome) override;
+  void log(std::string_view line) override;
+  Outcome snapshot(RangeId range, std::string_view description) override;
+
+  void wake() override;
+  void run();
+  void take(Input&& input);
+  void enqueue(Input&& input);
+  void wake_by(Instant when);
+  void interleave_inbox();
+  void charge(uint32_t connection, size_t bytes);
+  [[nodiscard]] Span clock() const;
+  void rebase_clock();
+
+  Cluster& cluster_;
+  Agenda& agenda_;
+  uint32_t index_;
+  Member self_;
+  NodeId node_;
+  State state_ = State::kJoining;
+  uint32_t pauses_ = 0;
+  Dice dice_;
+  std::unique_ptr<Peer> peer_;
+  Epoch epoch_;
+  std::vector<Input> inbox_;
+  Instant next_run_ = Instant::max();
+  std::vector<Instant> alarms_;  // Wakings that are on the agenda, latest first.
+  Instant busy_until_{};
+  std::vector<uint32_t> exchanged_with_;  // The connections used in this waking.
+  Traffic traffic_;
+
+  Instant clock_set_at_{};
+  Span clock_then_{};
+  double clock_rate_ = 1;
+  bool clock_stopped_ = false;
+  Instant paused_at_{};
+  Span time_paused_{};
+
+  CallId next_call_ = 1;
+  std::map<CallId, Answer> answers_;
+  Stats last_stats_;
+};
+
+}  // namespace holdfast::sim
