@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "sim/scale.h"
 #include "sim/search.h"
 
 namespace holdfast::cli {
@@ -20,6 +21,9 @@ struct Options {
   sim::SearchOptions search{.jobs = std::max(1U, std::thread::hardware_concurrency())};
   bool trace = false;
   sim::TraceFilter filter;
+  bool at_scale = false;
+  sim::ScaleOptions scale;
+  std::vector<std::string> faults;
   bool json = false;
 };
 
@@ -81,6 +85,57 @@ int replay(const Options& options) {
   return result.violation.empty() ? 0 : 1;
 }
 
+void print_tree(const sim::Report& report, size_t indent) {
+  for (const auto& [key, value] : report.items()) {
+    std::string name = key;
+    std::ranges::replace(name, '_', ' ');
+    const std::string text = value.is_structured() ? "" : value.dump();
+    fmt::print("{:{}}{:<{}}{}\n", "", indent, name, text.empty() ? 0 : 40 - indent, text);
+    if (value.is_structured()) print_tree(value, indent + 2);
+  }
+}
+
+int run_at_scale(Options& options) {
+  options.scale.seed = options.seed.value_or(1);
+  for (const std::string& fault : options.faults) {
+    options.scale.faults.push_back(harness::parse_fault(fault));
+  }
+  const sim::Report report = sim::run_at_scale(options.scale);
+  options.json ? fmt::print("{}\n", report.dump(2)) : print_tree(report, 0);
+  return report["ok"] == true ? 0 : 1;
+}
+
+void declare_scale(CLI::App& app, Options& options) {
+  auto* flag = app.add_flag("--scale", options.at_scale,
+                            "Measure one large job, with modelled bandwidth and processor time");
+  const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
+    app.add_option(name, value, help)
+        ->capture_default_str()
+        ->check(CLI::Range(least, most).description(""))
+        ->needs(flag)
+        ->group("With --scale");
+  };
+  sim::ScaleOptions& scale = options.scale;
+  add("--nodes", scale.nodes, "Nodes", 2, 100'000);
+  add("--ranks-per-node", scale.ranks_per_node, "Ranks on each", 1, 256);
+  add("--nodes-per-domain", scale.nodes_per_domain, "Nodes in a chassis", 1, 100'000);
+  add("--copies", scale.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
+  add("--links", scale.links, "Link budget of a rank", 1, 1e6);
+  add("--gigabits", scale.gigabits, "A node's bandwidth", 0.01, 1e4);
+  add("--block-megabytes", scale.block_megabytes, "Blocks for each rank, in one copy", 0, 1000);
+  add("--ledger-entries", scale.ledger_entries, "Small keys for each rank", 0, 1e6);
+  add("--peak-calls", scale.peak_calls, "A rank's calls a second", 0.01, 1e5);
+  add("--peak-seconds", scale.peak_seconds, "How long the peak lasts after a fault", 0, 1e6);
+  add("--calm-share", scale.calm_share, "The load at other times, as a share of the peak", 0, 1);
+  add("--seconds", scale.seconds, "Run at least this long, and sample memory", 0, 1e7);
+  app.add_option("--fault", options.faults, "As for holdfast chaos, such as power:domain=1@0.1")
+      ->needs(flag)
+      ->group("With --scale");
+  app.add_flag("--hot-keys", scale.hot_keys, "Send all ranks to one key at once")
+      ->needs(flag)
+      ->group("With --scale");
+}
+
 Action declare(CLI::App& app) {
   auto options = std::make_shared<Options>();
   auto* seed = app.add_option("--seed", options->seed, "Run this one seed");
@@ -105,7 +160,11 @@ Action declare(CLI::App& app) {
         app.add_flag("--heartbeats", filter.heartbeats, "Trace heartbeats too")}) {
     option->needs(trace);
   }
-  return [options] { return options->trace ? replay(*options) : search(*options); };
+  declare_scale(app, *options);
+  return [options] {
+    if (options->at_scale) return run_at_scale(*options);
+    return options->trace ? replay(*options) : search(*options);
+  };
 }
 
 const Command kSim("sim", "Run the protocol in a simulated job, under faults", declare);

@@ -15,8 +15,6 @@ constexpr Span kPromisedRecovery = 30s;
 constexpr Span kPatience = 2min;  // For what has no promised time.
 constexpr Span kPollInterval = 50ms;
 
-}  // namespace
-
 std::vector<std::string> key_in_each_range(const Layout& layout, std::string_view prefix) {
   std::vector<std::string> keys(layout.size());
   for (uint32_t found = 0, number = 0; found < keys.size(); ++number) {
@@ -29,6 +27,7 @@ std::vector<std::string> key_in_each_range(const Layout& layout, std::string_vie
   return keys;
 }
 
+// Whether the range is listed, in full, where the placement rule wants it.
 bool is_in_place(const View& view, RangeId range) {
   Members wanted;
   for (const Rank rank : place(view.layout(), range, [&](Rank rank) { return view.is_up(rank); })) {
@@ -36,6 +35,8 @@ bool is_in_place(const View& view, RangeId range) {
   }
   return view.range(range).holders == wanted;
 }
+
+}  // namespace
 
 Aftermath::Aftermath(Cluster& cluster, Clients& clients, uint64_t seed)
     : cluster_(cluster),
@@ -70,13 +71,12 @@ bool Aftermath::council_is_lost() {
 }
 
 Process& Aftermath::any_survivor() {
-  std::vector<Process*> survivors;
-  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-    if (Process* process = cluster_.find(cluster_.view().member(rank)))
-      survivors.push_back(process);
+  const uint32_t size = cluster_.layout().size();
+  for (uint32_t first = dice_.below(size), step = 0; step < size; ++step) {
+    if (Process* process = cluster_.find(cluster_.view().member({(first + step) % size})))
+      return *process;
   }
-  if (survivors.empty()) throw NothingLeft();
-  return *dice_.pick(survivors);
+  throw NothingLeft();
 }
 
 void Aftermath::recover(const Recovery& recovery) {

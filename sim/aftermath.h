@@ -5,11 +5,6 @@
 
 namespace holdfast::sim {
 
-// A key in each range, by range.
-std::vector<std::string> key_in_each_range(const Layout& layout, std::string_view prefix);
-// Whether the range is listed, in full, where the placement rule wants it.
-bool is_in_place(const View& view, RangeId range);
-
 // Thrown when no process is left that the job knows, so that nothing more can be asked of it.
 struct NothingLeft : std::exception {};
 
@@ -31,11 +26,15 @@ class Aftermath {
   void reset_lost_ranges();
   void demand_close();
 
+  [[nodiscard]] bool is_lost(RangeId range);  // No holder has a process.
+  [[nodiscard]] const std::string& probe_key(RangeId range) const {
+    return probe_keys_[range.value];
+  }
+
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable);
   void recover(const Recovery& recovery);
-  [[nodiscard]] bool is_lost(RangeId range);
   [[nodiscard]] bool council_is_lost();
   [[nodiscard]] Process& any_survivor();
 

@@ -25,10 +25,12 @@ Cluster::Cluster(const Job& job, uint64_t seed)
   for (uint32_t rank = 0; rank < layout_->size(); ++rank) {
     addresses.push_back(spawn({rank}).address());
   }
-  view_ = View::launch(layout_, addresses);
+  view_ = View::launch(layout_, addresses, job.first_generation);
   for (Process& process : processes_) {
-    process.start(process.member(), model_.share_views ? view_ : View::launch(layout_, addresses),
-                  settings_);
+    process.start(
+        process.member(),
+        model_.share_views ? view_ : View::launch(layout_, addresses, job.first_generation),
+        settings_);
   }
 }
 

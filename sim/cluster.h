@@ -22,6 +22,7 @@ struct Job {
   uint32_t copies = 0;
   Settings settings;
   Model model;
+  Generation first_generation{1};
 };
 
 // A whole job in one thread. The same job, seed and calls give the same run.

@@ -137,9 +137,10 @@ void Process::take(Input&& input) {
 
 void Process::charge(uint32_t connection, size_t bytes) {
   const Model& model = cluster_.model();
-  busy_until_ +=
-      model.message_cost +
-      Span(static_cast<int64_t>(static_cast<double>(bytes) * model.nanoseconds_per_byte));
+  const Span copying(static_cast<int64_t>(static_cast<double>(bytes) * model.nanoseconds_per_byte));
+  busy_until_ += model.message_cost;
+  // The runtime moves a large value in slices, between other work.
+  (bytes < kLargeValueBytes ? busy_until_ : traffic_.busy) += copying;
   if (model.packet_cost == Span{} || std::ranges::count(exchanged_with_, connection) > 0) return;
   exchanged_with_.push_back(connection);
   busy_until_ += model.packet_cost;

@@ -1,0 +1,82 @@
+#include "sim/load.h"
+
+#include "storage/table.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr uint64_t kKeysPerRank = 16;
+constexpr uint64_t kOneKeyCheckedIn = 16;
+constexpr double kBucketGrowth = 1.04;
+
+}  // namespace
+
+void Experience::add(Span latency) {
+  const double bucket =
+      std::log(std::max(1.0, seconds_of(latency) * 1e6)) / std::log(kBucketGrowth);
+  ++latencies[std::min(static_cast<size_t>(bucket), kBuckets - 1)];
+  ++calls;
+}
+
+Span Experience::percentile(double share) const {
+  size_t bucket = 0;
+  for (uint64_t seen = latencies[0];
+       static_cast<double>(seen) < share * static_cast<double>(calls);) {
+    seen += latencies[++bucket];
+  }
+  return std::chrono::duration_cast<Span>(1us * std::pow(kBucketGrowth, bucket + 1));
+}
+
+harness::WorkloadOptions Load::workload_for(const Layout& layout) {
+  return {.keys = layout.size() * kKeysPerRank, .skew = 0};
+}
+
+Load::Load(Cluster& cluster, Clients& clients, uint64_t seed)
+    : cluster_(cluster),
+      clients_(clients),
+      dice_(seed),
+      workload_(workload_for(cluster.layout()), seed, 0),
+      excused_(cluster.layout().size()),
+      failing_since_(cluster.layout().size(), Instant::max()) {}
+
+void Load::set_rate(double calls_per_second) {
+  rate_ = calls_per_second;
+  if (!scheduled_) wake();
+}
+
+void Load::wake() {
+  scheduled_ = rate_ > 0;
+  if (!scheduled_) return;
+  make_call();
+  const auto gap = std::chrono::duration_cast<Span>(1s * -std::log1p(-dice_.fraction()) / rate_);
+  cluster_.agenda().wake_at(cluster_.now() + gap, *this);
+}
+
+void Load::make_call() {
+  Process& process = cluster_.process({dice_.below(cluster_.layout().size())});
+  if (!process.running()) return;
+  Call call = workload_.next();
+  const RangeId range = cluster_.layout().range_of(call.key);
+  Answer answer = [this, range, rank = process.rank(), began = cluster_.now()](auto outcome) {
+    if (outcome && !is_excused(rank)) on_answer(range, began, *outcome);
+  };
+  if (position_of(call.key) % kOneKeyCheckedIn == 0) {
+    clients_.call(process, std::move(call), std::move(answer));
+  } else {
+    process.call(std::move(call), std::move(answer));
+  }
+}
+
+void Load::on_answer(RangeId range, Instant began, const Outcome& outcome) {
+  experience_.add(cluster_.now() - began);
+  Instant& since = failing_since_[range.value];
+  since = std::min(since, began);
+  experience_.stall = std::max(experience_.stall, cluster_.now() - since);
+  if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
+    ++experience_.errors;
+  } else {
+    since = Instant::max();
+  }
+}
+
+}  // namespace holdfast::sim

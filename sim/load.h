@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/clients.h"
+
+namespace holdfast::sim {
+
+// What the calls of healthy ranks met with.
+struct Experience {
+  uint64_t calls = 0;
+  uint64_t errors = 0;
+  std::vector<uint64_t> latencies = std::vector<uint64_t>(kBuckets);
+  // The longest that a range was unusable: from the start of a call until it succeeded or, if it
+  // failed, until another in that range did.
+  Span stall{};
+
+  static constexpr size_t kBuckets = 512;  // Each is 4% wider than the last.
+  void add(Span latency);
+  [[nodiscard]] Span percentile(double share) const;
+};
+
+// Open-loop small calls from all ranks, at random moments, on keys spread over all ranges. Every
+// call on a fixed sample of the keys goes into the history.
+class Load final : Sleeper {
+ public:
+  Load(Cluster& cluster, Clients& clients, uint64_t seed);
+  static harness::WorkloadOptions workload_for(const Layout& layout);
+
+  void set_rate(double calls_per_second);
+  // The rank has been struck by a fault, so its own calls no longer count.
+  void excuse(Rank rank) { excused_[rank.value] = true; }
+  // Since this was last called.
+  Experience take_experience() { return std::exchange(experience_, {}); }
+  [[nodiscard]] bool is_excused(Rank rank) const { return excused_[rank.value]; }
+
+ private:
+  void wake() override;
+  void make_call();
+  void on_answer(RangeId range, Instant began, const Outcome& outcome);
+
+  Cluster& cluster_;
+  Clients& clients_;
+  Dice dice_;
+  harness::Workload workload_;
+  double rate_ = 0;
+  bool scheduled_ = false;
+  std::vector<bool> excused_;
+  std::vector<Instant> failing_since_;  // By range.
+  Experience experience_;
+};
+
+}  // namespace holdfast::sim
