@@ -1,0 +1,134 @@
+#include "fake_job.h"
+
+#include <cstring>
+
+#include "wire/codec.h"
+#include "wire/view_image.h"
+
+namespace holdfast::core {
+
+FakeJob::FakeJob(Contents contents) : contents_(std::move(contents)) {
+  for (SnapshotWriter& host : hosts_) host.start(*this);
+}
+
+void FakeJob::shutdown() {
+  for (SnapshotWriter& host : hosts_) host.stop();
+}
+
+void FakeJob::run(std::span<Call> calls, std::span<Outcome> outcomes) {
+  const std::scoped_lock lock(mutex_);
+  for (size_t index = 0; index < calls.size(); ++index) {
+    outcomes[index] = answer(std::exchange(calls[index], {}));
+  }
+}
+
+Contents FakeJob::contents() {
+  const std::scoped_lock lock(mutex_);
+  return contents_;
+}
+
+size_t FakeJob::writes_in_the_air() {
+  const std::scoped_lock lock(mutex_);
+  return in_the_air_.size();
+}
+
+Outcome FakeJob::answer(const Call& call) {
+  if (const auto outcome = intercept ? intercept(call) : std::nullopt) return *outcome;
+  if (random_() % 100 >= fault_percent) return apply(call);
+  if (!is_write(call.op) || random_() % 3 == 0) return {Status::kUnavailable};
+  if (call.op == Op::kSettle) return {.status = Status::kUnknown, .ticket = call.argument};
+  if (++tickets_ % 2 == 0) {
+    results_[tickets_] = apply(call);
+  } else {
+    in_the_air_[tickets_] = call;
+  }
+  return {.status = Status::kUnknown, .ticket = tickets_};
+}
+
+Outcome FakeJob::apply(const Call& call) {
+  const auto store = [&](Version version, std::string_view bytes) {
+    contents_[call.key] = {version, std::string(bytes)};
+    return Outcome{.version = version};
+  };
+  const auto found = contents_.find(call.key);
+  const bool exists = found != contents_.end();
+  switch (call.op) {
+    case Op::kGet:
+      if (!exists) return {Status::kNotFound};
+      return {.version = found->second.first, .value = Value::copy_of(found->second.second)};
+    case Op::kPut:
+      return store(make_version(generation, ++sequence_), call.value.bytes());
+    case Op::kRestore:
+      return store(call.argument, call.value.bytes());
+    case Op::kErase:
+      return {contents_.erase(call.key) == 1 ? Status::kOk : Status::kNotFound};
+    case Op::kAdd: {
+      int64_t sum = 0;
+      if (exists && found->second.second.size() != sizeof sum) return {Status::kInvalid};
+      if (exists) std::memcpy(&sum, found->second.second.data(), sizeof sum);
+      sum += static_cast<int64_t>(call.argument);
+      store(make_version(generation, ++sequence_), {reinterpret_cast<char*>(&sum), sizeof sum});
+      return {.number = sum};
+    }
+    case Op::kSettle:
+      if (in_the_air_.erase(call.argument) == 1) return {Status::kCancelled};
+      return results_.at(call.argument);
+    case Op::kExport:
+      return {.value = encode_value(export_page(call))};
+    case Op::kSnapshot:
+      return hosts_.at(primary).answer({call.target}, generation, call.key);
+    case Op::kView:
+      return {.value = encode_value(ViewImage{.ranges = std::vector<RangeState>(kRanges)})};
+    default:
+      return {};
+  }
+}
+
+// A key's position is its place in the map, which no test changes during a snapshot.
+Page FakeJob::export_page(const Call& call) const {
+  constexpr size_t kPageItems = 10;
+  Page page{.next = call.argument};
+  auto row = std::next(contents_.begin(), static_cast<ptrdiff_t>(call.argument));
+  for (; row != contents_.end() && page.items.size() < kPageItems; ++row) {
+    if (page.next++ % kRanges != call.target) continue;
+    page.items.push_back({row->first, row->second.first, Value::copy_of(row->second.second)});
+  }
+  page.last = row == contents_.end();
+  return page;
+}
+
+Contents sample_contents(size_t rows) {
+  Contents contents{{"k", {1, ""}},
+                    {std::string("\0\n\xff", 3), {make_version({2}, 9), std::string(3, '\0')}},
+                    {"block", {make_version({1}, 300), std::string(kLargeValueBytes, 'b')}}};
+  for (size_t row = 0; row < rows; ++row) {
+    contents["task/" + std::to_string(row)] = {make_version({1}, row + 2),
+                                               std::string(row % 50, 't')};
+  }
+  return contents;
+}
+
+Contents contents_of(const std::filesystem::path& snapshot) {
+  Contents contents;
+  size_t keys = 0;
+  for (const SnapshotPart& part : read_manifest(snapshot).parts) {
+    read_part(snapshot, part, [&](std::vector<Item>&& items) {
+      for (const Item& item : items)
+        contents.try_emplace(item.key, item.version, item.value.bytes());
+      keys += items.size();
+    });
+  }
+  EXPECT_EQ(contents.size(), keys) << "a key was saved twice";
+  return contents;
+}
+
+std::string error_of(const std::function<void()>& action) {
+  try {
+    action();
+    return "";
+  } catch (const std::exception& error) {
+    return error.what();
+  }
+}
+
+}  // namespace holdfast::core

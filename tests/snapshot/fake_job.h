@@ -1,0 +1,75 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <random>
+
+#include "client/snapshot_writer.h"
+
+namespace holdfast::core {
+
+// A key's version and bytes.
+using Contents = std::map<std::string, std::pair<Version, std::string>>;
+
+// A whole job behind one endpoint, with the faults that the real one may show its callers.
+class FakeJob : public Endpoint {
+ public:
+  static constexpr uint32_t kRanges = 5;
+
+  explicit FakeJob(Contents contents = {});
+  ~FakeJob() override { shutdown(); }
+
+  using Endpoint::run;
+  void run(std::span<Call> calls, std::span<Outcome> outcomes) override;
+  void start(std::span<Call>, std::function<void(size_t, Outcome&&)>) override { FAIL(); }
+  bool drive(const std::function<bool()>& ready, Duration) override { return ready(); }
+  void shutdown() override;
+
+  [[nodiscard]] Contents contents();
+  // Unknown writes that nobody settled, and that could therefore still land.
+  [[nodiscard]] size_t writes_in_the_air();
+
+  // Set these before the first call, or from `intercept`.
+  Generation generation{1};
+  unsigned fault_percent = 0;
+  size_t primary = 0;  // Which of two hosts answers Op::kSnapshot.
+  // May answer a call in the job's place. It runs under the job's lock.
+  std::function<std::optional<Outcome>(const Call&)> intercept;
+
+ private:
+  Outcome answer(const Call& call);
+  Outcome apply(const Call& call);
+  [[nodiscard]] Page export_page(const Call& call) const;
+
+  std::mutex mutex_;
+  Contents contents_;
+  Sequence sequence_ = 0;
+  std::minstd_rand random_;
+  uint64_t tickets_ = 0;
+  std::map<uint64_t, Outcome> results_;
+  std::map<uint64_t, Call> in_the_air_;
+  std::array<SnapshotWriter, 2> hosts_;
+};
+
+// Gives each test an empty directory.
+class SnapshotTest : public testing::Test {
+ protected:
+  SnapshotTest() { create_directory(root); }
+  ~SnapshotTest() override { remove_all(root); }
+
+  const std::filesystem::path root =
+      std::filesystem::temp_directory_path() / ("holdfast-snapshot-" + unique_suffix());
+  const std::filesystem::path path = root / "saved";
+};
+
+// Keys and values of the shortest and of awkward kinds, with `rows` ordinary ones.
+Contents sample_contents(size_t rows);
+Contents contents_of(const std::filesystem::path& snapshot);
+// The text of what `action` throws; empty if it returns.
+std::string error_of(const std::function<void()>& action);
+
+}  // namespace holdfast::core

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "client/snapshot.h"
+#include "fake_job.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::HasSubstr;
+using Save = SnapshotTest;
+
+size_t count_files(const fs::path& directory) {
+  return std::distance(fs::directory_iterator(directory), {});
+}
+
+TEST_F(Save, HoldsEveryKeyThoughCallsFail) {
+  FakeJob job(sample_contents(500));
+  job.fault_percent = 30;
+  const SnapshotSummary summary = take_snapshot(job, path.native() + "/");
+  EXPECT_EQ(summary.path, path);
+  EXPECT_EQ(summary.keys, job.contents().size());
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_EQ(count_files(root), 1);
+}
+
+TEST_F(Save, ANewPrimaryStartsAfreshAndTheOldOnesFilesGo) {
+  FakeJob job(sample_contents(500));
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op != Op::kExport || call.argument == 0 || job.primary == 1) return std::nullopt;
+    job.primary = 1;
+    return Outcome{Status::kClosed};
+  };
+  take_snapshot(job, path);
+  EXPECT_EQ(job.primary, 1);
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_FALSE(std::ranges::any_of(fs::directory_iterator(path), [](const fs::path& file) {
+    return file_size(file) < 100;
+  })) << "the half-written file is still there";
+}
+
+TEST_F(Save, RecordsGenerationsThatNoSurvivingKeyShows) {
+  FakeJob job(sample_contents(3));
+  job.generation = {9};
+  take_snapshot(job, path);
+  EXPECT_EQ(read_manifest(path).generation, Generation{9});
+}
+
+TEST_F(Save, GivesPrimariesAnAbsolutePath) {
+  FakeJob job;
+  job.intercept = [](const Call& call) -> std::optional<Outcome> {
+    EXPECT_TRUE(call.op != Op::kSnapshot || call.key.starts_with('/'));
+    return std::nullopt;
+  };
+  take_snapshot(job, relative(path));
+  EXPECT_TRUE(contents_of(path).empty());
+}
+
+TEST_F(Save, RefusesUnusablePathsAndLeavesThemAlone) {
+  FakeJob job;
+  create_directory(path);
+  EXPECT_THAT(error_of([&] { take_snapshot(job, path); }), HasSubstr("saved\" exists"));
+  EXPECT_THAT(error_of([&] { take_snapshot(job, path / "no\n" / "such"); }),
+              AllOf(HasSubstr("no\\n\""), HasSubstr("No such file")));
+  EXPECT_THROW(take_snapshot(job, ""), std::invalid_argument);
+  EXPECT_THAT(error_of([&] { take_snapshot(job, path / std::string(1'100, 'x')); }),
+              HasSubstr("at most 999 bytes"));
+  EXPECT_TRUE(is_empty(path));
+}
+
+TEST_F(Save, DoesNotReplaceWhatAppearsMeanwhile) {
+  FakeJob job;
+  job.intercept = [&](const Call&) -> std::optional<Outcome> {
+    create_directories(path / "theirs");
+    return std::nullopt;
+  };
+  EXPECT_THAT(error_of([&] { take_snapshot(job, path); }), HasSubstr("exists"));
+  EXPECT_EQ(count_files(path), 1);
+  EXPECT_EQ(count_files(root), 1);
+}
+
+TEST_F(Save, LeavesNothingIfARangeStaysUnavailableOrTheJobCloses) {
+  for (const auto& [status, text] : {std::pair(Status::kUnavailable, "range 3 stayed unavailable"),
+                                     std::pair(Status::kClosed, "the job closed")}) {
+    FakeJob job(sample_contents(100));
+    job.intercept = [status = status](const Call& call) -> std::optional<Outcome> {
+      if (call.op == Op::kSnapshot && call.target == 3) return Outcome{status};
+      return std::nullopt;
+    };
+    EXPECT_THAT(error_of([&] { take_snapshot(job, path, std::chrono::milliseconds(50)); }),
+                HasSubstr(text));
+    EXPECT_TRUE(is_empty(root));
+  }
+}
+
+// A limit on file size fails a write as a full disk does, and raises a fatal signal besides.
+TEST_F(Save, LeavesNothingIfAWriteFails) {
+  FakeJob job(sample_contents(100));
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{10'000, before.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &small);
+  const std::string error = error_of([&] { take_snapshot(job, path); });
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_THAT(error, AllOf(HasSubstr("cannot write"), HasSubstr("File too large")));
+  EXPECT_TRUE(is_empty(root));
+}
+
+}  // namespace
+}  // namespace holdfast::core
