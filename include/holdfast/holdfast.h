@@ -83,11 +83,14 @@ typedef struct holdfast_options {
   const char* memory;   /* This rank's budget, such as "4GiB". Else a share of the node's. */
   int links;            /* This rank's budget of connections. Else 384. */
   const char* restore;  /* A snapshot to load before open returns. */
+  const char* reads;    /* "confirmed", or else "leased", which is faster but trusts clocks. */
+  const char* log;      /* Where the job's events go: "stderr", or else "off". */
   double timeout;       /* How long open waits for the other ranks. Else 300. */
 
-  /* Lets ranks meet without `dir`, as holdfast/mpi.h does. Called by every rank during open, it
-   * copies rank 0's `size` bytes to all the others, and returns 0 if it did. */
-  int (*broadcast)(void* context, void* bytes, size_t size);
+  /* Lets ranks meet without `dir`, as holdfast/mpi.h does. Like MPI_Allgather, it puts the `size`
+   * bytes of each rank's `mine` into `all` in rank order, and returns 0 if it did. Only open calls
+   * it. Guests and restarted ranks still need `dir`. */
+  int (*all_gather)(void* context, const void* mine, void* all, size_t size);
   /* Called about ten times a second on a thread that blocks in a function with a timeout of its
    * own. If it returns non-zero, that function ends with HOLDFAST_INTERRUPTED. */
   int (*interrupted)(void* context);
@@ -104,9 +107,9 @@ HOLDFAST_API holdfast_result holdfast_open(const holdfast_options* options, hold
 HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
                                              holdfast_store** store);
 /* Keeps serving until every rank that is up has called it, and then stops. Collective, like
- * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so do waits;
- * other calls under way finish first. After a timeout or an interruption the rank leaves. Closing a
- * closed store does nothing. */
+ * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
+ * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
+ * leaves. Closing a closed store does nothing. */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Stops without waiting for the other ranks, who take it for a crash. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);

@@ -37,6 +37,8 @@ struct Options {
   std::string memory{};
   int links = 0;
   std::string restore{};
+  std::string reads{};
+  std::string log{};
   Seconds timeout{};
 
   // Points into these options.
@@ -54,6 +56,8 @@ struct Options {
     raw.memory = memory.c_str();
     raw.links = links;
     raw.restore = restore.c_str();
+    raw.reads = reads.c_str();
+    raw.log = log.c_str();
     raw.timeout = timeout.count();
     return raw;
   }

@@ -1,0 +1,3 @@
+if(HOLDFAST_PYTHON)
+  add_subdirectory(python)
+endif()

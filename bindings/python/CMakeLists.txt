@@ -1,0 +1,16 @@
+# The package is built for the python3 on the PATH, unless Python3_EXECUTABLE names another.
+find_program(Python3_EXECUTABLE python3 REQUIRED)
+find_package(Python3 3.9 REQUIRED COMPONENTS Interpreter Development.Module)
+set(PYBIND11_NOPYTHON ON)
+find_package(pybind11 REQUIRED)
+
+set(package ${PROJECT_BINARY_DIR}/python/holdfast)
+Python3_add_library(holdfast_python MODULE WITH_SOABI arguments.cpp module.cpp outcomes.cpp)
+set_target_properties(holdfast_python PROPERTIES
+  OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
+target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers)
+
+file(GLOB modules CONFIGURE_DEPENDS holdfast/*.py holdfast/*.pyi holdfast/py.typed)
+foreach(module IN LISTS modules)
+  configure_file(${module} ${package}/ COPYONLY)
+endforeach()

@@ -1,0 +1,119 @@
+#include "arguments.h"
+
+#include <string>
+
+#include "outcomes.h"
+
+namespace holdfast::python {
+namespace {
+
+constexpr int kOpBits = 4;
+
+[[noreturn]] void refuse(const std::string& message) {
+  PyErr_Clear();
+  raise({.status = HOLDFAST_INVALID_ARGUMENT, .message = message.c_str()});
+}
+
+[[noreturn]] void refuse(const std::string& rule, py::handle given) {
+  refuse(rule + ", not " + Py_TYPE(given.ptr())->tp_name);
+}
+
+template <class Number>
+Number number_of(py::handle number, const char* rule) {
+  py::detail::make_caster<Number> caster;
+  if (!caster.load(number, /*convert=*/std::is_floating_point_v<Number>)) refuse(rule);
+  return caster;
+}
+
+// In a buffer's format, O is a pointer to an object, and field names stand between colons.
+bool holds_objects(const char* format) {
+  bool in_name = false;
+  for (const char code : std::string_view(format != nullptr ? format : "")) {
+    if (code == ':') in_name = !in_name;
+    if (code == 'O' && !in_name) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Key::Key(py::handle key) : owner_(py::reinterpret_borrow<py::object>(key)) {
+  if (PyUnicode_Check(key.ptr())) {
+    // As with file names, every key that scan returns as a str can be passed back.
+    owner_ = py::reinterpret_steal<py::object>(
+        PyUnicode_AsEncodedString(key.ptr(), "utf-8", "surrogateescape"));
+    if (!owner_) refuse("the key has a lone surrogate, which UTF-8 cannot hold; pass bytes");
+  } else if (PyByteArray_Check(key.ptr()) || PyMemoryView_Check(key.ptr())) {
+    owner_ = py::bytes(py::handle(reinterpret_cast<PyObject*>(&PyBytes_Type))(key));
+  } else if (!PyBytes_Check(key.ptr())) {
+    refuse("a key must be str or bytes", key);
+  }
+  bytes_ = {PyBytes_AS_STRING(owner_.ptr()), static_cast<size_t>(PyBytes_GET_SIZE(owner_.ptr()))};
+}
+
+double seconds_of(py::handle timeout) {
+  if (timeout.is_none()) return HOLDFAST_FOREVER;
+  return number_of<double>(timeout, "a timeout must be a number of seconds, or None for ever");
+}
+
+py::object ticket_of(holdfast_op op, uint64_t ticket) {
+  return (py::int_(ticket) << py::int_(kOpBits)) | py::int_(static_cast<int>(op));
+}
+
+Argument::Argument(int op, py::handle key, py::handle data, py::handle number, py::handle timeout)
+    : answers(static_cast<holdfast_op>(op)), key_(key) {
+  call.op = answers;
+  call.key = key_.bytes().data();
+  call.key_size = key_.bytes().size();
+  if (op == HOLDFAST_PUT || op == HOLDFAST_PUT_IF) take_value(data);
+  if (op == HOLDFAST_GET_INTO) take_buffer(data);
+  if (op == HOLDFAST_WAIT) call.timeout = seconds_of(timeout);
+  if (op == HOLDFAST_PUT_IF || op == HOLDFAST_ERASE_IF || op == HOLDFAST_WAIT) {
+    call.version = number_of<uint64_t>(number, "a version must be an int from 0 to 2**64 - 1");
+  }
+  if (op == HOLDFAST_ADD) {
+    call.amount = number_of<int64_t>(number, "an amount must be an int from -2**63 to 2**63 - 1");
+  }
+  if (op == HOLDFAST_SETTLE) {
+    constexpr const char* kRule = "a ticket must be the `ticket` of an Unknown error";
+    if (!PyLong_Check(number.ptr())) refuse(kRule, number);
+    call.ticket = number_of<uint64_t>(number >> py::int_(kOpBits), kRule);
+    answers = static_cast<holdfast_op>((number & py::int_((1 << kOpBits) - 1)).cast<int>());
+  }
+}
+
+Argument::Argument(const py::tuple& call)
+    : Argument(call[0].cast<int>(), call[1], call[2], call[3], call[4]) {}
+
+void Argument::view(py::handle data, const char* what) {
+  if (PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO) != 0) {
+    refuse(std::string(what) + " must be bytes, an array of numbers or another buffer", data);
+  }
+  if (holds_objects(view_.format)) {
+    refuse("an array of Python objects holds only pointers; use an array of numbers, or pickle it");
+  }
+}
+
+void Argument::take_value(py::handle data) {
+  view(data, "a value");
+  call.value = view_.buf;
+  call.value_size = view_.len;
+  // An oversized value is refused before it is read.
+  if (PyBuffer_IsContiguous(&view_, 'C') != 0 || view_.len > HOLDFAST_MAX_VALUE_SIZE) return;
+  packed_ = py::bytes(nullptr, view_.len);
+  char* bytes = PyBytes_AS_STRING(packed_.ptr());
+  if (PyBuffer_ToContiguous(bytes, &view_, view_.len, 'C') != 0) throw py::error_already_set();
+  call.value = bytes;
+}
+
+void Argument::take_buffer(py::handle data) {
+  view(data, "the destination");
+  if (view_.readonly != 0) refuse("the destination is read-only; pass a bytearray or an array");
+  if (PyBuffer_IsContiguous(&view_, 'C') == 0) {
+    refuse("the destination is not contiguous in C order; for a Fortran-ordered array use array.T");
+  }
+  call.buffer = view_.buf;
+  call.capacity = view_.len;
+}
+
+}  // namespace holdfast::python

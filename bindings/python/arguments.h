@@ -1,0 +1,60 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <string_view>
+
+#include "holdfast/holdfast.h"
+
+// From Python's objects to the C API's arguments. Errors raise InvalidArgument.
+namespace holdfast::python {
+
+namespace py = pybind11;
+
+// The bytes of a key or prefix: a str as UTF-8, or bytes.
+class Key {
+ public:
+  explicit Key(py::handle key);
+  [[nodiscard]] std::string_view bytes() const { return bytes_; }
+
+ private:
+  py::object owner_;
+  std::string_view bytes_;
+};
+
+// None is for ever.
+double seconds_of(py::handle timeout);
+
+// One call, which keeps the memory that it points to in place.
+class Argument {
+ public:
+  // `data` is the value or the buffer; `number` the version, the amount or the ticket.
+  Argument(int op, py::handle key, py::handle data, py::handle number, py::handle timeout);
+  // From a holdfast.Call.
+  explicit Argument(const py::tuple& call);
+  Argument(const Argument&) = delete;
+  ~Argument() = default;
+
+  holdfast_call call{};
+  holdfast_op answers;  // The call whose result this returns: for a settle, the write.
+
+ private:
+  struct View : Py_buffer {
+    View() : Py_buffer{} {}
+    View(const View&) = delete;
+    ~View() { PyBuffer_Release(this); }
+  };
+
+  void view(py::handle data, const char* what);
+  void take_value(py::handle data);
+  void take_buffer(py::handle data);
+
+  Key key_;
+  View view_;
+  py::object packed_;  // A copy of a value that is not contiguous.
+};
+
+// A Python ticket also names its write's op, which decides what settle returns.
+py::object ticket_of(holdfast_op op, uint64_t ticket);
+
+}  // namespace holdfast::python

@@ -1,0 +1,18 @@
+"""A key/value store that lives in a parallel job and outlives its failing nodes.
+
+with holdfast.open() as store:
+    store.put(f"member/{store.rank}", block)
+"""
+
+from ._native import Item, Loaded
+from ._native import version as __version__
+from .calls import Call
+from .errors import Closed, Conflict, Error, Full, InvalidArgument, Timeout, Unavailable, Unknown
+from .handles import Queue, Scan, Task
+from .opening import attach, open
+from .store import Store
+
+__all__ = [
+    "Call", "Closed", "Conflict", "Error", "Full", "InvalidArgument", "Item", "Loaded", "Queue", "Scan",
+    "Store", "Task", "Timeout", "Unavailable", "Unknown", "__version__", "attach", "open",
+]

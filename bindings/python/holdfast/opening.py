@@ -1,0 +1,73 @@
+"""Starting a rank, or attaching to a job."""
+
+from __future__ import annotations
+
+import threading
+
+from . import _native
+from .errors import InvalidArgument
+from .store import Path, Store, encoded
+
+
+def open(
+    dir: Path | None = None,
+    *,
+    rank: int | None = None,
+    size: int | None = None,
+    node: str | None = None,
+    domain: str | None = None,
+    topology: Path | None = None,
+    address: str | None = None,
+    ports: str | None = None,
+    copies: int | None = None,
+    memory: str | int | None = None,
+    links: int | None = None,
+    restore: Path | None = None,
+    reads: str | None = None,
+    log: str | None = None,
+    timeout: float | None = None,
+) -> Store:
+    """Makes this process a rank of the job, and returns once all ranks have arrived.
+
+    An option that is left out comes from its variable, such as HOLDFAST_DIR, or from the launcher.
+    """
+    options = _options(
+        dir=dir,
+        node=node,
+        domain=domain,
+        topology=topology,
+        address=address,
+        ports=ports,
+        memory=None if memory is None else str(memory),
+        restore=restore,
+        reads=reads,
+        log=log,
+    )
+    for name, number in dict(rank=rank, size=size, copies=copies, links=links).items():
+        if number is None:
+            continue
+        # Below this, a number would mean "not given" to the C API.
+        least = 0 if name == "rank" else 1
+        if not hasattr(number, "__index__") or not least <= number < 2**31:
+            raise InvalidArgument(f"the option {name} is {number!r}; give an int from {least} up")
+        setattr(options, name, number)
+    return _start(options, timeout, guest=False)
+
+
+def attach(dir: Path | None = None, *, timeout: float | None = None) -> Store:
+    """Connects to the running job in `dir` as a guest, which makes calls but stores nothing."""
+    return _start(_options(dir=dir), timeout, guest=True)
+
+
+def _options(**texts: Path | None) -> _native.Options:
+    options = _native.Options()
+    for name, text in texts.items():
+        if text is not None:
+            setattr(options, name, encoded(text))
+    return options
+
+
+def _start(options: _native.Options, timeout: float | None, *, guest: bool) -> Store:
+    if timeout == 0:
+        raise InvalidArgument("the option timeout is 0; give a number of seconds above 0")
+    return Store(_native.Store(options, timeout or 0, guest, threading.main_thread().ident or 0))

@@ -1,0 +1,196 @@
+"""The store's calls."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import sys
+from collections.abc import Iterable, Mapping
+from types import TracebackType
+from typing import Any, AnyStr, Union, overload
+
+from . import _native
+from ._native import Item, Loaded
+from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
+from .errors import Error, InvalidArgument
+from .handles import Queue, Scan, Task, all_results, its_number, only_result
+
+Path = Union[str, bytes, "os.PathLike[str]"]
+Pairs = Union[Mapping[Any, Buffer], Iterable[tuple[Key, Buffer]]]
+
+
+class Store:
+    """One rank of a job, from `holdfast.open`, or a guest, from `holdfast.attach`.
+
+    Every call is thread-safe and returns within 2 s, unless it is given a longer timeout. Any call
+    may raise Unavailable, InvalidArgument or Closed, and any write Unknown or Full.
+    """
+
+    rank: int
+    """This process's rank, or -1 for a guest."""
+    size: int
+    """How many ranks the job has."""
+
+    def __init__(self, store: _native.Store) -> None:
+        self._store = store
+        self._run: Any = store.run
+        self.rank = store.rank()
+        self.size = store.size()
+        atexit.register(self._at_exit)
+
+    def get(self, key: Key) -> Item | None:
+        """The key's latest value and version, or None if there is no such key."""
+        item: Item | None = self._run(GET, key, None, 0, None)
+        return item
+
+    def get_into(self, key: Key, buffer: Buffer) -> Loaded | None:
+        """Reads the value into the start of a writable buffer, or returns None if it is absent.
+
+        Raises InvalidArgument, and leaves the buffer as it was, if the value does not fit.
+        """
+        loaded: Loaded | None = self._run(GET_INTO, key, buffer, 0, None)
+        return loaded
+
+    def put(self, key: Key, value: Buffer) -> int:
+        """Stores up to 64 MiB, an array in C order, and returns the new version."""
+        version: int = self._run(PUT, key, value, 0, None)
+        return version
+
+    def put_if(self, key: Key, value: Buffer, version: int) -> int:
+        """Puts only if the key is at `version`, or absent if that is 0. Else raises Conflict."""
+        new_version: int = self._run(PUT_IF, key, value, version, None)
+        return new_version
+
+    def erase(self, key: Key) -> bool:
+        """Returns whether there was a key to erase."""
+        erased: bool = self._run(ERASE, key, None, 0, None)
+        return erased
+
+    def erase_if(self, key: Key, version: int) -> bool:
+        """Erases only if the key is at `version`. Else raises Conflict."""
+        erased: bool = self._run(ERASE_IF, key, None, version, None)
+        return erased
+
+    def add(self, key: Key, amount: int = 1) -> int:
+        """Adds to a signed 64-bit counter that starts at 0, and returns the new count."""
+        count: int = self._run(ADD, key, None, amount, None)
+        return count
+
+    def wait(self, key: Key, newer_than: int = 0, timeout: float | None = 2.0) -> Item | None:
+        """Gets the key once its version is above `newer_than`, or returns None on timeout."""
+        item: Item | None = self._run(WAIT, key, None, newer_than, timeout)
+        return item
+
+    def settle(self, ticket: int) -> int | None:
+        """Returns or raises what a write that ended Unknown would have, or None if it never can.
+
+        Raises Unknown again while the key's holders cannot be reached.
+        """
+        result: int | None = self._run(SETTLE, b"", None, ticket, None)
+        return result
+
+    def batch(self, calls: Iterable[Call]) -> list[Any]:
+        """Makes the calls together, in no set order. Each gives its result, or an Error object."""
+        return self._store.batch(calls)
+
+    def get_many(self, keys: Iterable[Key]) -> list[Item | None | Error]:
+        """For each key, in order: its item, None, or the Error that `get` would have raised."""
+        return self.batch(_gets(keys))
+
+    def put_many(self, pairs: Pairs) -> list[int | Error]:
+        """For each pair, in order: its version, or the Error that `put` would have raised."""
+        return self.batch(_puts(pairs))
+
+    def start(self, call: Call) -> Task[Any]:
+        """Starts one call without blocking."""
+        return Task(self._store.start([call]), only_result)
+
+    def get_async(self, key: Key) -> Task[Item | None]:
+        return self.start(Call.get(key))
+
+    def put_async(self, key: Key, value: Buffer) -> Task[int]:
+        """The value is copied before this returns."""
+        return self.start(Call.put(key, value))
+
+    def batch_async(self, calls: Iterable[Call]) -> Task[list[Any]]:
+        return Task(self._store.start(calls), all_results)
+
+    def get_many_async(self, keys: Iterable[Key]) -> Task[list[Item | None | Error]]:
+        return self.batch_async(_gets(keys))
+
+    def put_many_async(self, pairs: Pairs) -> Task[list[int | Error]]:
+        return self.batch_async(_puts(pairs))
+
+    def queue(self) -> Queue:
+        return Queue(self._store.queue())
+
+    @overload
+    def scan(self) -> Scan[str]: ...
+    @overload
+    def scan(self, prefix: AnyStr) -> Scan[AnyStr]: ...
+    def scan(self, prefix: Any = "") -> Scan[Any]:
+        """Every key with the prefix, once, in no set order, and of the prefix's type."""
+        return Scan(self._store.scan(prefix), prefix)
+
+    def erase_prefix(self, prefix: Key) -> Task[int]:
+        """Starts erasing the keys with a prefix. The task's result is how many it erased."""
+        return Task(self._store.erase_prefix(prefix), its_number)
+
+    def snapshot(self, path: Path) -> Task[int]:
+        """Starts saving the store in a new directory. The task's result is how many keys it has."""
+        return Task(self._store.snapshot(encoded(path)), its_number)
+
+    def down_ranks(self) -> list[int]:
+        """The ranks that are down now. One that was only paused comes back."""
+        return self._store.down_ranks()
+
+    def close(self, timeout: float | None = None) -> None:
+        """Serves until every rank that is up has called close. Raises Timeout, having left."""
+        self._store.close(timeout)
+        atexit.unregister(self._at_exit)
+
+    def leave(self) -> None:
+        """Stops without waiting for the other ranks, who take it for a crash."""
+        self._store.leave()
+        atexit.unregister(self._at_exit)
+
+    def __enter__(self) -> Store:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        trace: TracebackType | None,
+    ) -> None:
+        # After an error the other ranks may be waiting for this one, so closing could hang.
+        if error is None or (isinstance(error, SystemExit) and not error.code):
+            self.close()
+        else:
+            self.leave()
+
+    def _at_exit(self) -> None:
+        """A rank that forgets to close must not take its share of the data along."""
+        self.__exit__(None, getattr(sys, "last_value", None), None)
+
+    def __repr__(self) -> str:
+        return f"<holdfast.Store, rank {self.rank} of {self.size}>"
+
+
+def encoded(text: Path) -> bytes:
+    """A path or a name for the C API, where a NUL would cut it short."""
+    raw = os.fsencode(text)
+    if b"\0" in raw:
+        raise InvalidArgument(f"{text!r} has a NUL character; remove it")
+    return raw
+
+
+def _gets(keys: Iterable[Key]) -> Iterable[Call]:
+    if isinstance(keys, (str, bytes)):
+        raise InvalidArgument("get_many takes a list of keys; for one key use get")
+    return map(Call.get, keys)
+
+
+def _puts(pairs: Pairs) -> Iterable[Call]:
+    each = pairs.items() if isinstance(pairs, Mapping) else pairs
+    return (Call.put(key, value) for key, value in each)

@@ -1,0 +1,276 @@
+// holdfast._native: the C API's handles as Python objects. holdfast/*.py gives them their names.
+#include <cxxabi.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <unordered_map>
+
+#include "arguments.h"
+#include "holdfast/store.h"
+#include "outcomes.h"
+
+namespace holdfast::python {
+namespace {
+
+using detail::Handle;
+
+template <class Body>
+auto without_gil(const Body& body) {
+  PyThreadState* state = PyEval_SaveThread();
+  const auto result = body();
+  try {
+    PyEval_RestoreThread(state);
+  } catch (const abi::__forced_unwind&) {
+    // Python ends a daemon thread here at exit. Unwinding would touch objects without the GIL.
+    for (;;) pause();
+  }
+  return result;
+}
+
+// Only the main thread runs signal handlers. Their exception stays set until the call returns.
+int interrupted(void* main_thread) {
+  if (PyThread_get_thread_ident() != reinterpret_cast<uintptr_t>(main_thread)) return 0;
+  const py::gil_scoped_acquire gil;
+  return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ? 1 : 0;
+}
+
+template <class Raw, class Create>
+Handle<Raw> create(void (*free)(Raw*), const Create& create) {
+  Raw* raw = nullptr;
+  const holdfast_result result = without_gil([&] { return create(&raw); });
+  Handle<Raw> handle(raw, free);
+  checked(result);
+  return handle;
+}
+
+struct Batch {
+  Batch() = default;
+  explicit Batch(const py::iterable& each) {
+    for (const py::handle call : each) {
+      calls.push_back(arguments.emplace_back(call.cast<py::tuple>()).call);
+    }
+  }
+
+  py::list outcomes(std::vector<holdfast_result>& results) const {
+    if (PyErr_Occurred() != nullptr) {
+      for (holdfast_result& result : results) holdfast_release(&result);
+      throw py::error_already_set();
+    }
+    py::list list;
+    for (size_t index = 0; index < results.size(); ++index) {
+      list.append(outcome_of(arguments[index].answers, results[index]));
+    }
+    return list;
+  }
+
+  std::deque<Argument> arguments;
+  std::vector<holdfast_call> calls;
+};
+
+struct Task {
+  [[nodiscard]] int64_t wait(py::handle timeout) const {
+    const double seconds = seconds_of(timeout);
+    return checked(without_gil([&] { return holdfast_task_wait(task.get(), seconds); })).number;
+  }
+
+  [[nodiscard]] py::list results() const {
+    std::vector<holdfast_result> raw(batch->calls.size());
+    checked(without_gil([&] { return holdfast_task_results(task.get(), raw.data(), raw.size()); }));
+    return batch->outcomes(raw);
+  }
+
+  std::unique_ptr<Batch> batch;
+  Handle<holdfast_task> task;
+};
+
+struct Queue {
+  // Returns the first call's tag; the others count up from it.
+  uint64_t submit(const py::iterable& each) {
+    const auto batch = std::make_shared<Batch>(each);
+    const uint64_t first = next_tag;
+    for (holdfast_call& call : batch->calls) {
+      call.tag = next_tag++;
+      in_flight[call.tag] = {batch, &batch->arguments[call.tag - first]};
+    }
+    const holdfast_result result = without_gil(
+        [&] { return holdfast_submit(queue.get(), batch->calls.data(), batch->calls.size()); });
+    if (result.status == HOLDFAST_OK) return first;
+    for (const holdfast_call& call : batch->calls) in_flight.erase(call.tag);
+    raise(result);
+  }
+
+  py::list collect(py::handle timeout) {
+    const double seconds = seconds_of(timeout);
+    std::array<holdfast_result, 128> raw{};
+    const holdfast_result result =
+        without_gil([&] { return holdfast_collect(queue.get(), raw.data(), raw.size(), seconds); });
+    if (result.status != HOLDFAST_TIMEOUT) checked(result);
+    py::list finished;
+    for (const holdfast_result& one : std::span(raw).first(result.size)) {
+      const auto call = in_flight.extract(one.tag);
+      finished.append(py::make_tuple(one.tag, outcome_of(call.mapped()->answers, one)));
+    }
+    return finished;
+  }
+
+  Handle<holdfast_queue> queue;
+  std::unordered_map<uint64_t, std::shared_ptr<Argument>> in_flight{};
+  uint64_t next_tag = 0;
+};
+
+struct Cursor {
+  // A list of keys, or None after the last.
+  py::object next() {
+    if (std::exchange(busy, true)) throw py::value_error("another thread is advancing this scan");
+    const holdfast_entry* entries = nullptr;
+    const auto result = without_gil([&] { return holdfast_cursor_next(cursor.get(), &entries); });
+    busy = false;
+    if (result.status == HOLDFAST_NOT_FOUND) return py::none();
+    py::list keys;
+    for (const holdfast_entry& entry : std::span(entries, checked(result).size)) {
+      keys.append(py::bytes(entry.key, entry.key_size));
+    }
+    return std::move(keys);
+  }
+
+  Handle<holdfast_cursor> cursor;
+  bool busy = false;  // Another step would free this one's entries.
+};
+
+struct Store {
+  static Store open(const Options& options, py::handle timeout, bool guest, uintptr_t main_thread) {
+    holdfast_options raw = options.raw();
+    raw.timeout = seconds_of(timeout);
+    raw.interrupted = interrupted;
+    raw.context = reinterpret_cast<void*>(main_thread);  // NOLINT(performance-no-int-to-ptr)
+    return {create(holdfast_free, [&](holdfast_store** out) {
+      return guest ? holdfast_attach(&raw, out) : holdfast_open(&raw, out);
+    })};
+  }
+
+  void close(py::handle timeout) const {
+    const double seconds = seconds_of(timeout);
+    checked(without_gil([&] { return holdfast_close(store.get(), seconds); }));
+  }
+
+  void leave() const {
+    without_gil([&] {
+      holdfast_leave(store.get());
+      return 0;
+    });
+  }
+
+  [[nodiscard]] std::vector<int> down_ranks() const {
+    std::vector<int> ranks(holdfast_size(store.get()));
+    const auto ask = [&] { return holdfast_down_ranks(store.get(), ranks.data(), ranks.size()); };
+    ranks.resize(checked(without_gil(ask)).size);
+    return ranks;
+  }
+
+  [[nodiscard]] py::object run(int op, py::handle key, py::handle data, py::handle number,
+                               py::handle timeout) const {
+    const Argument argument(op, key, data, number, timeout);
+    return returned(argument.answers,
+                    without_gil([&] { return holdfast_run(store.get(), &argument.call); }));
+  }
+
+  [[nodiscard]] py::list batch(const py::iterable& each) const {
+    const Batch batch(each);
+    std::vector<holdfast_result> raw(batch.calls.size());
+    without_gil(
+        [&] { return holdfast_batch(store.get(), batch.calls.data(), raw.size(), raw.data()); });
+    const auto closed = [](const holdfast_result& one) { return one.status == HOLDFAST_CLOSED; };
+    if (!raw.empty() && std::ranges::all_of(raw, closed)) raise(raw.front());
+    return batch.outcomes(raw);
+  }
+
+  [[nodiscard]] Task start(const py::iterable& each) const {
+    auto batch = std::make_unique<Batch>(each);
+    auto task = create(holdfast_task_free, [&](holdfast_task** out) {
+      return holdfast_start(store.get(), batch->calls.data(), batch->calls.size(), out);
+    });
+    return {std::move(batch), std::move(task)};
+  }
+
+  [[nodiscard]] Task erase_prefix(py::handle prefix) const {
+    return {std::make_unique<Batch>(),
+            on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix)};
+  }
+
+  [[nodiscard]] Task snapshot(const std::string& path) const {
+    return {std::make_unique<Batch>(), create(holdfast_task_free, [&](holdfast_task** out) {
+              return holdfast_snapshot(store.get(), path.c_str(), out);
+            })};
+  }
+
+  [[nodiscard]] Cursor scan(py::handle prefix) const {
+    return {on_prefix(holdfast_cursor_free, holdfast_scan, prefix)};
+  }
+
+  [[nodiscard]] Queue queue() const {
+    return {create(holdfast_queue_free,
+                   [&](holdfast_queue** out) { return holdfast_queue_create(store.get(), out); })};
+  }
+
+  template <class Raw, class Begin>
+  Handle<Raw> on_prefix(void (*free)(Raw*), Begin begin, py::handle prefix) const {
+    const Key key(prefix);
+    return create(free, [&](Raw** out) {
+      return begin(store.get(), key.bytes().data(), key.bytes().size(), out);
+    });
+  }
+
+  Handle<holdfast_store> store;
+};
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("version") = holdfast_version();
+  define_outcomes(module);
+  py::class_<Options>(module, "Options")
+      .def(py::init<>())
+      .def_readwrite("dir", &Options::dir)
+      .def_readwrite("rank", &Options::rank)
+      .def_readwrite("size", &Options::size)
+      .def_readwrite("node", &Options::node)
+      .def_readwrite("domain", &Options::domain)
+      .def_readwrite("topology", &Options::topology)
+      .def_readwrite("address", &Options::address)
+      .def_readwrite("ports", &Options::ports)
+      .def_readwrite("copies", &Options::copies)
+      .def_readwrite("memory", &Options::memory)
+      .def_readwrite("links", &Options::links)
+      .def_readwrite("restore", &Options::restore)
+      .def_readwrite("reads", &Options::reads)
+      .def_readwrite("log", &Options::log);
+  py::class_<Task>(module, "Task")
+      .def("done",
+           [](const Task& self) {
+             return without_gil([&] { return holdfast_task_done(self.task.get()) != 0; });
+           })
+      .def("wait", &Task::wait)
+      .def("results", &Task::results);
+  py::class_<Queue>(module, "Queue").def("submit", &Queue::submit).def("collect", &Queue::collect);
+  py::class_<Cursor>(module, "Cursor").def("next", &Cursor::next);
+  py::class_<Store>(module, "Store")
+      .def(py::init(&Store::open))
+      .def("rank", [](const Store& self) { return holdfast_rank(self.store.get()); })
+      .def("size", [](const Store& self) { return holdfast_size(self.store.get()); })
+      .def("close", &Store::close)
+      .def("leave", &Store::leave)
+      .def("down_ranks", &Store::down_ranks)
+      .def("run", &Store::run)
+      .def("batch", &Store::batch)
+      .def("start", &Store::start)
+      .def("erase_prefix", &Store::erase_prefix)
+      .def("snapshot", &Store::snapshot)
+      .def("scan", &Store::scan)
+      .def("queue", &Store::queue);
+}
+
+}  // namespace holdfast::python

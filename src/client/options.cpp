@@ -1,0 +1,165 @@
+#include "client/options.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "client/memory.h"
+#include "client/setting.h"
+#include "client/topology.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint32_t kMaxRanks = 1 << 20;
+constexpr uint64_t kLeastMemory = 1 << 20;
+constexpr Duration kOpenTimeout = std::chrono::seconds(300);
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+std::string short_name(const std::string& host) { return host.substr(0, host.find('.')); }
+
+// Each setting comes from its option if that is given, else from its variable.
+class Sources {
+ public:
+  explicit Sources(const Environment& environment) : environment_(environment) {}
+
+  [[nodiscard]] Setting variable(const std::string& name) const {
+    return {name, environment_(name.c_str())};
+  }
+  [[nodiscard]] Setting text(const std::string& name, const char* option) const {
+    if (option != nullptr && *option != '\0') return {"the option " + name, option};
+    return variable("HOLDFAST_" + absl::AsciiStrToUpper(name));
+  }
+  template <class Number>
+  [[nodiscard]] Setting number(const std::string& name, Number option, Number unset = 0) const {
+    return text(name, option != unset ? fmt::format("{}", option).c_str() : nullptr);
+  }
+
+ private:
+  const Environment& environment_;
+};
+
+std::string directory(const holdfast_options& options, const Sources& sources) {
+  const Setting dir = sources.text("dir", options.dir);
+  if (!dir.given() && options.all_gather == nullptr) {
+    throw std::invalid_argument(
+        "HOLDFAST_DIR is not set; set it to a directory that all ranks can read, or start the "
+        "program with `holdfast run`");
+  }
+  return dir.text;
+}
+
+void read_place(const holdfast_options& options, const Sources& sources, const Launcher* launcher,
+                RankConfig& config) {
+  Setting rank = sources.number("rank", options.rank, -1);
+  Setting size = sources.number("size", options.size);
+  if (launcher != nullptr && !rank.given()) rank = sources.variable(launcher->rank);
+  if (launcher != nullptr && !size.given()) size = sources.variable(launcher->size);
+  if (!rank.given() || !size.given()) {
+    throw std::invalid_argument(fmt::format(
+        "{} is not set, and neither Slurm, Open MPI, PMI nor Flux started this process; "
+        "set HOLDFAST_RANK and HOLDFAST_SIZE, or use a launcher or `holdfast run`",
+        rank.given() ? size.source : rank.source));
+  }
+  config.size = size.as_number(1, kMaxRanks);
+  config.rank = rank.as_number(0, kMaxRanks);
+  if (config.rank >= config.size) {
+    rank.refuse(fmt::format("a rank must be below the size, and {} is {}", size.source, size.text));
+  }
+}
+
+// srun sets the address for each task, but mpiexec may copy the batch script's to every node.
+std::string slurm_domain(const Sources& sources, const Launcher* launcher,
+                         const std::string& node) {
+  const std::string address = sources.variable("SLURM_TOPOLOGY_ADDR").text;
+  const bool may_be_copied = launcher != nullptr && launcher->rank != std::string("SLURM_PROCID");
+  if (may_be_copied && !address.ends_with('.' + short_name(node))) return "";
+  return domain_from_slurm(address, sources.variable("SLURM_TOPOLOGY_ADDR_PATTERN").text);
+}
+
+Site read_site(const holdfast_options& options, const Sources& sources, const Launcher* launcher) {
+  Setting node = sources.text("node", options.node);
+  if (!node.given()) node = {"the host name", host_name()};
+  Setting domain = sources.text("domain", options.domain);
+  if (!domain.given()) {
+    const Setting topology = sources.text("topology", options.topology);
+    domain = topology.given()
+                 ? Setting{"this host's domain in " + topology.source,
+                           domain_from_topology(topology.text, node.text)}
+                 : Setting{"SLURM_TOPOLOGY_ADDR", slurm_domain(sources, launcher, node.text)};
+  }
+  return {node.as_name(), domain.as_name()};
+}
+
+void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
+  if (const Setting copies = sources.number("copies", options.copies); copies.given()) {
+    config.copies = copies.as_number(3, kMaxCopies);
+  }
+  if (const Setting links = sources.number("links", options.links); links.given()) {
+    config.settings.link_budget = links.as_number(1, kMaxRanks);
+  }
+  if (const Setting memory = sources.text("memory", options.memory); memory.given()) {
+    config.settings.memory_budget = memory.as_bytes(kLeastMemory);
+  } else {
+    config.memory_budget = [](uint32_t ranks_on_host) {
+      return default_memory_budget(memory_limit(), ranks_on_host);
+    };
+  }
+}
+
+AllGather all_gather_of(const holdfast_options& options) {
+  if (options.all_gather == nullptr) return {};
+  return [options](const void* mine, void* all, size_t bytes) {
+    if (options.all_gather(options.context, mine, all, bytes) != 0) {
+      throw StartError("the ranks' all-gather failed; check that every rank calls open");
+    }
+  };
+}
+
+std::function<bool()> interrupted_of(const holdfast_options& options) {
+  if (options.interrupted == nullptr) return {};
+  return [options] { return options.interrupted(options.context) != 0; };
+}
+
+}  // namespace
+
+RankOptions rank_options(const holdfast_options& options, const Environment& environment) {
+  const Sources sources(environment);
+  const Launcher* launcher = find_launcher(environment);
+  RankConfig config;
+  config.dir = directory(options, sources);
+  config.all_gather = all_gather_of(options);
+  config.interrupted = interrupted_of(options);
+  read_place(options, sources, launcher, config);
+  config.site = read_site(options, sources, launcher);
+  config.address = sources.text("address", options.address).as_name();
+  if (const Setting ports = sources.text("ports", options.ports); ports.given()) {
+    config.ports = ports.as_ports();
+  }
+  read_budgets(options, sources, config);
+  const Setting timeout = sources.number("timeout", options.timeout);
+  config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
+  return {std::move(config), sources.text("restore", options.restore).text,
+          sources.text("log", options.log).as_choice({"stderr", "off"}) == 0};
+}
+
+GuestConfig guest_options(const holdfast_options& options, const Environment& environment) {
+  const Sources sources(environment);
+  GuestConfig config;
+  config.dir = directory({.dir = options.dir}, sources);
+  config.interrupted = interrupted_of(options);
+  if (const Setting timeout = sources.number("timeout", options.timeout); timeout.given()) {
+    config.timeout = timeout.as_seconds();
+  }
+  return config;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "client/launcher.h"
+#include "holdfast/holdfast.h"
+#include "net/rank.h"
+
+// From the user's options and environment to a rank's configuration. Errors are
+// std::invalid_argument, and name the setting, its limit and what to do.
+namespace holdfast::core {
+
+struct RankOptions {
+  RankConfig config;
+  std::string restore;  // Empty if there is no snapshot to load.
+  bool log = true;
+};
+
+RankOptions rank_options(const holdfast_options& options, const Environment& environment);
+GuestConfig guest_options(const holdfast_options& options, const Environment& environment);
+
+}  // namespace holdfast::core

@@ -1,0 +1,160 @@
+#include "client/session.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "client/failure.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSlice = 100ms;
+constexpr size_t kMaxJobs = 64;
+
+// A thread made while one of these exists takes none of the application's signals.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+ViewImage view_from(Endpoint& endpoint) {
+  const Outcome outcome = endpoint.run({.op = Op::kView});
+  if (outcome.status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
+  auto image = decode_value<ViewImage>(outcome.value);
+  if (outcome.status != Status::kOk || !image) {
+    throw Failure(HOLDFAST_UNAVAILABLE, "no rank of the job answered in time; try again");
+  }
+  return std::move(*image);
+}
+
+}  // namespace
+
+// Close sets the flag and then reads the count, so it sees this work or this work sees it.
+Session::Work::Work(Session& session) : session_(session) {
+  ++session.work_;
+  if (session.closing_) {
+    --session.work_;
+    throw Failure(HOLDFAST_CLOSED);
+  }
+}
+
+Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
+                 std::function<bool()> interrupted)
+    : endpoint_(std::move(endpoint)),
+      writer_(std::move(writer)),
+      local_(dynamic_cast<LocalRank*>(endpoint_.get())),
+      rank_(local_ != nullptr ? static_cast<int>(local_->self().rank.value) : -1),
+      size_(local_ != nullptr ? local_->layout()->size() : view_from(*endpoint_).ranks.size()),
+      interrupted_(std::move(interrupted)),
+      process_(getpid()) {}
+
+std::vector<Rank> Session::down_ranks() {
+  const Work work(*this);
+  if (local_ != nullptr) return local_->down_ranks();
+  const ViewImage image = view_from(*endpoint_);
+  std::vector<Rank> down;
+  for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
+    if (image.ranks[rank].standing != Standing::kUp) down.push_back({rank});
+  }
+  return down;
+}
+
+bool Session::forked() const { return getpid() != process_; }
+
+void Session::check_not_forked() const {
+  if (forked()) throw ForkedError();
+}
+
+bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const {
+  const auto deadline = Clock::now() + timeout;
+  for (Duration left = timeout; !wait_for(std::min(left, kSlice));) {
+    left = time_until(deadline);
+    if (left <= 0us) return false;
+    if (interrupted_ && interrupted_()) throw Failure(HOLDFAST_INTERRUPTED);
+  }
+  return true;
+}
+
+std::shared_future<int64_t> Session::spawn(std::function<int64_t()> job) {
+  check_not_forked();
+  const std::scoped_lock lock(mutex_);
+  auto work = std::make_unique<Work>(*this);
+  jobs_.remove_if(
+      [](const auto& ended) { return ended.wait_for(0s) == std::future_status::ready; });
+  if (jobs_.size() >= kMaxJobs) {
+    throw Failure(HOLDFAST_UNAVAILABLE,
+                  "64 snapshots and prefix erases are already running; wait for one to end");
+  }
+  const SignalsBlocked blocked;
+  return jobs_.emplace_back(
+      std::async(std::launch::async, [job = std::move(job), work = std::move(work)]() mutable {
+        const auto until_the_job_ends = std::move(work);
+        return job();
+      }));
+}
+
+void Session::close(Duration timeout) {
+  if (forked() || left_) return;
+  closing_ = true;
+  const auto deadline = Clock::now() + timeout;
+  bool closed = false;
+  try {
+    closed = finish_work(timeout) && (local_ == nullptr || wait_for_other_ranks(deadline));
+  } catch (...) {
+    leave();
+    throw;
+  }
+  leave();
+  if (!closed) {
+    throw Failure(HOLDFAST_TIMEOUT,
+                  "not every rank called close in time, so this one left as if it had crashed; "
+                  "give close a longer timeout");
+  }
+}
+
+bool Session::finish_work(Duration timeout) const {
+  return block(timeout, [&](Duration slice) {
+    if (work_ > 0) std::this_thread::sleep_for(std::min<Duration>(slice, 5ms));
+    return work_ == 0;
+  });
+}
+
+bool Session::wait_for_other_ranks(Clock::time_point deadline) {
+  // Shared with the callback, as an interruption leaves the call behind.
+  const auto answer = std::make_shared<std::optional<Status>>();
+  const Duration timeout = std::max(time_until(deadline), Duration(1));
+  endpoint_->start({.op = Op::kClose, .timeout = timeout},
+                   [answer](Outcome&& outcome) { *answer = outcome.status; });
+  return block(timeout,
+               [&](Duration slice) {
+                 return endpoint_->drive([&] { return answer->has_value(); }, slice);
+               }) &&
+         (*answer == Status::kOk || *answer == Status::kClosed);
+}
+
+void Session::leave() {
+  if (forked()) return;
+  closing_ = true;
+  const std::scoped_lock lock(mutex_);
+  if (left_.exchange(true)) return;
+  endpoint_->shutdown();
+  if (writer_) writer_->stop();
+  for (const auto& job : jobs_) job.wait();
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "holdfast/holdfast.h"
+#include "wire/call.h"
+
+// Between the public calls and results, and the rank's own.
+namespace holdfast::core {
+
+// What is remembered of a public call until its outcome arrives.
+struct Shape {
+  explicit Shape(const holdfast_call& call)
+      : op(call.op), buffer(call.buffer), capacity(call.capacity), tag(call.tag) {}
+
+  holdfast_op op;
+  void* buffer;
+  size_t capacity;
+  uint64_t tag;
+};
+
+// Nothing if the number is negative or not a number. A huge one becomes ten years.
+std::optional<Duration> duration_of(double seconds);
+// The same, but throws Failure.
+Duration checked_timeout(double seconds);
+
+// Why the call is invalid, as a literal; null if it is valid.
+const char* fault_in(const holdfast_call& call);
+// Copies a valid call.
+Call translate(const holdfast_call& call);
+holdfast_status translate(Status status);
+// Copies the value to the caller's buffer, or makes the result own it.
+holdfast_result translate(const Shape& shape, Outcome&& outcome);
+void release(holdfast_result& result);
+
+inline holdfast_result tagged(holdfast_result result, uint64_t tag) {
+  result.tag = tag;
+  return result;
+}
+
+}  // namespace holdfast::core
