@@ -134,7 +134,7 @@ struct Cursor {
     for (const holdfast_entry& entry : std::span(entries, checked(result).size)) {
       keys.append(py::bytes(entry.key, entry.key_size));
     }
-    return std::move(keys);
+    return keys;
   }
 
   Handle<holdfast_cursor> cursor;

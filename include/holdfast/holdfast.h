@@ -89,7 +89,7 @@ typedef struct holdfast_options {
 
   /* Lets ranks meet without `dir`, as holdfast/mpi.h does. Like MPI_Allgather, it puts the `size`
    * bytes of each rank's `mine` into `all` in rank order, and returns 0 if it did. Only open calls
-   * it. Guests and restarted ranks still need `dir`. */
+   * it. Set `rank` and `size` with it. Guests and restarted ranks still need `dir`. */
   int (*all_gather)(void* context, const void* mine, void* all, size_t size);
   /* Called about ten times a second on a thread that blocks in a function with a timeout of its
    * own. If it returns non-zero, that function ends with HOLDFAST_INTERRUPTED. */

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <optional>
+#include <atomic>
 
 #include "client/failure.h"
 #include "client/options.h"
@@ -35,6 +35,28 @@ auto noting_interruption(std::function<bool()>& interrupted, const Start& start)
   }
 }
 
+// An all-gather has no timeout, so a rank with a bad setting must tell the others that it gives up.
+void share_verdict(const holdfast_options& options, char valid) {
+  if (options.all_gather == nullptr || options.size <= 0) return;
+  std::string all(options.size, 1);
+  all_gather_of(options)(&valid, all.data(), 1);
+  if (const size_t rank = all.find('\0'); valid != 0 && rank != std::string::npos) {
+    throw StartError("rank " + std::to_string(rank) + " has an invalid setting; see its error");
+  }
+}
+
+RankOptions agreed_options(const holdfast_options& given) {
+  RankOptions options;
+  try {
+    options = rank_options(given, process_environment);
+  } catch (const std::invalid_argument&) {
+    share_verdict(given, 0);
+    throw;
+  }
+  share_verdict(given, 1);
+  return options;
+}
+
 std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& restore) {
   config.first_generation = restore.first_generation();
   std::unique_ptr<LocalRank> rank;
@@ -53,7 +75,7 @@ std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& rest
 }  // namespace
 
 std::shared_ptr<Session> open_session(const holdfast_options& given) {
-  RankOptions options = rank_options(given, process_environment);
+  RankOptions options = agreed_options(given);
   RankConfig& config = options.config;
   const auto writer = std::make_shared<SnapshotWriter>();
   config.snapshot = [writer](const Peer& peer, RangeId range, std::string_view directory) {

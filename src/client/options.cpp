@@ -115,6 +115,13 @@ void read_budgets(const holdfast_options& options, const Sources& sources, RankC
   }
 }
 
+std::function<bool()> interrupted_of(const holdfast_options& options) {
+  if (options.interrupted == nullptr) return {};
+  return [options] { return options.interrupted(options.context) != 0; };
+}
+
+}  // namespace
+
 AllGather all_gather_of(const holdfast_options& options) {
   if (options.all_gather == nullptr) return {};
   return [options](const void* mine, void* all, size_t bytes) {
@@ -123,13 +130,6 @@ AllGather all_gather_of(const holdfast_options& options) {
     }
   };
 }
-
-std::function<bool()> interrupted_of(const holdfast_options& options) {
-  if (options.interrupted == nullptr) return {};
-  return [options] { return options.interrupted(options.context) != 0; };
-}
-
-}  // namespace
 
 RankOptions rank_options(const holdfast_options& options, const Environment& environment) {
   const Sources sources(environment);

@@ -16,6 +16,8 @@ struct RankOptions {
   bool log = true;
 };
 
+// Empty if the options have none.
+AllGather all_gather_of(const holdfast_options& options);
 RankOptions rank_options(const holdfast_options& options, const Environment& environment);
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment);
 
