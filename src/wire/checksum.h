@@ -4,11 +4,9 @@
 #include <memory>
 #include <string_view>
 
-struct XXH3_state_s;
-
 namespace holdfast::core {
 
-// XXH3-64, with the widest vector instructions that this processor has.
+// XXH3-64, with AVX2 where the processor has it.
 uint64_t hash_of(std::string_view bytes);
 
 // The checksum of values and frames. It is 0 for no bytes, so an empty value needs no memory.
@@ -23,14 +21,14 @@ inline constexpr size_t kCacheStepBytes = size_t{256} << 10;
 class RunningHash {
  public:
   RunningHash();
+  ~RunningHash();
+  void reset();
   void add(std::string_view bytes);
   [[nodiscard]] uint64_t result() const;
 
  private:
-  struct Free {
-    void operator()(XXH3_state_s* state) const;
-  };
-  std::unique_ptr<XXH3_state_s, Free> state_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace holdfast::core

@@ -75,7 +75,9 @@ bool FrameSplitter::open(std::string_view frame, absl::FunctionRef<bool(Decoder&
   std::vector<Value> attachments;
   Decoder decoder(body, attachments, max_frame_bytes_ - body.size());
   if (!decode(decoder)) return false;
-  if (!attachments.empty()) filling_ = std::make_unique<Filling>(Filling{std::move(attachments)});
+  if (attachments.empty()) return true;
+  filling_ = std::make_unique<Filling>();
+  filling_->values = std::move(attachments);
   return true;
 }
 
@@ -94,7 +96,7 @@ bool FrameSplitter::take_attachment(std::string_view& bytes) {
     filling_.reset();
   } else {
     filling.filled = 0;
-    filling.hash = RunningHash();
+    filling.hash.reset();
   }
   return true;
 }

@@ -1,6 +1,7 @@
 #include "wire/value.h"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include <thread>
 
@@ -9,6 +10,18 @@
 
 namespace holdfast::core {
 namespace {
+
+TEST(Checksum, IsPlainXxh3WholeOrInPieces) {
+  const std::string bytes = RandomItems(1).bytes(5'000);
+  for (size_t size = 0; size <= bytes.size(); size += 1 + size / 16) {
+    const std::string_view whole(bytes.data(), size);
+    RunningHash pieces;
+    pieces.add(whole.substr(0, size / 3));
+    pieces.add(whole.substr(size / 3));
+    EXPECT_EQ(hash_of(whole), XXH3_64bits(whole.data(), size));
+    EXPECT_EQ(pieces.result(), hash_of(whole));
+  }
+}
 
 TEST(Value, KeepsItsBytesAndNoticesDamage) {
   for (const size_t size :
