@@ -80,7 +80,7 @@ struct Ledger {
 };
 
 template <class Store>
-void fill_and_erase(benchmark::State& state) {
+void fill(benchmark::State& state) {
   Ledger<Store> ledger(state);
   Clock::duration slowest{};
   size_t row = 0;
@@ -95,9 +95,20 @@ void fill_and_erase(benchmark::State& state) {
   state.SetItemsProcessed(static_cast<int64_t>(ledger.rows));
   state.counters["slowest_ms"] = std::chrono::duration<double, std::milli>(slowest).count();
   state.counters["overhead_B"] = ledger.overhead_bytes();
+}
+
+// Erases 99 rows in 100.
+template <class Store>
+void erase(benchmark::State& state) {
+  Ledger<Store> ledger(state);
+  ledger.fill();
   const double full = resident_bytes() - ledger.resident_before;
-  while (row-- > ledger.rows / 100) ledger.table_of(row).erase(key_of(row));
-  state.counters["kept_%_at_1%"] = 100 * (resident_bytes() - ledger.resident_before) / full;
+  size_t row = 0;
+  for (auto _ : state) {
+    ledger.table_of(row).erase(key_of(row));
+    ++row;
+  }
+  state.counters["kept_%"] = 100 * (resident_bytes() - ledger.resident_before) / full;
 }
 
 template <class Store>
@@ -206,7 +217,7 @@ void ledger_shapes(benchmark::internal::Benchmark* bench) {
 }
 
 void warm_shapes(benchmark::internal::Benchmark* bench) {
-  bench->Args({12'500, 2'500})->Args({2'400'000, 600'000})->Iterations(20'000'000);
+  bench->Args({12'500, 2'500})->Args({2'400'000, 600'000})->Iterations(10'000'000);
 }
 
 void block_shapes(benchmark::internal::Benchmark* bench) {
@@ -217,8 +228,10 @@ void block_shapes(benchmark::internal::Benchmark* bench) {
   bench->Iterations(1)->Unit(benchmark::kMillisecond);
 }
 
-BENCHMARK(fill_and_erase<Leaves>)->Apply(ledger_shapes);
-BENCHMARK(fill_and_erase<HashMap>)->Apply(ledger_shapes);
+BENCHMARK(fill<Leaves>)->Apply(ledger_shapes);
+BENCHMARK(fill<HashMap>)->Apply(ledger_shapes);
+BENCHMARK(erase<Leaves>)->Args({2'400'000, 600'000})->Iterations(2'376'000);
+BENCHMARK(erase<HashMap>)->Args({2'400'000, 600'000})->Iterations(2'376'000);
 BENCHMARK(get<Leaves>)->Apply(warm_shapes);
 BENCHMARK(get<HashMap>)->Apply(warm_shapes);
 BENCHMARK(overwrite<Leaves>)->Apply(warm_shapes);

@@ -75,6 +75,8 @@ bool Leaf::erase(uint64_t position, std::string_view key) {
 
 bool Leaf::walk(uint64_t from, RowVisitor visit) const {
   for (size_t index = first_with(tag_of(from)); index < size(); ++index) {
+    // Records lie in the order they were written, which the processor cannot foresee.
+    __builtin_prefetch(arena_.data() + (index_[std::min(index + 8, size() - 1)] & kOffsetMask));
     const Row row = row_at(index);
     const uint64_t position = position_of(row.key());
     if (position >= from && !visit(position, row)) return false;
