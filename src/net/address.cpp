@@ -1,0 +1,162 @@
+#include "net/address.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+#include <string_view>
+
+#include "net/rank.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr std::array<uint8_t, 12> kMappedPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+struct Interface {
+  std::string name;
+  Address address;
+
+  [[nodiscard]] bool named_like(std::initializer_list<std::string_view> prefixes) const {
+    return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+  }
+  [[nodiscard]] auto order() const {
+    return std::tuple(is_loopback(address), named_like({"docker", "virbr", "br-", "cni", "usb"}),
+                      !is_ipv4(address), !named_like({"ib", "hsn", "opa"}));
+  }
+};
+
+bool is_link_local(const Address& address) {
+  return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
+}
+
+std::vector<Interface> interfaces() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  std::vector<Interface> found;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_UP) == 0) continue;
+    const Address address = address_of(entry->ifa_addr);
+    if (has_ip(address) && !is_link_local(address)) found.push_back({entry->ifa_name, address});
+  }
+  std::ranges::stable_sort(found, {}, &Interface::order);
+  return found;
+}
+
+[[noreturn]] void reject_setting(const std::string& setting) {
+  std::string choices;
+  for (const Interface& interface : interfaces()) {
+    choices += fmt::format("{}{} ({})", choices.empty() ? "" : ", ", interface.name,
+                           ip_text(interface.address));
+  }
+  throw StartError(
+      fmt::format("HOLDFAST_ADDRESS is {:?}, which is not an address, a known host name or an "
+                  "interface that is up on {}; unset it, or choose from {}",
+                  setting, host_name(), choices));
+}
+
+Address resolve_host(const std::string& name) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (getaddrinfo(name.c_str(), nullptr, &hints, &first) != 0) reject_setting(name);
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    const Address address = address_of(entry->ai_addr);
+    if (!is_loopback(address) && !is_link_local(address)) return address;
+  }
+  return {};
+}
+
+}  // namespace
+
+SocketAddress::SocketAddress(const Address& address) {
+  if (is_ipv4(address)) {
+    sockaddr_in four{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&four.sin_addr, &address.ip[kMappedPrefix.size()], sizeof four.sin_addr);
+    length = sizeof four;
+    std::memcpy(&storage, &four, length);
+  } else {
+    sockaddr_in6 six{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&six.sin6_addr, address.ip.data(), sizeof six.sin6_addr);
+    length = sizeof six;
+    std::memcpy(&storage, &six, length);
+  }
+}
+
+Address address_of(const sockaddr* address) {
+  Address result;
+  if (address->sa_family == AF_INET) {
+    sockaddr_in four{};
+    std::memcpy(&four, address, sizeof four);
+    std::ranges::copy(kMappedPrefix, result.ip.begin());
+    std::memcpy(&result.ip[kMappedPrefix.size()], &four.sin_addr, sizeof four.sin_addr);
+    result.port = ntohs(four.sin_port);
+  } else if (address->sa_family == AF_INET6) {
+    sockaddr_in6 six{};
+    std::memcpy(&six, address, sizeof six);
+    std::memcpy(result.ip.data(), &six.sin6_addr, sizeof six.sin6_addr);
+    result.port = ntohs(six.sin6_port);
+  }
+  return result;
+}
+
+std::optional<Address> parse_ip(const std::string& text) {
+  Address address;
+  if (inet_pton(AF_INET6, text.c_str(), address.ip.data()) == 1) return address;
+  std::ranges::copy(kMappedPrefix, address.ip.begin());
+  if (inet_pton(AF_INET, text.c_str(), &address.ip[kMappedPrefix.size()]) == 1) return address;
+  return std::nullopt;
+}
+
+std::string ip_text(const Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  const bool four = is_ipv4(address);
+  inet_ntop(four ? AF_INET : AF_INET6, &address.ip[four ? kMappedPrefix.size() : 0], text.data(),
+            text.size());
+  return text.data();
+}
+
+std::string address_text(const Address& address) {
+  if (is_ipv4(address)) return fmt::format("{}:{}", ip_text(address), address.port);
+  return fmt::format("[{}]:{}", ip_text(address), address.port);
+}
+
+bool is_ipv4(const Address& address) {
+  return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), address.ip.begin());
+}
+
+bool is_loopback(const Address& address) {
+  if (is_ipv4(address)) return address.ip[kMappedPrefix.size()] == IN_LOOPBACKNET;
+  return std::memcmp(address.ip.data(), &in6addr_loopback, address.ip.size()) == 0;
+}
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+std::vector<Address> host_addresses() {
+  std::vector<Address> addresses;
+  for (const Interface& interface : interfaces()) addresses.push_back(interface.address);
+  return addresses;
+}
+
+Address resolve_setting(const std::string& setting) {
+  if (setting.empty() || setting == "0.0.0.0") return {};
+  if (const auto address = parse_ip(setting == "localhost" ? "127.0.0.1" : setting))
+    return *address;
+  for (const Interface& interface : interfaces()) {
+    if (interface.name == setting) return interface.address;
+  }
+  return resolve_host(setting);
+}
+
+}  // namespace holdfast::core

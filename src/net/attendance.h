@@ -1,0 +1,37 @@
+#pragma once
+
+#include "net/launch_tree.h"
+
+namespace holdfast::core {
+
+// Any other rank's side of a new job: it registers with rank 0, and waits for the roster.
+class Attendance {
+ public:
+  Attendance(Opening& opening, Meeting meeting);
+
+  [[nodiscard]] const Secret& secret() const { return meeting_.secret; }
+
+  // Returns view 0 once the job is launched, or null if rank 0 cannot be reached just now.
+  // Throws StartError.
+  ViewPtr run();
+  // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
+  [[nodiscard]] bool abandoned() const { return abandoned_; }
+
+ private:
+  ChannelPtr reach_rank_zero();
+  std::optional<Progress> register_once();
+  bool contest(const Progress& holder);
+  [[nodiscard]] bool heard_from_parent() const;
+  std::optional<Progress> await_parent(Duration longest);
+  void take_roster();
+
+  Opening& opening_;
+  Meeting meeting_;
+  Registration registration_;
+  bool abandoned_ = false;
+  LaunchTree tree_{opening_};
+  ChannelPtr parent_;
+  std::optional<Progress> prepared_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,217 @@
+#include "net/guest.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "net/loop_endpoint.h"
+#include "net/opening.h"
+
+namespace holdfast::core {
+namespace {
+
+// Later than the gateway's own deadline, so that its more exact answer comes first.
+constexpr Duration kCallDeadline = 1900ms;
+constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kGatewaySilence = 600ms;
+constexpr size_t kMaxPendingCalls = 16384;
+constexpr size_t kMaxTickets = 65536;
+
+}  // namespace
+
+Guest::Guest(const GuestConfig& config)
+    : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)) {
+  if (config.dir.empty())
+    throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
+  const Time deadline = after(reactor_.tick(), config.timeout);
+  auto job = directory_.read_job();
+  // A job that is still gathering its ranks may well be launched in time.
+  for (auto meeting = directory_.read_meeting();
+       (!job || job->finished) && meeting && meeting->failure.empty() && reactor_.now() < deadline;
+       job = directory_.read_job(), meeting = directory_.read_meeting()) {
+    wait_interruptibly(
+        reactor_, [] { return false; }, reactor_.now() + kReviewInterval / 4, config.interrupted);
+  }
+  job = directory_.read_job();
+  if (!job) {
+    throw StartError(fmt::format(
+        "no job has started in {:?}; set HOLDFAST_DIR to the directory that the job's ranks use",
+        config.dir));
+  }
+  if (job->finished) throw StartError(fmt::format("the job in {:?} has finished", config.dir));
+  job_ = std::move(*job);
+  if (config.through) narrow_to(*config.through, config, deadline);
+  find_first_gateway(config, deadline);
+  attached_ = true;
+}
+
+void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
+  search();
+  wait_interruptibly(
+      reactor_, [&] { return gateway_ || search_->all_refused(); }, deadline, config.interrupted);
+  if (gateway_) return;
+  if (pinned_) {
+    throw StartError(fmt::format("rank {} of the job in {:?} does not answer; choose another rank",
+                                 job_.contacts.front().rank.value, config.dir));
+  }
+  throw StartError(
+      fmt::format("cannot reach the job in {:?}: {}; check that it runs, on nodes that "
+                  "this host can reach",
+                  config.dir, search_->describe_silence()));
+}
+
+void Guest::narrow_to(Rank rank, const GuestConfig& config, Time deadline) {
+  find_first_gateway(config, deadline);
+  review_.cancel();
+  Channel channel(std::move(gateway_));
+  const ViewPtr view =
+      view_in(ask_gateway(reactor_, channel, {.op = Op::kView}, config.interrupted));
+  if (!view)
+    throw StartError(fmt::format("the job in {:?} does not answer; try again", config.dir));
+  if (rank.value >= view->layout().size()) {
+    throw StartError(fmt::format("the job has no rank {}; its ranks are 0 to {}", rank.value,
+                                 view->layout().size() - 1));
+  }
+  job_.contacts = {{rank, view->state(rank).address}};
+  pinned_ = true;
+}
+
+void Guest::search() {
+  search_.emplace(reactor_, job_, Address{}, [this](ConnectionPtr got) { use(std::move(got)); });
+  review_.set_after(kReviewInterval);
+}
+
+// The contacts on record change as ranks die and restart.
+void Guest::review_search() {
+  if (attached_ && pending_.empty()) return search_.reset();
+  review_.set_after(kReviewInterval);
+  if (pinned_ || !search_) return;
+  errands_.post([directory = directory_, latest = latest_] {
+    auto job = directory.read_job();
+    const std::lock_guard lock(latest->mutex);
+    latest->job = std::move(job);
+  });
+  const std::lock_guard lock(latest_->mutex);
+  if (latest_->job && latest_->job->secret == job_.secret && *latest_->job != job_) {
+    job_ = *latest_->job;
+    search();
+  }
+}
+
+void Guest::use(ConnectionPtr gateway) {
+  search_.reset();
+  gateway_ = std::move(gateway);
+  gateway_->on.ended = [this](Ending) { lose_gateway(); };
+  gateway_->on.packet = [this](Packet&& packet) {
+    if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
+      on_outcome(answer->number, std::move(answer->outcome));
+    }
+  };
+  echo_sent_.reset();
+  for (const CallId id : pending_ids()) forward(id);
+}
+
+// A read is sent again through the next gateway. A write may already have happened.
+void Guest::lose_gateway() {
+  for (Contact& contact : job_.contacts) {
+    if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
+  }
+  gateway_.reset();
+  for (const CallId id : pending_ids()) {
+    if (is_write(pending_[id].call.op)) give_up(id);
+  }
+  if (!pending_.empty()) search();
+}
+
+// A paused gateway keeps its connection, so only an echo shows that it is gone.
+void Guest::watch_gateway() {
+  if (pending_.empty()) return echo_sent_.reset();
+  review_.set_after(kReviewInterval);
+  if (!echo_sent_ || gateway_->last_heard() > *echo_sent_) {
+    echo_sent_ = reactor_.now();
+    gateway_->send(Echo{});
+  } else if (reactor_.now() - std::max(*echo_sent_, gateway_->last_moved()) >= kGatewaySilence &&
+             !pinned_) {
+    lose_gateway();
+  }
+}
+
+std::vector<CallId> Guest::pending_ids() const {
+  std::vector<CallId> ids;
+  for (const auto& [id, pending] : pending_) ids.push_back(id);
+  return ids;
+}
+
+void Guest::submit(CallId id, Call&& call) {
+  if (pending_.size() >= kMaxPendingCalls) return calls.complete(id, {Status::kUnavailable});
+  const Time deadline = after(reactor_.now(), own_timeout(call)) + kCallDeadline;
+  deadlines_.emplace(deadline, id);
+  pending_.emplace(id, Pending{std::move(call), deadline});
+  if (!review_.is_set()) review_.set_after(kReviewInterval);
+  if (gateway_) {
+    forward(id);
+  } else if (!search_) {
+    search();
+  }
+}
+
+void Guest::forward(CallId id) {
+  Pending& pending = pending_[id];
+  GuestCall request{id, pending.call};
+  if (own_timeout(request.call) > 0s) {
+    request.call.timeout =
+        std::max<Duration>(pending.deadline - kCallDeadline - reactor_.now(), 1ms);
+  } else if (request.call.op == Op::kSettle) {
+    const auto ticket = tickets_.find(request.call.argument);
+    if (ticket == tickets_.end() || ticket->second.gateway != gateway_->peer()) return give_up(id);
+    request.call.argument = ticket->second.number;
+  }
+  pending.sent = true;
+  if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
+}
+
+void Guest::on_outcome(CallId id, Outcome&& outcome) {
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  if (outcome.status == Status::kUnknown) {
+    if (entry->second.call.op == Op::kSettle) return give_up(id);
+    if (tickets_.size() >= kMaxTickets) tickets_.erase(tickets_.begin());
+    tickets_[id] = {gateway_->peer(), std::exchange(outcome.ticket, id)};
+  }
+  finish(id, std::move(outcome));
+}
+
+void Guest::give_up(CallId id) {
+  const Pending& pending = pending_[id];
+  if (pending.call.op == Op::kSettle) {
+    finish(id, {.status = Status::kUnknown, .ticket = pending.call.argument});
+  } else if (is_write(pending.call.op) && pending.sent) {
+    finish(id, {.status = Status::kUnknown, .ticket = id});
+  } else {
+    finish(id, {.status = Status::kUnavailable});
+  }
+}
+
+void Guest::finish(CallId id, Outcome&& outcome) {
+  deadlines_.erase({pending_[id].deadline, id});
+  pending_.erase(id);
+  calls.complete(id, std::move(outcome));
+}
+
+Time Guest::flush() {
+  while (!deadlines_.empty() && deadlines_.begin()->first <= reactor_.now()) {
+    give_up(deadlines_.begin()->second);
+  }
+  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+}
+
+void Guest::stop(std::string_view /*failure*/) {
+  search_.reset();
+  gateway_.reset();
+}
+
+std::unique_ptr<Endpoint> attach(const GuestConfig& config) {
+  return std::make_unique<LoopEndpoint<Endpoint, Guest>>(config);
+}
+
+}  // namespace holdfast::core

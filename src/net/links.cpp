@@ -1,0 +1,194 @@
+#include "net/links.h"
+
+#include <algorithm>
+
+#include "net/listener.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kLongestBackoff = 320ms;
+// Beyond the budget, a link is closed once it has been unused for this long.
+constexpr Duration kIdleAfter = 2s;
+constexpr Duration kUrgentShedInterval = 5ms;
+
+}  // namespace
+
+struct Links::Link {
+  Link(Links& links, const Key& key)
+      : key(key), timer(links.reactor_, [&links, this] { links.on_timer(*this); }) {}
+
+  // Only `current` is sent on, and `spare` takes over once it has ended. That keeps the order.
+  ConnectionPtr current;
+  ConnectionPtr spare;  // Dialed by the peer while we had a connection already.
+  FrameWriter waiting;  // For the next connection.
+  Key key;
+  Address address;
+  bool opened = false;  // Whether `current` got through its handshake.
+  bool overflowed = false;
+  Duration backoff = kFirstBackoff;
+  Time next_dial;
+  Timer timer;
+};
+
+size_t Links::ceiling() { return socket_allowance() * 3 / 4; }
+
+Links::Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver)
+    : reactor_(reactor),
+      identity_(identity),
+      receiver_(receiver),
+      budget_(std::min(budget, ceiling_)) {}
+
+Links::~Links() = default;
+
+Links::Link& Links::link_for(const Key& key) {
+  std::unique_ptr<Link>& link = links_[key];
+  if (link) return *link;
+  link = std::make_unique<Link>(*this, key);
+  if (links_.size() > ceiling_) {
+    shedding_.set(reactor_.now());
+  } else if (links_.size() > budget_ && !shedding_.is_set()) {
+    shedding_.set_after(kIdleAfter);
+  }
+  return *link;
+}
+
+void Links::send(Member to, const Address& address, Envelope&& envelope) {
+  const Lane lane = lane_of(envelope.message);
+  Link& link = link_for({to, lane});
+  link.address = address;
+  const bool direct = link.current && !link.current->is_leaving();
+  const size_t queued = direct ? link.current->queued_bytes() : link.waiting.queued_bytes();
+  const Packet packet(std::move(envelope));
+  if (queued >= (lane == Lane::kBulk ? kBulkQueueBytes : kSmallQueueBytes) ||
+      !(direct ? link.current->send(packet) : link.waiting.push(packet))) {
+    link.overflowed = true;
+    link.timer.set(reactor_.now());
+  } else if (!link.current && !link.timer.is_set()) {
+    dial(link);
+  }
+}
+
+void Links::attend(Link& link, Connection& connection) {
+  connection.on.packet = [this, from = link.key.first](Packet&& packet) {
+    if (auto* envelope = std::get_if<Envelope>(&packet)) {
+      receiver_.receive(from, std::move(*envelope));
+    }
+  };
+  connection.on.ended = [this, &link, &connection](Ending how) { on_ended(link, connection, how); };
+}
+
+void Links::use(Link& link, ConnectionPtr connection) {
+  link.current = std::move(connection);
+  link.opened = link.current->is_open();
+  if (!link.current->is_leaving()) link.current->swap_queue(link.waiting);
+}
+
+void Links::dial(Link& link) {
+  // The gap to the allowance is kept for those that dial us, or full ranks could never meet.
+  if (reactor_.socket_count() >= ceiling_ + ceiling_ / 8) {
+    return link.timer.set_after(kUrgentShedInterval);
+  }
+  link.next_dial = reactor_.now() + link.backoff;
+  link.backoff = std::min(2 * link.backoff, kLongestBackoff);
+  const auto [peer, lane] = link.key;
+  const Purpose purpose = lane == Lane::kBulk ? Purpose::kBulkLane : Purpose::kSmallLane;
+  use(link, Connection::dial(reactor_, identity_, purpose, peer, link.address));
+  link.current->on.opened = [&link] { link.opened = true; };
+  attend(link, *link.current);
+}
+
+void Links::adopt(ConnectionPtr connection) {
+  const Member peer = connection->peer();
+  const Lane lane = connection->purpose() == Purpose::kBulkLane ? Lane::kBulk : Lane::kSmall;
+  Link& link = link_for({peer, lane});
+  attend(link, *connection);
+  bool lost = false;
+  if (!link.current) {
+    use(link, std::move(connection));
+  } else if (!link.opened) {
+    // Our own dial has carried nothing yet, and the peer cannot have taken it up.
+    link.current->swap_queue(link.waiting);
+    use(link, std::move(connection));
+  } else if (!link.current->dialed()) {
+    // A peer dials again only when it is done with its last connection.
+    lost = !link.current->has_parted();
+    use(link, std::move(connection));
+  } else {
+    // Both ends dialed at once. The lower rank's connection stays.
+    lost = link.spare && !link.spare->has_parted();
+    link.spare = std::move(connection);
+    if (peer < identity_.self) link.current->say_goodbye();
+  }
+  if (lost) receiver_.link_lost(peer, LinkLoss::kBroken);
+}
+
+void Links::on_ended(Link& link, const Connection& connection, Ending ending) {
+  if (&connection == link.spare.get()) {
+    link.spare.reset();
+  } else {
+    link.current.reset();
+    if (link.opened) {
+      link.backoff = kFirstBackoff;
+      link.next_dial = reactor_.now();
+    }
+    if (link.spare) {
+      use(link, std::move(link.spare));
+    } else {
+      link.timer.set(link.next_dial);
+    }
+  }
+  if (ending == Ending::kOrderly) return;
+  receiver_.link_lost(link.key.first,
+                      ending == Ending::kRefused ? LinkLoss::kRefused : LinkLoss::kBroken);
+}
+
+void Links::on_timer(Link& link) {
+  if (std::exchange(link.overflowed, false)) receiver_.link_lost(link.key.first, LinkLoss::kBroken);
+  if (link.current) return;
+  if (reactor_.now() < link.next_dial) {
+    link.timer.set(link.next_dial);
+  } else if (link.waiting.empty()) {
+    links_.erase(Key(link.key));
+  } else {
+    dial(link);
+  }
+}
+
+// Closes the links that were used longest ago: idle ones down to the budget, and any that has
+// nothing under way to get below the ceiling.
+void Links::shed() {
+  if (links_.size() <= budget_) return;
+  std::vector<Connection*> quiet;
+  size_t staying = 0;
+  for (const auto& [key, link] : links_) {
+    Connection* connection = link->current.get();
+    if (connection != nullptr ? connection->is_leaving() : link->waiting.empty()) continue;
+    ++staying;
+    if (connection != nullptr && connection->is_open() && connection->is_quiet()) {
+      quiet.push_back(connection);
+    }
+  }
+  std::ranges::sort(quiet, {}, &Connection::last_moved);
+  const size_t target = staying > ceiling_ ? ceiling_ - ceiling_ / 16 : staying;
+  for (Connection* connection : quiet) {
+    const bool idle = reactor_.now() - connection->last_moved() >= kIdleAfter;
+    if (staying <= (idle ? std::min(budget_, target) : target)) break;
+    connection->say_goodbye();
+    --staying;
+  }
+  shedding_.set_after(links_.size() > ceiling_ ? kUrgentShedInterval : kIdleAfter);
+}
+
+bool Links::wind_down() {
+  bool done = true;
+  for (const auto& [key, link] : links_) {
+    if (!link->current) continue;
+    if (link->current->is_open()) link->current->say_goodbye();
+    done = false;
+  }
+  return done;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,279 @@
+#include "net/loop.h"
+
+#include <unistd.h>
+
+#include "net/errands.h"
+#include "net/rank.h"
+
+namespace holdfast::core {
+namespace {
+
+// A caller gives up after this long even if the machine has not ended its call.
+constexpr Duration kBackstop = 1950ms;
+// After a caller that is expected back leaves, the sockets go unwatched for at most this long.
+constexpr Duration kLinger = 1ms;
+constexpr Duration kShortAbsence = 100us;
+// A clock that is this far past the machine's next timer shows that the process stood still.
+constexpr Duration kPause = 20ms;
+constexpr int kMaxPollsAfterPause = 8;
+// A long batch lets the rank serve the job after each so many calls.
+constexpr size_t kCallsPerTurn = 512;
+
+}  // namespace
+
+// A caller's stay inside the loop. It holds the lock, except while it waits.
+class Loop::Visit {
+ public:
+  explicit Visit(Loop& loop) : loop_(loop) {
+    ++loop.callers_;
+    loop.mutex_.lock();
+    loop.returns_soon_ = loop.reactor_.tick() - loop.last_leave_ < kShortAbsence;
+  }
+  Visit(const Visit&) = delete;
+  Visit& operator=(const Visit&) = delete;
+  ~Visit() {
+    loop_.hand_over();
+    loop_.mutex_.unlock();
+  }
+
+ private:
+  Loop& loop_;
+};
+
+Loop::Loop(Reactor& reactor, Machine& machine)
+    : reactor_(reactor),
+      machine_(machine),
+      watchdog_([] { return timerfd_create(kClock, TFD_CLOEXEC); }) {
+  try {
+    if (!watchdog_) throw std::system_error(errno, std::generic_category());
+    reactor_.wake();
+    background_ = start_thread("holdfast", [this] { serve_in_background(); });
+  } catch (const std::system_error& error) {
+    throw StartError("cannot start the background thread (" + error.code().message() +
+                     "); raise `ulimit -u` and `ulimit -n`");
+  }
+}
+
+void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
+  struct Batch {
+    std::span<Outcome> outcomes;
+    size_t left;
+  } batch{outcomes, calls.size()};
+  const PendingCalls::Done done = [&batch](size_t index, Outcome&& outcome) {
+    batch.outcomes[index] = std::move(outcome);
+    --batch.left;
+  };
+  Duration longest{};
+  for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
+
+  const Visit visit(*this);
+  submit(calls, {std::shared_ptr<void>(), &done});
+  const Time deadline = after(reactor_.now(), longest) + kBackstop;
+  if (!await({[&] { return batch.left == 0; }, deadline})) {
+    machine_.calls.give_up(&done, Status::kUnavailable);
+  }
+}
+
+void Loop::start(std::span<Call> calls, PendingCalls::Done done) {
+  const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
+  const Visit visit(*this);
+  submit(calls, shared);
+}
+
+bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
+  const Visit visit(*this);
+  guarded([&] { catch_up(); });
+  return await({ready, after(reactor_.now(), timeout)});
+}
+
+void Loop::locked(absl::FunctionRef<void()> action) {
+  const std::lock_guard lock(mutex_);
+  action();
+}
+
+void Loop::shutdown() {
+  locked([&] { stop({}); });
+  std::call_once(joined_, [&] { background_.join(); });
+}
+
+void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done) {
+  size_t next = 0;
+  while (next < calls.size() && !stopped_) {
+    guarded([&] {
+      catch_up();
+      for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
+        const CallId id = machine_.calls.add(calls[next].op, done, next);
+        machine_.submit(id, std::move(calls[next++]));
+      }
+      settle();
+    });
+  }
+  for (; next < calls.size(); ++next) (*done)(next, {.status = Status::kClosed});
+}
+
+// Takes at least one turn unless `ready` holds, so that a call which ran out of time during a
+// pause gets the machine's own verdict.
+bool Loop::await(Waiter waiter) {
+  while (!waiter.ready()) {
+    if (stopped_) return false;
+    const bool expired = reactor_.now() >= waiter.deadline;
+    if (leader_ == nullptr) {
+      leader_ = &waiter;
+      turn(!expired);
+    } else if (expired) {
+      guarded([&] { catch_up(); });
+    } else {
+      follow(waiter);
+    }
+    if (expired) return waiter.ready();
+  }
+  return true;
+}
+
+void Loop::follow(Waiter& waiter) {
+  std::condition_variable_any woken;
+  waiter.woken = &woken;
+  followers_.push_back(&waiter);
+  woken.wait_for(mutex_, waiter.deadline - reactor_.now());
+  std::erase(followers_, &waiter);
+  reactor_.tick();
+}
+
+// Makes sure that someone drives after this caller has left.
+void Loop::hand_over() {
+  const bool last = --callers_ == 0;
+  // Read after the count has dropped: if the watchdog went off and found a caller, this sees it.
+  last_leave_ = read_clock();
+  if (stopped_ || leader_ != nullptr) return;
+  if (!followers_.empty()) {
+    followers_.front()->woken->notify_one();
+  } else if (!parked_) {
+    if (reactor_.has_work()) reactor_.wake();
+  } else if (last && (!returns_soon_ || watchdog_at_ < last_leave_ + kLinger / 2)) {
+    watchdog_at_ = returns_soon_ ? last_leave_ + kLinger : last_leave_;
+    set_alarm(watchdog_, watchdog_at_);
+  }
+}
+
+// A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
+// waiter. The thread parks only if it is woken all the same.
+void Loop::serve_in_background() {
+  const std::lock_guard lock(mutex_);
+  while (!stopped_) {
+    if (callers_ > 0) {
+      park();
+    } else {
+      turn(true);
+    }
+  }
+  while (leader_ != nullptr) {
+    reactor_.wake();
+    mutex_.unlock();
+    std::this_thread::yield();
+    mutex_.lock();
+  }
+  try {
+    machine_.stop(failure_);
+  } catch (const std::exception&) {
+    // The sockets then close with the machine, unflushed.
+  }
+}
+
+void Loop::park() {
+  parked_ = true;
+  mutex_.unlock();
+  do {
+    uint64_t expiries = 0;
+    [[maybe_unused]] const ssize_t ignored = read(watchdog_.get(), &expiries, sizeof expiries);
+  } while (callers_ > 0 && !stopped_);
+  mutex_.lock();
+  parked_ = false;
+}
+
+void Loop::turn(bool block) {
+  const bool leading = leader_ != nullptr;
+  block = block && !reactor_.has_work();
+  if (leading && block) reactor_.arm(leader_->deadline);
+  Reactor::Events events;
+  mutex_.unlock();
+  reactor_.wait(events, block);
+  mutex_.lock();
+  if (leading) leader_ = nullptr;
+  guarded([&] {
+    absorb(events);
+    settle();
+  });
+}
+
+// Brings the machine up to the present for a caller that may not get to poll otherwise.
+void Loop::catch_up() {
+  const Time now = reactor_.now();
+  const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kLinger / 2;
+  if (now < due_ && !unwatched) return machine_.set_time(now);
+  Reactor::Events events;
+  reactor_.wait(events, false);
+  absorb(events);
+  settle();
+}
+
+void Loop::absorb(const Reactor::Events& events) {
+  last_poll_ = reactor_.tick();
+  machine_.set_time(last_poll_);
+  reactor_.dispatch(events);
+}
+
+// The clock is read after the last message, so that nothing is judged by a time before it came.
+// After a pause the sockets are read first: what waits there shows that the peers were not silent.
+void Loop::flush() {
+  for (int poll = 0; reactor_.tick() - kPause > due_ && poll < kMaxPollsAfterPause; ++poll) {
+    Reactor::Events events;
+    reactor_.wait(events, false);
+    absorb(events);
+    if (events.count == 0) break;
+  }
+  machine_.set_time(reactor_.now());
+  reactor_.run_timers();
+  due_ = machine_.flush();
+  reactor_.send_all();
+}
+
+// Small messages go out before any bulk work is done.
+void Loop::settle() {
+  flush();
+  if (reactor_.has_work()) {
+    reactor_.work();
+    flush();
+  }
+  reactor_.arm(leader_ != nullptr ? std::min(due_, leader_->deadline) : due_);
+  wake_waiters();
+}
+
+void Loop::wake_waiters() {
+  for (Waiter* follower : followers_) {
+    if (stopped_ || follower->ready()) follower->woken->notify_one();
+  }
+  if (leader_ != nullptr && (reactor_.has_work() || leader_->ready())) reactor_.wake();
+}
+
+// A machine that has thrown is in no known state. It ends as if it had crashed, which the job
+// survives, and the application carries on.
+template <class Step>
+void Loop::guarded(Step step) {
+  if (stopped_) return;
+  try {
+    step();
+  } catch (const std::exception& error) {
+    stop(error.what());
+  }
+}
+
+void Loop::stop(std::string_view failure) {
+  if (stopped_.exchange(true)) return;
+  machine_.calls.give_up(nullptr, Status::kClosed);
+  set_alarm(watchdog_, {});
+  wake_waiters();
+  reactor_.wake();
+  failure_ = failure;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,112 @@
+#include "net/opening.h"
+
+#include <fmt/format.h>
+
+#include "net/address.h"
+#include "net/socket.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kInterruptInterval = 100ms;
+constexpr Duration kAnswerTimeout = 2s;
+
+}  // namespace
+
+bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
+                        const std::function<bool()>& interrupted) {
+  if (!interrupted) return reactor.run_until(ready, until);
+  do {
+    if (interrupted()) throw StartError("interrupted while opening the store");
+    if (reactor.run_until(ready, std::min(until, reactor.tick() + kInterruptInterval))) return true;
+  } while (reactor.now() < until);
+  return false;
+}
+
+std::optional<Outcome> ask_gateway(Reactor& reactor, Channel& gateway, Call call,
+                                   const std::function<bool()>& interrupted) {
+  const uint64_t number = random_number();
+  gateway.send(GuestCall{number, std::move(call)});
+  wait_interruptibly(
+      reactor, [&] { return gateway.has_news(); }, reactor.tick() + kAnswerTimeout, interrupted);
+  auto answer = gateway.take<GuestOutcome>();
+  if (!answer || answer->number != number) return std::nullopt;
+  return std::move(answer->outcome);
+}
+
+ViewPtr view_in(const std::optional<Outcome>& outcome) {
+  if (!outcome || outcome->status != Status::kOk) return nullptr;
+  auto image = decode_value<ViewImage>(outcome->value);
+  if (!image) throw StartError("the job runs another version of Holdfast; use the same one here");
+  return View::from_image(std::move(*image));
+}
+
+Opening::Opening(const RankConfig& config, Station& station)
+    : config(config),
+      station(station),
+      deadline_(after(station.reactor.tick(), config.open_timeout)) {
+  station.identity.source = resolve_setting(config.address);
+  station.listener.emplace(station.reactor, station.identity,
+                           listen_socket(station.identity.source, config.ports, config.rank));
+  station.listener->on_connection = [this](ConnectionPtr connection) {
+    if (connection->purpose() != Purpose::kStart) return;
+    callers.push_back(std::make_unique<Channel>(std::move(connection)));
+  };
+}
+
+Opening::~Opening() { station.listener->on_connection = nullptr; }
+
+bool Opening::wait(absl::FunctionRef<bool()> ready, Duration longest) {
+  return wait_interruptibly(station.reactor, ready, station.reactor.tick() + longest,
+                            config.interrupted);
+}
+
+Duration Opening::scatter(Duration length) {
+  return Duration(std::uniform_int_distribution(length.count() / 2, length.count())(random_));
+}
+
+std::string Opening::timeout_text() const {
+  return fmt::format("the job did not start within {:g} s: {}",
+                     std::chrono::duration<double>(config.open_timeout).count(), obstacle);
+}
+
+void Opening::time_out() const { throw StartError(timeout_text()); }
+
+ChannelPtr Opening::connect(const Secret& secret, Purpose purpose, Member to,
+                            const Address& address) {
+  station.reactor.tick();
+  const Identity identity{secret, launch_self, station.identity.source};
+  auto channel =
+      std::make_unique<Channel>(Connection::dial(station.reactor, identity, purpose, to, address));
+  wait([&] { return channel->is_open() || channel->ended(); }, kAnswerTimeout);
+  return channel;
+}
+
+Opening::Presence Opening::probe(const Secret& secret, Member who, const Address& address) {
+  if (address.port == station.listener->port()) {
+    // This process may have been given the very port of the one that it replaces.
+    const Address& source = station.identity.source;
+    const std::vector<Address> own = has_ip(source) ? std::vector{source} : host_addresses();
+    if (std::ranges::count(own, address.ip, &Address::ip) > 0) return Presence::kGone;
+  }
+  const ChannelPtr channel = connect(secret, Purpose::kProbe, who, address);
+  if (channel->is_open()) return Presence::kAlive;
+  return channel->refused() ? Presence::kGone : Presence::kSilent;
+}
+
+void Opening::reject_duplicate(const Address& other) const {
+  throw StartError(
+      fmt::format("rank {} is already running, at {}; give each process its own HOLDFAST_RANK, and "
+                  "each job its own HOLDFAST_DIR",
+                  config.rank, address_text(other)));
+}
+
+Address Opening::address_behind(const Channel& channel) const {
+  const Address& source = station.identity.source;
+  return {has_ip(source) ? source.ip : local_address(channel.socket()).ip,
+          station.listener->port()};
+}
+
+Duration Opening::poll_interval() const { return std::max<Duration>(200ms, config.size * 400us); }
+
+}  // namespace holdfast::core

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <random>
+
+#include "net/channel.h"
+#include "net/directory.h"
+#include "net/rank.h"
+#include "net/station.h"
+
+namespace holdfast::core {
+
+// Takes turns until `ready()` or `until`, and returns ready(). Throws StartError if interrupted.
+bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
+                        const std::function<bool()>& interrupted);
+
+// Makes one call as a guest. Nothing if no outcome comes in time.
+std::optional<Outcome> ask_gateway(Reactor& reactor, Channel& gateway, Call call,
+                                   const std::function<bool()>& interrupted);
+
+// The view in an outcome of Op::kView or Op::kJoin, or null.
+ViewPtr view_in(const std::optional<Outcome>& outcome);
+
+// What the steps of one rank's start share. They run on the opening thread, and answer the
+// listener whenever they wait.
+class Opening {
+ public:
+  // Starts to listen. Throws StartError.
+  Opening(const RankConfig& config, Station& station);
+  Opening(const Opening&) = delete;
+  Opening& operator=(const Opening&) = delete;
+  ~Opening();
+
+  bool wait(absl::FunctionRef<bool()> ready, Duration longest);
+  void sleep(Duration length) {
+    wait([] { return false; }, length);
+  }
+  // Between half of `length` and all of it, so that ranks do not act in step.
+  Duration scatter(Duration length);
+  [[nodiscard]] bool expired() const { return station.reactor.now() >= deadline_; }
+  // Throws, saying that `obstacle` outlasted the timeout.
+  [[noreturn]] void time_out() const;
+  [[nodiscard]] std::string timeout_text() const;
+
+  // Returns once the channel is open, has ended, or has taken too long.
+  ChannelPtr connect(const Secret& secret, Purpose purpose, Member to, const Address& address);
+
+  enum class Presence : uint8_t { kAlive, kSilent, kGone };
+  // Whether another process that is `who` listens at `address`.
+  Presence probe(const Secret& secret, Member who, const Address& address);
+  [[noreturn]] void reject_duplicate(const Address& other) const;
+
+  // This rank's address: the setting, or else the IP from which `channel` got through.
+  [[nodiscard]] Address address_behind(const Channel& channel) const;
+  // How often a waiting rank asks rank 0, which then answers a few thousand times a second.
+  [[nodiscard]] Duration poll_interval() const;
+
+  const RankConfig& config;
+  Station& station;
+  const Directory directory{config.dir};
+  const Member launch_self{{config.rank}, {}};
+  const uint64_t process = random_number() | 1;
+  std::vector<ChannelPtr> callers;  // Other ranks that have dialed this one to start the job.
+  std::string obstacle;             // What the start waits for now, and what to do about it.
+
+ private:
+  Time deadline_;
+  std::minstd_rand random_{static_cast<uint32_t>(process)};
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,173 @@
+#include "net/rank.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "net/address.h"
+#include "net/directory.h"
+#include "net/errands.h"
+#include "net/gateway.h"
+#include "net/links.h"
+#include "net/loop_endpoint.h"
+#include "net/startup.h"
+#include "peer/peer.h"
+#include "wire/block_pool.h"
+
+namespace holdfast::core {
+namespace {
+
+// How long a rank that shuts down waits for its peers to take its last messages.
+constexpr Duration kLastWords = 500ms;
+constexpr Duration kTidyInterval = 1s;
+
+uint32_t ranks_on_host(const View& view, Rank self) {
+  const Address& own = view.state(self).address;
+  uint32_t count = 0;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const Address& address = view.state(rank).address;
+    if (address.ip == own.ip || (is_loopback(address) && is_loopback(own))) ++count;
+  }
+  return count;
+}
+
+// Connects a Peer to the network, the clock and the job's directory.
+class RankMachine final : public Machine, private Host, private Links::Receiver {
+ public:
+  explicit RankMachine(RankConfig config) : config_(std::move(config)) {
+    ViewPtr view = start_up(config_, station_);
+    layout_ = view->shared_layout();
+    Settings settings = config_.settings;
+    settings.link_budget = std::min<size_t>(settings.link_budget, Links::ceiling() * 2 / 3);
+    if (config_.memory_budget) {
+      settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
+    }
+    links_.emplace(reactor(), station_.identity, config_.settings.link_budget,
+                   static_cast<Links::Receiver&>(*this));
+    peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
+                  random_number());
+    station_.identity.serving = true;
+    station_.listener->on_connection = [this](ConnectionPtr got) { adopt(std::move(got)); };
+    station_.listener->set_paused(false);
+  }
+
+  Reactor& reactor() { return station_.reactor; }
+  [[nodiscard]] const Peer& peer() const { return *peer_; }
+  [[nodiscard]] Member self() const { return station_.identity.self; }
+  [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+
+  void set_time(Time now) override { peer_->set_time(now); }
+  void submit(CallId id, Call&& call) override { peer_->submit(id, std::move(call)); }
+
+  Time flush() override {
+    const Time due = peer_->flush();
+    if (peer_->view().epoch() != recorded_epoch_) keep_record();
+    if (reactor().now() >= next_tidy_) {
+      next_tidy_ = reactor().now() + kTidyInterval;
+      release_idle_memory();
+    }
+    return std::min(due, next_tidy_ + kTidyInterval);
+  }
+
+  void stop(std::string_view failure) override {
+    stopping_ = true;
+    if (failure.empty()) {
+      reactor().poll_all();
+      reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
+                          reactor().tick() + kLastWords);
+    } else {
+      log(fmt::format("rank {} has left the job after an internal error ({}); start it again",
+                      self().rank.value, failure));
+    }
+    station_.listener.reset();
+    gateway_.close();
+    links_.reset();
+  }
+
+ private:
+  void send(Member to, const Address& address, Envelope&& envelope) override {
+    links_->send(to, address, std::move(envelope));
+  }
+  void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
+  void log(std::string_view line) override {
+    if (config_.log) errands_.post([sink = config_.log, text = std::string(line)] { sink(text); });
+  }
+  Outcome snapshot(RangeId range, std::string_view description) override {
+    if (!config_.snapshot) return {.status = Status::kUnavailable};
+    return config_.snapshot(*peer_, range, description);
+  }
+
+  void receive(Member from, Envelope&& envelope) override {
+    if (!stopping_) peer_->receive(from, std::move(envelope));
+  }
+  void link_lost(Member other, LinkLoss loss) override {
+    if (!stopping_) peer_->link_lost(other, loss);
+  }
+
+  void adopt(ConnectionPtr connection) {
+    const Purpose purpose = connection->purpose();
+    if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
+      if (!stopping_) gateway_.adopt(std::move(connection));
+    } else if (purpose != Purpose::kProbe && connection->peer().rank.value < layout_->size()) {
+      links_->adopt(std::move(connection));
+    }
+  }
+
+  // The first rank that is up keeps the job's contacts current, for guests and restarts.
+  void keep_record() {
+    const View& view = peer_->view();
+    recorded_epoch_ = view.epoch();
+    Rank keeper;
+    while (keeper < self().rank && !view.is_up(keeper)) keeper = keeper.next();
+    if (keeper != self().rank || !view.is_up(self())) return;
+    errands_.post([directory = Directory(config_.dir), sink = config_.log,
+                   record = record_of(station_.identity.secret, view)] {
+      try {
+        // A rank that wakes from a long pause must not overwrite the record of a later job.
+        const auto old = directory.read_job();
+        if (!old || (old->secret == record.secret && !old->finished && *old != record)) {
+          if (old || !record.finished) directory.write(record);
+        }
+      } catch (const StartError& error) {
+        if (sink) sink(error.what());
+      }
+    });
+  }
+
+  RankConfig config_;
+  Errands errands_;
+  Station station_;
+  std::shared_ptr<const Layout> layout_;
+  std::optional<Links> links_;
+  Gateway gateway_{*this};
+  std::optional<Peer> peer_;
+  Epoch recorded_epoch_;
+  Time next_tidy_;
+  bool stopping_ = false;
+};
+
+class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
+ public:
+  using LoopEndpoint::LoopEndpoint;
+
+  void inspect(const std::function<void(const Peer&)>& look) override {
+    loop().locked([&] { look(machine().peer()); });
+  }
+  std::vector<Rank> down_ranks() override {
+    std::vector<Rank> down;
+    inspect([&](const Peer& peer) { down = peer.view().suspended(); });
+    return down;
+  }
+  [[nodiscard]] std::shared_ptr<const Layout> layout() const override { return machine().layout(); }
+  [[nodiscard]] Member self() const override { return machine().self(); }
+};
+
+}  // namespace
+
+std::unique_ptr<LocalRank> open_rank(RankConfig config) {
+  // The application may change its working directory later.
+  if (!config.dir.empty()) config.dir = std::filesystem::absolute(config.dir);
+  return std::make_unique<TcpRank>(std::move(config));
+}
+
+}  // namespace holdfast::core

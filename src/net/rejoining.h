@@ -1,0 +1,30 @@
+#pragma once
+
+#include "net/opening.h"
+
+namespace holdfast::core {
+
+// A restarted rank's way into a running job: as a guest of a live rank, it asks to become its
+// rank's next incarnation.
+class Rejoining {
+ public:
+  explicit Rejoining(Opening& opening) : opening_(opening) {}
+
+  // Returns a view that includes this process, or null to try again. Throws StartError.
+  ViewPtr attempt(const Secret& secret, Channel& gateway);
+  // Whether the job of the last attempt is closing, and so takes no one in.
+  [[nodiscard]] bool job_is_closing() const { return closing_; }
+
+ private:
+  ViewPtr ask(Channel& gateway, Call call);
+  void check_same_job(const View& view) const;
+  [[nodiscard]] bool includes_us(const View& view) const;
+  bool may_replace(const Secret& secret, const View& view);
+
+  Opening& opening_;
+  Rank rank_{opening_.config.rank};
+  uint32_t nonce_ = static_cast<uint32_t>(opening_.process);
+  bool closing_ = false;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "net/descriptor.h"
+#include "net/rank.h"
+
+// TCP sockets. All are non-blocking, closed on exec, and give up on a path that has gone silent.
+namespace holdfast::core {
+
+// Listens at `ip`, or everywhere if it is empty. `seed` picks the first port to try in the range.
+// Throws StartError.
+Descriptor listen_socket(const Address& ip, PortRange ports, uint32_t seed);
+
+// Begins to connect, from `source` if that has an IP. Empty on failure, with errno set.
+Descriptor dial_socket(const Address& target, const Address& source);
+
+// Empty on failure, with errno set.
+Descriptor accept_socket(const Descriptor& listener);
+
+Address local_address(const Descriptor& socket);
+// Whether both ends of a connection are on this host.
+bool within_host(const Descriptor& socket);
+
+}  // namespace holdfast::core

@@ -1,0 +1,239 @@
+#include "net/startup.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "net/attendance.h"
+#include "net/gathering.h"
+#include "net/rejoining.h"
+#include "net/search.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxNameBytes = 255;
+constexpr uint32_t kMaxRanks = 1 << 20;
+constexpr Duration kFirstPause = 4ms;
+
+void check(const RankConfig& config) {
+  if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {
+    throw StartError(
+        fmt::format("this is rank {} of {}; HOLDFAST_SIZE must be from 1 to {}, and HOLDFAST_RANK "
+                    "from 0 to one less",
+                    config.rank, config.size, kMaxRanks));
+  }
+  if (config.dir.empty() && !config.all_gather) {
+    throw StartError("HOLDFAST_DIR is not set; set it to a directory that every rank can read");
+  }
+  if (std::max(config.site.node.size(), config.site.domain.size()) > kMaxNameBytes) {
+    throw StartError(
+        fmt::format("HOLDFAST_NODE and HOLDFAST_DOMAIN take at most {} bytes each", kMaxNameBytes));
+  }
+  if (config.ports.first > config.ports.last) {
+    throw StartError("HOLDFAST_PORTS runs backwards; give the lower port first, as in 9000-9999");
+  }
+}
+
+// Tells a restart from a new job. The job on record is asked first and throughout; a new one is
+// begun only once that has finished or is proved dead.
+class Startup {
+ public:
+  Startup(const RankConfig& config, Station& station) : opening_(config, station) {}
+
+  ViewPtr through_directory();
+  // For a start by all-gather: rank 0's meeting, and then each rank's way to the launch.
+  Meeting convene();
+  ViewPtr launch(Meeting meeting);
+
+ private:
+  void review_record();
+  ViewPtr rejoin();
+  [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
+  ViewPtr gather();
+  ViewPtr attend();
+  void rest();
+
+  Opening opening_;
+  Rejoining rejoining_{opening_};
+  std::optional<Search> search_;  // For the job on record, unless that has finished.
+  ChannelPtr gateway_;            // What the search has found.
+  Secret recorded_{};
+  Secret closing_{};
+  std::optional<Secret> earlier_failure_;  // A meeting that had failed before this rank came.
+  std::optional<Gathering> gathering_;
+  std::optional<Attendance> attendance_;
+  Duration pause_ = kFirstPause;
+};
+
+ViewPtr Startup::through_directory() {
+  while (true) {
+    review_record();
+    ViewPtr view = gateway_ ? rejoin() : opening_.config.rank == 0 ? gather() : attend();
+    if (view) return view;
+    rest();
+  }
+}
+
+void Startup::review_record() {
+  const auto job = opening_.directory.read_job();
+  recorded_ = job ? job->secret : Secret{};
+  if (search_ && job == search_->job()) return;
+  gateway_.reset();
+  search_.reset();
+  if (!job || job->finished || job->secret == closing_) return;
+  opening_.station.reactor.tick();
+  search_.emplace(
+      opening_.station.reactor, *job, opening_.station.identity.source,
+      [this](ConnectionPtr got) { gateway_ = std::make_unique<Channel>(std::move(got)); });
+}
+
+ViewPtr Startup::rejoin() {
+  const Secret secret = search_->job().secret;
+  const ChannelPtr gateway = std::move(gateway_);
+  search_.reset();
+  // A rank that was launched in this job, and missed the word, is no restart.
+  if (attendance_ && attendance_->secret() == secret) {
+    if (ViewPtr view = attendance_->run()) return view;
+  }
+  attendance_.reset();
+  ViewPtr view = rejoining_.attempt(secret, *gateway);
+  if (rejoining_.job_is_closing()) closing_ = secret;
+  return view;
+}
+
+ViewPtr Startup::gather() {
+  if (!directory_is_free()) return nullptr;
+  if (const auto rival = opening_.directory.read_meeting(); rival && rival->failure.empty()) {
+    for (const Address& address : rival->addresses) {
+      if (opening_.probe(rival->secret, Member{}, address) == Opening::Presence::kAlive) {
+        opening_.reject_duplicate(address);
+      }
+    }
+  }
+  if (!gathering_) gathering_.emplace(opening_);
+  const Secret earlier = recorded_;
+  ViewPtr view = gathering_->run([&] {
+    review_record();
+    return gateway_ || (search_ && recorded_ != earlier);
+  });
+  gathering_.reset();
+  return view;
+}
+
+ViewPtr Startup::attend() {
+  const auto meeting = opening_.directory.read_meeting();
+  const bool failed = meeting && !meeting->failure.empty();
+  if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
+  if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
+  if (meeting && (!attendance_ || attendance_->secret() != meeting->secret)) {
+    attendance_.emplace(opening_, *meeting);
+    opening_.station.listener->set_paused(false);
+  }
+  if (attendance_ && !attendance_->abandoned()) {
+    if (ViewPtr view = attendance_->run()) return view;
+  }
+  if (!attendance_ || failed) {
+    opening_.obstacle = fmt::format(
+        "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
+        "directory{}{}",
+        opening_.directory.path(), recorded_ != Secret{} ? ". The last job there has ended" : "",
+        failed ? ". The last start there failed: " + meeting->failure : "");
+  }
+  return nullptr;
+}
+
+void Startup::rest() {
+  const bool was_free = directory_is_free();
+  if (opening_.expired()) {
+    if (!was_free && !gateway_) {
+      opening_.obstacle = fmt::format(
+          "the job in {:?} may still be running, as {}; if it has ended, remove {:?} or choose "
+          "another HOLDFAST_DIR",
+          opening_.directory.path(), search_->describe_silence(), opening_.directory.job_path());
+    }
+    opening_.time_out();
+  }
+  opening_.wait([&] { return gateway_ || directory_is_free() != was_free; },
+                opening_.scatter(pause_));
+  pause_ = std::min(2 * pause_, opening_.poll_interval() / 4);
+}
+
+Meeting Startup::convene() {
+  for (review_record(); !directory_is_free(); review_record()) {
+    if (gateway_) {
+      const ViewPtr view = view_in(ask_gateway(opening_.station.reactor, *gateway_,
+                                               {.op = Op::kView}, opening_.config.interrupted));
+      if (!view || !view->closing()) {
+        throw StartError(fmt::format("a job still runs in {:?}; give each job its own HOLDFAST_DIR",
+                                     opening_.directory.path()));
+      }
+      closing_ = recorded_;
+      search_.reset();
+    } else {
+      rest();
+    }
+  }
+  search_.reset();
+  return gathering_.emplace(opening_).meeting();
+}
+
+ViewPtr Startup::launch(Meeting meeting) {
+  if (gathering_) return gathering_->run([] { return false; });
+  attendance_.emplace(opening_, std::move(meeting));
+  while (true) {
+    if (ViewPtr view = attendance_->run()) return view;
+    if (attendance_->abandoned()) throw StartError(opening_.obstacle);
+    rest();
+  }
+}
+
+// Gives every rank the bytes of rank `owner`, in pieces so that a large job needs little memory.
+std::string broadcast(const RankConfig& config, uint32_t owner, std::string bytes, size_t size) {
+  constexpr size_t kPieceBytes = 128;
+  bytes.resize((size + kPieceBytes - 1) / kPieceBytes * kPieceBytes);
+  std::vector<char> all(config.size * kPieceBytes);
+  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
+    config.all_gather(&bytes[offset], all.data(), kPieceBytes);
+    std::memcpy(&bytes[offset], &all[owner * kPieceBytes], kPieceBytes);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+// The all-gather stands in for the meeting file. A rank that has failed still takes part in it, so
+// that the others get its error instead of waiting for ever.
+ViewPtr through_all_gather(const RankConfig& config, Station& station) {
+  std::optional<Startup> startup;
+  std::string word;
+  int32_t length = 0;  // Negative for an error.
+  try {
+    check(config);
+    startup.emplace(config, station);
+    if (config.rank == 0) word = encode(startup->convene());
+    length = static_cast<int32_t>(word.size());
+  } catch (const StartError& error) {
+    if (config.rank >= config.size) throw;
+    word = fmt::format("rank {}: {}", config.rank, error.what());
+    length = -static_cast<int32_t>(word.size());
+  }
+  std::vector<int32_t> lengths(config.size);
+  config.all_gather(&length, lengths.data(), sizeof length);
+  const auto failed = std::ranges::find_if(lengths, [](int32_t each) { return each < 0; });
+  const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
+  word = broadcast(config, owner, word, std::abs(lengths[owner]));
+  if (failed != lengths.end()) throw StartError(word);
+  auto meeting = decode<Meeting>(word);
+  if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
+  return startup->launch(std::move(*meeting));
+}
+
+}  // namespace
+
+ViewPtr start_up(const RankConfig& config, Station& station) {
+  if (config.all_gather) return through_all_gather(config, station);
+  check(config);
+  return Startup(config, station).through_directory();
+}
+
+}  // namespace holdfast::core
