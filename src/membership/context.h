@@ -25,7 +25,7 @@ struct Settings {
   // How long a range that still serves waits for a silent holder before copying elsewhere.
   Duration repair_delay = std::chrono::seconds(30);
   // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.
-  uint64_t repair_rate = uint64_t{32} << 20;
+  uint64_t repair_rate = uint64_t{128} << 20;
 };
 
 using CallId = uint64_t;

@@ -14,7 +14,6 @@ constexpr Duration kPatience = milliseconds(400);
 // Just after a suspension, hops that have yet to hear of it still forward to the suspended.
 constexpr Duration kUnsettledFor = milliseconds(50);
 constexpr Duration kPatienceWhenUnsettled = milliseconds(60);
-constexpr Duration kPatienceWithLargeValue = milliseconds(1100);
 constexpr Duration kPatienceAfterSetback = milliseconds(50);
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
@@ -95,7 +94,8 @@ void Origin::send(uint64_t number, Pending& pending) {
 }
 
 Duration Origin::patience(const Pending& pending) const {
-  if (pending.call.value.large()) return kPatienceWithLargeValue;
+  // A lane that is only slow is made slower by a second copy, and one that breaks says so.
+  if (pending.call.value.large()) return context_.settings.call_deadline;
   if (context_.now < unsettled_until_) return kPatienceWhenUnsettled;
   return pending.heard_not_yet != Time::min() ? kWaitOverdue : kPatience;
 }
@@ -114,7 +114,7 @@ void Origin::on(Reply&& reply) {
     retry_by(pending, context_.now + kPatienceAfterSetback);
   } else if (reply.verdict == Verdict::kStreaming) {
     pending.retry_at = kNever;
-    retry_by(pending, context_.now + kPatienceWithLargeValue);
+    retry_by(pending, context_.now + context_.settings.call_deadline);
   } else if (pending.call.op == Op::kWait && reply.outcome.status == Status::kTimeout) {
     renew_wait(found->first, pending);
   } else {

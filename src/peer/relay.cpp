@@ -11,7 +11,6 @@ constexpr size_t kMaxHops = 40;
 constexpr size_t kMaxGroups = size_t{1} << 16;
 constexpr size_t kMaxSharers = size_t{1} << 16;
 constexpr Duration kOverdue = milliseconds(300);
-constexpr Duration kOverdueWhenStreaming = milliseconds(1000);
 constexpr Duration kSweepInterval = milliseconds(100);
 
 auto question(const Request& request) {
@@ -83,7 +82,7 @@ void Relay::on(Reply&& reply) {
       }
     }
     if (is_merged && reply.verdict == Verdict::kStreaming) {
-      group.overdue_at = context_.now + kOverdueWhenStreaming;
+      group.overdue_at = context_.now + context_.settings.call_deadline;
       return;
     }
     group.sharers.clear();

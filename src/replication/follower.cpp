@@ -26,6 +26,7 @@ void Follower::on(Append&& append) {
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   const Lack lack = take(append);
+  lacks_value_ = lack == Lack::kValue;
 
   // Tail agreement ends here. Only now is it known that the rest of an old tail was never
   // committed: the primary, a listed holder, did not have it.
@@ -42,7 +43,8 @@ void Follower::on(Append&& append) {
 }
 
 Lack Follower::take(Append& append) {
-  if (append.first > matched_ + 1) return Lack::kEntries;
+  // Entries behind a missing value are no gap: sending them again would only crowd out the value.
+  if (append.first > matched_ + 1) return lacks_value_ ? Lack::kValue : Lack::kEntries;
   for (size_t index = matched_ + 1 - append.first; index < append.entries.size(); ++index) {
     Entry& entry = append.entries[index];
     const bool occupied = replica_.last() > matched_;
@@ -63,6 +65,7 @@ Lack Follower::take(Append& append) {
 
 void Follower::on(Stage&& stage) {
   const Time expires = services_.context.now + kStagedLife;
+  lacks_value_ = false;
   staged_[stage.id] = {std::move(stage.value), expires};
   next_expiry_ = std::min(next_expiry_, expires);
   services_.context.send(primary_, Staged{term_, stage.id});

@@ -36,6 +36,7 @@ class Follower {
   Member primary_;
   Sequence matched_;  // The log is known to equal this primary's up to here.
   absl::btree_map<WriteId, StagedValue> staged_;
+  bool lacks_value_ = false;
   Time next_expiry_ = kNever;
   std::optional<Learner> learner_;
 };

@@ -11,7 +11,6 @@ constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
 constexpr size_t kManifestRows = 2048;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
 constexpr size_t kManifestCoversBytes = size_t{64} << 20;
-constexpr Duration kAskAgain = milliseconds(2000);
 constexpr Duration kReportAgain = milliseconds(250);
 constexpr Duration kAskAfterLinkLoss = milliseconds(100);
 
@@ -37,6 +36,7 @@ Learner::Learner(Services& services, Replica& replica, Member primary, const Cop
 
 void Learner::prepare_ask(uint64_t from) {
   written_.clear();
+  backoff_ = {};
   ask_.from = from;
   ask_.to = kLastPosition;
   auto& manifest = ask_.manifest;
@@ -115,7 +115,7 @@ Time Learner::tick() {
   if (context.now >= ask_at_) {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
-    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? kAskAgain : kReportAgain);
+    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? backoff_.next() : kReportAgain);
   }
   return ask_at_;
 }

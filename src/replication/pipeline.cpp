@@ -13,7 +13,6 @@ constexpr Duration kAnnounceDelay = milliseconds(250);
 constexpr Duration kChaseInterval = milliseconds(100);
 constexpr Duration kChaseAfterLinkLoss = milliseconds(10);
 constexpr Duration kComplainAfter = milliseconds(400);
-constexpr Duration kRestageInterval = milliseconds(1000);
 
 }  // namespace
 
@@ -118,6 +117,7 @@ void Pipeline::on(Member from, const Appended& appended) {
   link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
   link->room = appended.room_kib << 10;
   if (appended.lack == Lack::kValue) restage(*link);
+  link->lacks_value = appended.lack == Lack::kValue;
   if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
     waiting_since_ = chase_at_ = kNever;
@@ -126,13 +126,14 @@ void Pipeline::on(Member from, const Appended& appended) {
 
 void Pipeline::on_value_restaged(Member from) {
   Link* link = find(from);
-  if (link != nullptr && link->restage_at != Time::min() && link->matched < link->sent) {
+  if (link != nullptr && link->lacks_value) {
     rewind(*link);
   }
 }
 
 void Pipeline::on_link_lost(Member peer) {
   if (Link* link = find(peer); link != nullptr && owes(*link)) {
+    link->restage_at = std::min(link->restage_at, services_.context.now + kChaseInterval);
     chase_at_ = std::min(chase_at_, services_.context.now + kChaseAfterLinkLoss);
   }
 }
@@ -147,7 +148,7 @@ void Pipeline::rewind(Link& link) {
 void Pipeline::restage(Link& link) {
   Context& context = services_.context;
   if (context.now < link.restage_at) return;
-  link.restage_at = context.now + kRestageInterval;
+  link.restage_at = context.now + link.restage_backoff.next();
   for (Sequence sequence = link.matched + 1; sequence <= replica_.last(); ++sequence) {
     const Entry& entry = replica_.at(sequence);
     if (entry.effect != Effect::kStoreStaged) continue;

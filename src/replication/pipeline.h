@@ -21,7 +21,9 @@ class Pipeline {
     uint64_t round = 0;    // The newest that it has confirmed.
     uint64_t rewound = 0;  // Complaints from rounds up to this one are dealt with.
     uint64_t room = 0;
+    bool lacks_value = false;
     Time restage_at = Time::min();
+    Backoff restage_backoff;
   };
 
   Pipeline(Services& services, Replica& replica, Term term);

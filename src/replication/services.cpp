@@ -4,7 +4,7 @@ namespace holdfast::core {
 namespace {
 
 // An answer this large may queue for longer than its origin waits before it asks again.
-constexpr size_t kAnnouncedBytes = size_t{4} << 20;
+constexpr size_t kAnnouncedBytes = size_t{1} << 20;
 
 }  // namespace
 

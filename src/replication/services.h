@@ -20,6 +20,18 @@ class Pacer {
   Time free_at_ = Time::min();
 };
 
+// When to repeat a request for many bytes. The first answer may only be queued, so each repeat
+// waits twice as long, or a slow link would fill up with copies.
+class Backoff {
+ public:
+  Duration next() { return wait_ = std::clamp(2 * wait_, kFirst, kLongest); }
+
+ private:
+  static constexpr Duration kFirst = std::chrono::seconds(2);
+  static constexpr Duration kLongest = std::chrono::seconds(16);
+  Duration wait_{};
+};
+
 // Sends answers back along the path that their requests took.
 class Replier {
  public:

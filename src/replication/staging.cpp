@@ -6,7 +6,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kMaxStagingBytes = size_t{512} << 20;
-constexpr Duration kSendAgain = milliseconds(1200);
 constexpr Duration kSendAfterLinkLoss = milliseconds(50);
 // By then the origin has given up and is settling the write.
 constexpr Duration kLife = milliseconds(2000);
@@ -31,7 +30,7 @@ void Staging::send(const WriteId& id, Pending& pending) {
   for (const Member member : pending.awaited) {
     context_.send(member, Stage{term_, id, pending.request.value});
   }
-  pending.send_at = context_.now + kSendAgain;
+  pending.send_at = kNever;  // Only a lost link loses a Stage.
 }
 
 bool Staging::on(Member from, const Staged& staged) {
