@@ -76,11 +76,15 @@ Process& Aftermath::any_survivor() {
     if (Process* process = cluster_.find(cluster_.view().member({(first + step) % size})))
       return *process;
   }
-  throw NothingLeft();
+  throw BeyondRecovery("every rank died");
 }
 
-void Aftermath::recover(const Recovery& recovery) {
+void Aftermath::recover(bool reset_lost) {
   demand("recover", kPromisedRecovery, [&]() -> std::string {
+    Recovery recovery{.reset_lost = reset_lost};
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      if (cluster_.find(cluster_.view().member(rank)) == nullptr) recovery.dead.push_back(rank);
+    }
     const Outcome outcome = clients_.call_and_wait(
         any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)});
     return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
@@ -95,11 +99,12 @@ void Aftermath::recover_if_needed() {
   }
   cluster_.agenda().run_for(2s);
   if (!council_is_lost()) return;
-  Recovery recovery;
-  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-    if (cluster_.find(cluster_.view().member(rank)) == nullptr) recovery.dead.push_back(rank);
-  }
-  recover(recovery);
+  const bool remembered = std::ranges::any_of(cluster_.processes(), [&](const Process& process) {
+    return cluster_.find(process.member()) == &process &&
+           process.peer().view().epoch() == cluster_.view().epoch();
+  });
+  if (!remembered) throw BeyondRecovery("the latest view died with all who knew it");
+  recover(false);
 }
 
 bool Aftermath::survivors_span_floor() {
@@ -175,6 +180,15 @@ void Aftermath::demand_full_copies() {
   });
 }
 
+void Aftermath::demand_rest() {
+  clients_.stop();
+  cluster_.agenda().run_for(1s);
+  demand("rest", kPatience, [&]() -> std::string {
+    if (clients_.in_flight() > 0) return "a call is unanswered";
+    return cluster_.now() < cluster_.network().last_bulk_arrival() + 1s ? "data still moves" : "";
+  });
+}
+
 void Aftermath::audit(const std::vector<std::string>& keys) {
   cluster_.announce("audit");
   auto left = std::make_shared<size_t>(keys.size());
@@ -198,7 +212,7 @@ void Aftermath::reset_lost_ranges() {
   bool any_lost = false;
   for (RangeId id; id.value < probe_keys_.size(); id = id.next()) any_lost |= is_lost(id);
   if (!any_lost) return;
-  recover({.reset_lost = true});
+  recover(true);
   demand("reset", kPromisedRecovery, [&]() -> std::string {
     for (RangeId id; id.value < probe_keys_.size(); id = id.next()) {
       if (is_lost(id)) return fmt::format("range {} is still lost", id.value);

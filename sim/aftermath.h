@@ -5,8 +5,10 @@
 
 namespace holdfast::sim {
 
-// Thrown when no process is left that the job knows, so that nothing more can be asked of it.
-struct NothingLeft : std::exception {};
+// The faults have left too little of the job for anything more to be asked of it.
+struct BeyondRecovery : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // What a job must do once its faults have been healed. Each step throws Violation if it does not.
 class Aftermath {
@@ -21,6 +23,7 @@ class Aftermath {
   void demand_usable();
   void demand_everyone_back();
   void demand_full_copies();
+  void demand_rest();  // Calls and copying have ended.
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
   void reset_lost_ranges();
@@ -34,7 +37,7 @@ class Aftermath {
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable);
-  void recover(const Recovery& recovery);
+  void recover(bool reset_lost);
   [[nodiscard]] bool council_is_lost();
   [[nodiscard]] Process& any_survivor();
 

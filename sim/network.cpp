@@ -71,6 +71,7 @@ void Network::send(Process& from, Process& to, Member addressee, Envelope&& enve
   Instant& last = last_arrival_[from.index()][slot_of(to.index(), packet.lane)];
   last = std::max(last, arrival);
   agenda_.wake_at(last, packet);
+  if (packet.lane == Lane::kBulk) last_bulk_arrival_ = std::max(last_bulk_arrival_, last);
 
   if (dice_.chance(model_.break_chance)) {
     agenda_.after(dice_.up_to(2 * model_.latency),
@@ -156,6 +157,7 @@ bool Network::blocked(Rank from, Rank to) const {
 }
 
 void Network::calm() {
+  model_.node_bytes_per_second = Model{}.node_bytes_per_second;
   model_.hiccup_chance = model_.break_chance = model_.late_chance = model_.double_chance = 0;
 }
 

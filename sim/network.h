@@ -57,9 +57,10 @@ class Network {
   void remove(ObstacleId obstacle);
   [[nodiscard]] bool blocked(Rank from, Rank to) const;
   void break_connection(Process& a, Process& b, Lane lane);
-  // From now on no message is late or doubled, and no connection stalls or breaks by chance.
+  // From now on ports are fast, no message is late or doubled, and no connection stalls or breaks.
   void calm();
 
+  [[nodiscard]] Instant last_bulk_arrival() const { return last_bulk_arrival_; }
   // Whether either has ever sent to the other.
   [[nodiscard]] bool linked(const Process& a, const Process& b) const;
   // For each process by index, how many others it is linked to.
@@ -90,6 +91,7 @@ class Network {
   std::vector<Port> ports_;
   // By sending process, then by receiving process and lane.
   std::vector<absl::flat_hash_map<uint32_t, Instant>> last_arrival_;
+  Instant last_bulk_arrival_{};
   std::list<Obstacle> obstacles_;
   std::map<Path, std::vector<Packet*>> held_;
   absl::flat_hash_map<Path, Instant> broken_at_;

@@ -31,7 +31,7 @@ void run_storm(Cluster& cluster, const Plan& plan, Nemesis& nemesis, Injector& i
   injector.heal();
 }
 
-void demand_recovery(Cluster& cluster, const Plan& plan, Clients& clients, Aftermath& aftermath,
+void demand_recovery(const Plan& plan, Aftermath& aftermath,
                      const harness::History& history) {
   aftermath.recover_if_needed();
   // Survivors with full memory may have no room for another copy.
@@ -39,8 +39,7 @@ void demand_recovery(Cluster& cluster, const Plan& plan, Clients& clients, After
   aftermath.demand_usable();
   aftermath.demand_everyone_back();
   if (!plan.short_of_memory) aftermath.demand_full_copies();
-  clients.stop();
-  cluster.agenda().run_for(1s);
+  aftermath.demand_rest();
   aftermath.demand_everyone_back();
   aftermath.audit(std::vector(history.keys()));
 }
@@ -80,8 +79,8 @@ TrialResult run_trial(uint64_t seed, std::ostream* trace, const TraceFilter& fil
     try {
       step();
       return true;
-    } catch (const NothingLeft&) {
-      ++result.rare_paths["sim: every rank died"];
+    } catch (const BeyondRecovery& reason) {
+      ++result.rare_paths[fmt::format("({})", reason.what())];
     } catch (const Violation& violation) {
       result.violation =
           fmt::format("{} (at {:.6f} s)", violation.what(), seconds_of(cluster.now()));
@@ -90,7 +89,7 @@ TrialResult run_trial(uint64_t seed, std::ostream* trace, const TraceFilter& fil
   };
   const bool recovered = attempt([&] {
     run_storm(cluster, plan, nemesis, injector);
-    demand_recovery(cluster, plan, clients, aftermath, history);
+    demand_recovery(plan, aftermath, history);
   });
   // A wrong answer is the better report, so it replaces any other.
   if (attempt([&] { check_history(history); }) && recovered) {
