@@ -110,6 +110,11 @@ Plan draw_plan(uint64_t seed) {
   plan.spares_council = dice.chance(0.85);
   plan.spares_data = dice.chance(0.95);
   plan.closes = dice.chance(0.3);
+  // Leases are right only while clocks keep running, at about the same rate.
+  const bool clocks_hold = std::ranges::none_of(plan.troubles, [](Trouble trouble) {
+    return trouble == Trouble::kStoppedClock || trouble == Trouble::kSkew;
+  });
+  if (clocks_hold && dice.chance(0.3)) settings.reads = ReadMode::kLeased;
   return plan;
 }
 
@@ -117,12 +122,13 @@ std::string describe(const Plan& plan) {
   const Settings& settings = plan.job.settings;
   const Model& model = plan.job.model;
   return fmt::format(
-      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB\n"
+      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB{}\n"
       "latency {:.6f} s, chances of a hiccup {} ({:.3f} s), a break {}, a late message {}, a "
       "double {}\n"
       "{} keys of up to {} bytes; faults for {:.3f} s, aimed at {}",
       plan.job.sites.size(), plan.job.copies, settings.link_budget,
-      seconds_of(settings.repair_delay), settings.memory_budget >> 20, seconds_of(model.latency),
+      seconds_of(settings.repair_delay), settings.memory_budget >> 20,
+      settings.reads == ReadMode::kLeased ? ", leased reads" : "", seconds_of(model.latency),
       model.hiccup_chance, seconds_of(model.hiccup), model.break_chance, model.late_chance,
       model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
       seconds_of(plan.storm), plan.aims);

@@ -31,8 +31,7 @@ void run_storm(Cluster& cluster, const Plan& plan, Nemesis& nemesis, Injector& i
   injector.heal();
 }
 
-void demand_recovery(const Plan& plan, Aftermath& aftermath,
-                     const harness::History& history) {
+void demand_recovery(const Plan& plan, Aftermath& aftermath, const harness::History& history) {
   aftermath.recover_if_needed();
   // Survivors with full memory may have no room for another copy.
   if (plan.short_of_memory) aftermath.demand_everyone_back();
@@ -47,6 +46,7 @@ void demand_recovery(const Plan& plan, Aftermath& aftermath,
 void demand_clean_end(Cluster& cluster, const Plan& plan, Clients& clients, Aftermath& aftermath) {
   aftermath.reset_lost_ranges();
   if (!plan.short_of_memory) aftermath.demand_full_copies();
+  cluster.agenda().run_for(1s);  // Writes that waited for a lost range settle first.
   const std::string hot_key = clients.workload_of(cluster.process({})).key(0);
   for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
     clients.call(*cluster.find(cluster.view().member(rank)), {.op = Op::kPut, .key = hot_key});

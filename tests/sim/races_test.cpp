@@ -1,0 +1,168 @@
+// The races that the protocol's rules exist for, each as a short story.
+
+#include <gtest/gtest.h>
+
+#include "tests/sim/script.h"
+
+namespace holdfast::sim {
+namespace {
+
+TEST(Race, APrimaryThatWakesWithAStoppedClockServesNoOldValue) {
+  Script job(Script::job(9, 4));
+  job.put("old");
+  job.faults.pause_with_clock_stopped({job.primary()}, 20s);
+  job.until([&] { return !job.is_listed(job.primary()); });
+  ASSERT_EQ(job.put("new").status, Status::kOk);
+
+  // It wakes cut off, so that no news of the failover can reach it before it answers.
+  job.faults.apply(FaultKind::kDeafen, {job.primary()}, kForGood);
+  job.faults.break_connections({job.primary()});
+  EXPECT_NE(job.get(job.primary()), "old");
+  job.faults.heal();
+  job.pass(2s);
+  EXPECT_EQ(job.get(job.primary()), "new");
+  job.check();
+}
+
+TEST(Race, ADeposedPrimaryAcknowledgesNoWrite) {
+  Script job(Script::job(9, 4));
+  job.put("first");
+  job.faults.apply(FaultKind::kDeafen, {job.primary()}, kForGood);
+  job.faults.pause_with_clock_stopped({job.primary()}, 3s);
+  job.until([&] { return !job.is_listed(job.primary()); });
+  job.put("second");
+
+  // Its appends reach the followers, who are in a later generation.
+  EXPECT_EQ(job.finish(job.start(job.primary(), Op::kPut, "third")).status, Status::kUnknown);
+  EXPECT_GT(job.count("old_generation_refused"), 0);
+  EXPECT_EQ(job.get(job.client()), "second");
+  job.check();
+}
+
+TEST(Race, AWinnerWhosePrimaryDiesBeforeAnsweringHearsThatItWon) {
+  Script job(Script::job(9, 4));
+  const Version free = job.put("free").version;
+  const auto claim = job.start(job.client(), Op::kPutIf, "mine", free);
+  job.until_sent(job.primary(), "Append");
+  job.faults.apply(FaultKind::kPowerLoss, {job.primary()}, kForGood);
+
+  EXPECT_EQ(job.finish(claim).status, Status::kOk);
+  EXPECT_GT(job.count("tail_inherited"), 0);
+  EXPECT_EQ(job.finish(job.start(job.outsider(), Op::kPutIf, "yours", free)).status,
+            Status::kConflict);
+  job.check();
+}
+
+TEST(Race, DuplicatesThatArriveMinutesLateCountOnce) {
+  Job doubling = Script::job(6, 3);
+  doubling.model.double_chance = 1;
+  doubling.model.lateness = 3min;
+  Script job(doubling);
+  for (int add = 0; add < 30; ++add) job.finish(job.start(job.client(), Op::kAdd, "", 1));
+  job.pass(3min);
+
+  EXPECT_GT(job.count("write_stale"), 0);
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kAdd, "", 1)).number, 31);
+  job.check();
+}
+
+TEST(Race, APrimaryThatRestartsEmptyBeforeAnyoneNoticesIsNotTrusted) {
+  Script job(Script::job(9, 4));
+  job.put("kept");
+  job.faults.apply(FaultKind::kPowerLoss, {job.primary()}, 1us);
+  job.until([&] { return job.view().member(job.primary()).incarnation.value == 1; });
+  EXPECT_FALSE(job.is_listed(job.primary()));
+
+  job.until([&] { return job.cluster.process(job.primary()).live(); });
+  EXPECT_EQ(job.get(job.primary()), "kept");
+  job.until([&] { return job.is_listed(job.primary()); });
+  EXPECT_EQ(job.get(job.client()), "kept");
+  job.check();
+}
+
+// The followers hold the write only as tail, and cannot know that it was acknowledged.
+TEST(Race, ALoneSurvivorCopiesItsUncommittedTailToo) {
+  Script job(Script::job(9, 3));
+  ASSERT_EQ(job.put("acknowledged").status, Status::kOk);
+  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1)}, kForGood);
+  job.until([&] { return !job.serves(); });
+  job.until([&] { return job.serves(); });
+  EXPECT_GT(job.count("copy_while_too_few"), 0);
+
+  job.faults.apply(FaultKind::kKill, {job.holder(2)}, kForGood);
+  EXPECT_EQ(job.get(job.client()), "acknowledged");
+  job.check();
+}
+
+// The council may list the learner at any time after it was asked to.
+TEST(Race, NoWriteIsAcknowledgedWithoutALearnerWhosePromotionIsPending) {
+  Script job(Script::job(9, 4));
+  job.put("before");
+  job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+  job.until_sent(job.primary(), "CopyPage");
+  job.until_sent(job.outsider(), "CopyAsk");
+  job.faults.apply(FaultKind::kPause, {job.outsider()}, 3s);
+  job.pass(1ms);
+
+  ASSERT_EQ(job.put("meanwhile").status, Status::kOk);
+  job.until([&] {
+    return job.is_listed(job.outsider()) && job.cluster.process(job.outsider()).running();
+  });
+  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1)}, kForGood);
+  EXPECT_EQ(job.get(job.client()), "meanwhile");
+  job.check();
+}
+
+// A follower that cleared its tail on hearing of a new generation would lose the write here.
+TEST(Race, ATailOutlivesASecondFailoverDuringTailAgreement) {
+  Script job(Script::job(11, 5));
+  ASSERT_EQ(job.put("acknowledged").status, Status::kOk);
+  job.faults.obstruct({job.holder(1)}, {job.holder(2), job.holder(3), job.holder(4)}, {}, kForGood);
+  job.faults.apply(FaultKind::kKill, {job.holder(0)}, kForGood);
+  job.until_sent(job.holder(1), "Append");
+  job.pass(10ms);
+  job.faults.apply(FaultKind::kKill, {job.holder(1)}, kForGood);
+
+  EXPECT_EQ(job.get(job.client()), "acknowledged");
+  job.check();
+}
+
+// One follower has a write that the primary never saw. A copy from it would spread that write.
+TEST(Race, AWriteThatOnlyAFollowerHasIsNeitherCopiedNorCommitted) {
+  Script job(Script::job(9, 4));
+  job.put("kept");
+  job.faults.obstruct({job.holder(0)}, {job.holder(1), job.holder(3)}, {}, kForGood);
+  job.start(job.holder(0), Op::kPut, "abandoned");
+  job.pass(1ms);
+  job.faults.apply(FaultKind::kKill, {job.holder(0)}, kForGood);
+  job.until([&] { return job.is_listed(job.outsider()); });
+  EXPECT_GT(job.count("tail_truncated"), 0);
+
+  job.faults.apply(FaultKind::kKill, {job.holder(1), job.holder(3)}, kForGood);
+  EXPECT_EQ(job.get(job.client()), "kept");
+  job.check();
+}
+
+TEST(Race, ARangeWhoseHoldersAllDieIsUnavailableAndNeverEmpty) {
+  Script job(Script::job(9, 3));
+  job.put("lost");
+  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, 1s);
+  job.pass(40s);
+  EXPECT_EQ(job.get(job.client()), "unavailable");
+  EXPECT_EQ(job.get(job.primary()), "unavailable");
+  job.check();
+}
+
+TEST(Race, AllHoldersPausedAndSuspendedLoseNothing) {
+  Script job(Script::job(9, 3));
+  job.put("kept");
+  job.faults.apply(FaultKind::kPause, {job.holder(0), job.holder(1), job.holder(2)}, 1min);
+  job.pass(30s);
+  EXPECT_EQ(job.get(job.client()), "unavailable");
+  job.pass(33s);
+  EXPECT_EQ(job.get(job.client()), "kept");
+  job.check();
+}
+
+}  // namespace
+}  // namespace holdfast::sim

@@ -1,0 +1,40 @@
+#include "sim/scale.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+// Simulated time does not depend on the machine, so these limits are safe in a test.
+namespace holdfast::sim {
+namespace {
+
+Report run_with(std::string_view fault) {
+  const Report report = run_at_scale({.nodes = 64,
+                                      .ranks_per_node = 4,
+                                      .nodes_per_domain = 8,
+                                      .links = 64,
+                                      .block_megabytes = 50,
+                                      .faults = {harness::parse_fault(fault)}});
+  EXPECT_EQ(report["ok"], true) << report.dump(2);
+  EXPECT_EQ(report["through_faults"]["errors"], 0);
+  EXPECT_EQ(report["end"]["healthy_ranks_suspended"], 0);
+  return report["through_faults"];
+}
+
+TEST(Scale, AKilledNodeStallsKeysForUnder100Milliseconds) {
+  EXPECT_LT(run_with("kill:rank=0@0.1")["stall_ms"], 100);
+}
+
+TEST(Scale, ASilentChassisIsRebuiltOnceAndStallsKeysForUnder430Milliseconds) {
+  const Report report = run_with("power:domain=1@0.1");
+  EXPECT_LT(report["stall_ms"], 430);
+  EXPECT_GE(report["repair_bytes"], 0.99 * report["bytes_lost"].get<double>());
+  EXPECT_LE(report["repair_bytes"], 1.1 * report["bytes_lost"].get<double>());
+}
+
+TEST(Scale, APauseOf20SecondsMovesNoBlocks) {
+  EXPECT_LT(run_with("pause:node=3@0.1+20")["repair_bytes"], 1'000'000);
+}
+
+}  // namespace
+}  // namespace holdfast::sim

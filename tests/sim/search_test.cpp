@@ -1,0 +1,65 @@
+#include "sim/search.h"
+
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+namespace holdfast::sim {
+namespace {
+
+TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
+  const SearchResult result = search({.first = 1, .last = 1000, .jobs = 2});
+  for (const auto& [seed, violation] : result.failures) {
+    ADD_FAILURE() << "holdfast sim --seed " << seed << " --trace\n" << violation;
+  }
+  for (const char* path : {"accepted_change_adopted",
+                           "ballot_for_decided_view",
+                           "ballot_outbid",
+                           "copy_held_back",
+                           "copy_overtaken_by_log",
+                           "copy_stopped",
+                           "copy_while_too_few",
+                           "cut_link_settled",
+                           "join_superseded",
+                           "learner_full",
+                           "listened_afresh",
+                           "log_resent",
+                           "message_parked",
+                           "old_generation_refused",
+                           "reads_merged",
+                           "recovery_without_council",
+                           "replaced_process_told",
+                           "settled_as_done",
+                           "settled_as_never",
+                           "suspect_vouched_for",
+                           "tail_inherited",
+                           "tail_replaced",
+                           "tail_truncated",
+                           "value_restaged",
+                           "view_gap",
+                           "write_full",
+                           "write_repeated_after_commit",
+                           "write_repeated_in_tail",
+                           "write_stale"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
+  }
+}
+
+TEST(Search, ASeedReplaysExactly) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    EXPECT_EQ(run_trial(seed).digest, run_trial(seed).digest) << "seed " << seed;
+  }
+  EXPECT_NE(run_trial(1).digest, run_trial(2).digest);
+}
+
+TEST(Search, TracingChangesNothing) {
+  std::ostringstream first;
+  std::ostringstream second;
+  EXPECT_EQ(run_trial(7, &first).digest, run_trial(7).digest);
+  run_trial(7, &second);
+  EXPECT_TRUE(first.str() == second.str());
+  EXPECT_NE(first.str().find("Append {term={range=#"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace holdfast::sim
