@@ -14,3 +14,11 @@ file(GLOB modules CONFIGURE_DEPENDS holdfast/*.py holdfast/*.pyi holdfast/py.typ
 foreach(module IN LISTS modules)
   configure_file(${module} ${package}/ COPYONLY)
 endforeach()
+
+set(HOLDFAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING
+  "Where the Python package is installed, under the prefix")
+file(RELATIVE_PATH package_to_library
+  ${CMAKE_INSTALL_PREFIX}/${HOLDFAST_PYTHON_DIR}/holdfast ${CMAKE_INSTALL_FULL_LIBDIR})
+set_target_properties(holdfast_python PROPERTIES INSTALL_RPATH "$ORIGIN/${package_to_library}")
+install(TARGETS holdfast_python DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)
+install(FILES ${modules} DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)

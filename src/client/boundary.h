@@ -44,7 +44,8 @@ std::span<T> required(T* first, size_t count, const char* what) {
 }
 
 inline const std::shared_ptr<Session>& session_of(holdfast_store* store) {
-  return required(store, "the store").session;
+  if (store == nullptr) throw Failure(HOLDFAST_CLOSED, "the store is not open; open it first");
+  return store->session;
 }
 
 // For the project's own tools, which also make calls that the C API lacks.

@@ -68,10 +68,10 @@ const char* fault_in(const holdfast_call& call) {
     return "the value is larger than 64 MiB (67108864 bytes); split it over several keys";
   }
   if (stores_value(call.op) && call.value == nullptr && call.value_size > 0) {
-    return "the value is a null pointer";
+    return "the value is a null pointer or, in Fortran, an array of the wrong or no known size";
   }
   if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
-    return "the buffer is a null pointer";
+    return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size";
   }
   if (call.op == HOLDFAST_WAIT && !duration_of(call.timeout)) return kBadTimeout;
   return nullptr;

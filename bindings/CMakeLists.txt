@@ -1,3 +1,0 @@
-if(HOLDFAST_PYTHON)
-  add_subdirectory(python)
-endif()

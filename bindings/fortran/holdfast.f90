@@ -1,0 +1,276 @@
+! Holdfast for Fortran 2018. holdfast/holdfast.h is the contract of each call.
+!
+! Each call is both a function, holdfast_put(store, ...), and a method, store%put(...). A key is a
+! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
+! is stored as it lies in memory. Timeouts are default reals, in seconds.
+module holdfast
+  use holdfast_raw
+  use holdfast_handles
+  implicit none
+  private
+  public :: holdfast_result, holdfast_task, holdfast_cursor, holdfast_check, holdfast_task_done, &
+            holdfast_task_wait, holdfast_task_results, holdfast_task_free, holdfast_cursor_next, &
+            holdfast_cursor_free
+  public :: HOLDFAST_OK, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
+            HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN, HOLDFAST_CANCELLED, HOLDFAST_FULL, &
+            HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED
+  public :: holdfast_open, holdfast_attach, holdfast_close, holdfast_leave, holdfast_down_ranks, &
+            holdfast_get, holdfast_get_into, holdfast_put, holdfast_put_if, holdfast_erase, &
+            holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
+            holdfast_put_many, holdfast_start_get_many, holdfast_start_put_many, holdfast_scan, &
+            holdfast_erase_prefix, holdfast_snapshot
+
+  ! A field left as it is comes from the environment.
+  type, public :: holdfast_options
+    character(4096) :: dir = "", topology = "", restore = ""
+    character(256) :: node = "", domain = "", address = "", ports = "", memory = "", reads = "", &
+                      log = ""
+    integer :: rank = -1, size = 0, copies = 0, links = 0
+    real :: timeout = 0
+    type(c_funptr) :: all_gather = c_null_funptr
+    type(c_ptr) :: context = c_null_ptr
+  end type
+
+  type, public :: holdfast_store
+    type(c_ptr) :: raw = c_null_ptr
+    integer :: rank = -1, size = 0
+  contains
+    procedure :: open => holdfast_open, attach => holdfast_attach, close => holdfast_close, &
+      leave => holdfast_leave, down_ranks => holdfast_down_ranks, get => holdfast_get, &
+      get_into => holdfast_get_into, put => holdfast_put, put_if => holdfast_put_if, &
+      erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
+      wait => holdfast_wait, settle => holdfast_settle, get_many => holdfast_get_many, &
+      put_many => holdfast_put_many, start_get_many => holdfast_start_get_many, &
+      start_put_many => holdfast_start_put_many, scan => holdfast_scan, &
+      erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
+  end type
+
+contains
+
+  type(holdfast_result) function holdfast_open(store, options) result(outcome)
+    class(holdfast_store), intent(out) :: store
+    type(holdfast_options), intent(in), optional :: options
+    call connect(raw_open, store, options, outcome)
+  end function
+
+  type(holdfast_result) function holdfast_attach(store, options) result(outcome)
+    class(holdfast_store), intent(out) :: store
+    type(holdfast_options), intent(in), optional :: options
+    call connect(raw_attach, store, options, outcome)
+  end function
+
+  subroutine connect(begin, store, options, outcome)
+    procedure(raw_open) :: begin
+    class(holdfast_store), intent(inout) :: store
+    type(holdfast_options), intent(in), optional :: options
+    type(holdfast_result), intent(out) :: outcome
+    type(holdfast_options) :: given
+    character(len(given%dir) + 1), allocatable, target :: texts(:)
+    type(c_ptr) :: text(10)
+    integer :: i
+    if (present(options)) given = options
+    texts = [character(len(texts)) :: given%dir, given%node, given%domain, given%topology, &
+             given%address, given%ports, given%memory, given%restore, given%reads, given%log]
+    do i = 1, size(text)
+      texts(i) = trim(texts(i))//c_null_char
+      text(i) = c_loc(texts(i))
+    end do
+    call adopt(begin(raw_options(text(1), given%rank, given%size, text(2), text(3), text(4), &
+                                 text(5), text(6), given%copies, text(7), given%links, text(8), &
+                                 text(9), text(10), given%timeout, given%all_gather, &
+                                 c_null_funptr, given%context), store%raw), outcome)
+    store%rank = raw_rank(store%raw)
+    store%size = raw_size(store%raw)
+  end subroutine
+
+  ! Also frees the store, so no other thread may be using it.
+  type(holdfast_result) function holdfast_close(store, timeout) result(outcome)
+    class(holdfast_store), intent(inout) :: store
+    real, intent(in), optional :: timeout
+    if (.not. c_associated(store%raw)) return
+    call adopt(raw_close(store%raw, seconds(timeout)), outcome)
+    if (outcome%status /= HOLDFAST_INVALID_ARGUMENT) call store%leave()
+  end function
+
+  subroutine holdfast_leave(store)
+    class(holdfast_store), intent(inout) :: store
+    call raw_free(store%raw)
+    store%raw = c_null_ptr
+  end subroutine
+
+  type(holdfast_result) function holdfast_down_ranks(store, ranks) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    integer, allocatable, intent(out) :: ranks(:)
+    integer(c_int), allocatable :: room(:)
+    allocate (room(store%size))
+    call adopt(raw_down_ranks(store%raw, room, size(room, kind=c_size_t)), outcome)
+    ranks = room(:outcome%size)
+  end function
+
+  ! The value comes back as the string outcome%value. For arrays use get_into.
+  type(holdfast_result) function holdfast_get(store, key) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    call adopt(raw_run(store%raw, raw_call(op_get, trimmed(key))), outcome)
+  end function
+
+  ! Sets the first outcome%size bytes of `buffer`, and leaves the rest.
+  type(holdfast_result) function holdfast_get_into(store, key, buffer) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    type(*), intent(inout), contiguous, target :: buffer(..)
+    call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=bytes_of(buffer))), &
+               outcome)
+  end function
+
+  type(holdfast_result) function holdfast_put(store, key, value) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    type(*), intent(in), contiguous, target :: value(..)
+    call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), bytes_of(value))), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_put_if(store, key, value, version) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    type(*), intent(in), contiguous, target :: value(..)
+    integer(c_int64_t), intent(in) :: version
+    call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), bytes_of(value), &
+                                           version=version)), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_erase(store, key) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    call adopt(raw_run(store%raw, raw_call(op_erase, trimmed(key))), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_erase_if(store, key, version) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    integer(c_int64_t), intent(in) :: version
+    call adopt(raw_run(store%raw, raw_call(op_erase_if, trimmed(key), version=version)), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_add(store, key, amount) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    integer(c_int64_t), intent(in) :: amount
+    call adopt(raw_run(store%raw, raw_call(op_add, trimmed(key), amount=amount)), outcome)
+  end function
+
+  ! Waits for any version unless `newer_than` is given, and for 2 s unless `timeout` is.
+  type(holdfast_result) function holdfast_wait(store, key, newer_than, timeout) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    integer(c_int64_t), intent(in), optional :: newer_than
+    real, intent(in), optional :: timeout
+    type(raw_call) :: one
+    one = raw_call(op_wait, trimmed(key), timeout=2)
+    if (present(newer_than)) one%version = newer_than
+    if (present(timeout)) one%timeout = timeout
+    call adopt(raw_run(store%raw, one), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_settle(store, ticket) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    integer(c_int64_t), intent(in) :: ticket
+    call adopt(raw_run(store%raw, raw_call(op_settle, ticket=ticket)), outcome)
+  end function
+
+  ! A result for each key. With `into`, key i is read into its i-th equal part, such as into(:, i).
+  function holdfast_get_many(store, keys, into) result(outcomes)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: keys(:)
+    type(*), intent(inout), contiguous, target, optional :: into(..)
+    type(holdfast_result), allocatable :: outcomes(:)
+    if (present(into)) then
+      call run_all(store, calls_on(op_get_into, keys, bytes_of(into)), outcomes)
+    else
+      call run_all(store, calls_on(op_get, keys, raw_bytes()), outcomes)
+    end if
+  end function
+
+  ! A result for each key. Key i gets the i-th equal part of `values`, such as values(:, i).
+  function holdfast_put_many(store, keys, values) result(outcomes)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: keys(:)
+    type(*), intent(in), contiguous, target :: values(..)
+    type(holdfast_result), allocatable :: outcomes(:)
+    call run_all(store, calls_on(op_put, keys, bytes_of(values)), outcomes)
+  end function
+
+  ! The non-blocking forms. Take the results with task%results, then free the task.
+  type(holdfast_result) function holdfast_start_get_many(store, keys, task) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: keys(:)
+    type(holdfast_task), intent(out) :: task
+    call start_all(store, calls_on(op_get, keys, raw_bytes()), task, outcome)
+  end function
+
+  type(holdfast_result) function holdfast_start_put_many(store, keys, values, task) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: keys(:)
+    type(*), intent(in), contiguous, target :: values(..)
+    type(holdfast_task), intent(out) :: task
+    call start_all(store, calls_on(op_put, keys, bytes_of(values)), task, outcome)
+  end function
+
+  type(holdfast_result) function holdfast_scan(store, prefix, cursor) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: prefix
+    type(holdfast_cursor), intent(out) :: cursor
+    call adopt(raw_scan(store%raw, prefix, len_trim(prefix, c_size_t), cursor%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_erase_prefix(store, prefix, task) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: prefix
+    type(holdfast_task), intent(out) :: task
+    call adopt(raw_erase_prefix(store%raw, prefix, len_trim(prefix, c_size_t), task%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_snapshot(store, path, task) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: path
+    type(holdfast_task), intent(out) :: task
+    call adopt(raw_snapshot(store%raw, trim(path)//c_null_char, task%raw), outcome)
+  end function
+
+  function calls_on(op, keys, whole) result(calls)
+    integer(c_int), intent(in) :: op
+    character(*), intent(in), target :: keys(:)
+    type(raw_bytes), intent(in) :: whole
+    type(raw_call), allocatable :: calls(:)
+    type(raw_bytes) :: part
+    integer :: i
+    allocate (calls(size(keys)))
+    do i = 1, size(keys)
+      part = part_of(whole, i, size(keys))
+      calls(i) = raw_call(op, trimmed(keys(i)))
+      if (op == op_put) calls(i)%value = part
+      if (op == op_get_into) calls(i)%buffer = part
+    end do
+  end function
+
+  subroutine run_all(store, calls, outcomes)
+    class(holdfast_store), intent(in) :: store
+    type(raw_call), intent(in) :: calls(:)
+    type(holdfast_result), allocatable, intent(out) :: outcomes(:)
+    type(raw_result), allocatable :: raw(:)
+    integer(c_int) :: first_failure
+    allocate (raw(size(calls)))
+    first_failure = raw_batch(store%raw, calls, size(calls, kind=c_size_t), raw)
+    call adopt_all(raw, outcomes)
+  end subroutine
+
+  subroutine start_all(store, calls, task, outcome)
+    class(holdfast_store), intent(in) :: store
+    type(raw_call), intent(in) :: calls(:)
+    type(holdfast_task), intent(out) :: task
+    type(holdfast_result), intent(out) :: outcome
+    call adopt(raw_start(store%raw, calls, size(calls, kind=c_size_t), task%raw), outcome)
+    task%calls = size(calls)
+  end subroutine
+
+end module

@@ -1,0 +1,225 @@
+! The C API of holdfast/holdfast.h, as Fortran sees it. Programs use the module `holdfast`.
+module holdfast_raw
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  enum, bind(c)
+    enumerator :: op_get = 0, op_get_into, op_put, op_put_if, op_erase, op_erase_if, op_add, &
+                  op_wait, op_settle
+  end enum
+
+  type, bind(c) :: raw_bytes
+    type(c_ptr) :: data = c_null_ptr
+    integer(c_size_t) :: size = 0
+  end type
+
+  type, bind(c) :: raw_result
+    integer(c_int) :: status
+    type(c_ptr) :: message
+    integer(c_int64_t) :: version, number, ticket
+    type(raw_bytes) :: value
+    integer(c_int64_t) :: tag
+    type(c_ptr) :: owner
+  end type
+
+  type, bind(c) :: raw_call
+    integer(c_int) :: op = op_get
+    type(raw_bytes) :: key = raw_bytes(), value = raw_bytes(), buffer = raw_bytes()
+    integer(c_int64_t) :: version = 0, amount = 0, ticket = 0
+    real(c_double) :: timeout = 0
+    integer(c_int64_t) :: tag = 0
+  end type
+
+  type, bind(c) :: raw_options
+    type(c_ptr) :: dir
+    integer(c_int) :: rank, size
+    type(c_ptr) :: node, domain, topology, address, ports
+    integer(c_int) :: copies
+    type(c_ptr) :: memory
+    integer(c_int) :: links
+    type(c_ptr) :: restore, reads, log
+    real(c_double) :: timeout
+    type(c_funptr) :: all_gather, interrupted
+    type(c_ptr) :: context
+  end type
+
+  type, bind(c) :: raw_entry
+    type(raw_bytes) :: key
+    integer(c_int64_t) :: version
+  end type
+
+  interface
+    type(raw_bytes) function bytes_of(object) bind(c, name="holdfast_fortran_bytes")
+      import
+      type(*), intent(in), target :: object(..)
+    end function
+
+    integer(c_size_t) function strlen(text) bind(c)
+      import
+      type(c_ptr), value :: text
+    end function
+
+    subroutine memcpy(to, from, size) bind(c)
+      import
+      character(kind=c_char), intent(out) :: to(*)
+      type(c_ptr), value :: from
+      integer(c_size_t), value :: size
+    end subroutine
+
+    type(raw_result) function raw_open(options, store) bind(c, name="holdfast_open")
+      import
+      type(raw_options), intent(in) :: options
+      type(c_ptr), intent(out) :: store
+    end function
+
+    type(raw_result) function raw_attach(options, store) bind(c, name="holdfast_attach")
+      import
+      type(raw_options), intent(in) :: options
+      type(c_ptr), intent(out) :: store
+    end function
+
+    type(raw_result) function raw_close(store, timeout) bind(c, name="holdfast_close")
+      import
+      type(c_ptr), value :: store
+      real(c_double), value :: timeout
+    end function
+
+    subroutine raw_free(store) bind(c, name="holdfast_free")
+      import
+      type(c_ptr), value :: store
+    end subroutine
+
+    integer(c_int) function raw_rank(store) bind(c, name="holdfast_rank")
+      import
+      type(c_ptr), value :: store
+    end function
+
+    integer(c_int) function raw_size(store) bind(c, name="holdfast_size")
+      import
+      type(c_ptr), value :: store
+    end function
+
+    type(raw_result) function raw_down_ranks(store, ranks, capacity) &
+        bind(c, name="holdfast_down_ranks")
+      import
+      type(c_ptr), value :: store
+      integer(c_int), intent(out) :: ranks(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    subroutine raw_release(raw) bind(c, name="holdfast_release")
+      import
+      type(raw_result), intent(inout) :: raw
+    end subroutine
+
+    type(raw_result) function raw_run(store, one) bind(c, name="holdfast_run")
+      import
+      type(c_ptr), value :: store
+      type(raw_call), intent(in) :: one
+    end function
+
+    integer(c_int) function raw_batch(store, calls, count, results) bind(c, name="holdfast_batch")
+      import
+      type(c_ptr), value :: store
+      type(raw_call), intent(in) :: calls(*)
+      integer(c_size_t), value :: count
+      type(raw_result), intent(out) :: results(*)
+    end function
+
+    type(raw_result) function raw_start(store, calls, count, task) bind(c, name="holdfast_start")
+      import
+      type(c_ptr), value :: store
+      type(raw_call), intent(in) :: calls(*)
+      integer(c_size_t), value :: count
+      type(c_ptr), intent(out) :: task
+    end function
+
+    type(raw_result) function raw_erase_prefix(store, prefix, length, task) &
+        bind(c, name="holdfast_erase_prefix")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: prefix(*)
+      integer(c_size_t), value :: length
+      type(c_ptr), intent(out) :: task
+    end function
+
+    type(raw_result) function raw_snapshot(store, path, task) bind(c, name="holdfast_snapshot")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: path(*)
+      type(c_ptr), intent(out) :: task
+    end function
+
+    integer(c_int) function raw_task_done(task) bind(c, name="holdfast_task_done")
+      import
+      type(c_ptr), value :: task
+    end function
+
+    type(raw_result) function raw_task_wait(task, timeout) bind(c, name="holdfast_task_wait")
+      import
+      type(c_ptr), value :: task
+      real(c_double), value :: timeout
+    end function
+
+    type(raw_result) function raw_task_results(task, results, capacity) &
+        bind(c, name="holdfast_task_results")
+      import
+      type(c_ptr), value :: task
+      type(raw_result), intent(out) :: results(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    subroutine raw_task_free(task) bind(c, name="holdfast_task_free")
+      import
+      type(c_ptr), value :: task
+    end subroutine
+
+    type(raw_result) function raw_scan(store, prefix, length, cursor) bind(c, name="holdfast_scan")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: prefix(*)
+      integer(c_size_t), value :: length
+      type(c_ptr), intent(out) :: cursor
+    end function
+
+    type(raw_result) function raw_cursor_next(cursor, entries) bind(c, name="holdfast_cursor_next")
+      import
+      type(c_ptr), value :: cursor
+      type(c_ptr), intent(out) :: entries
+    end function
+
+    subroutine raw_cursor_free(cursor) bind(c, name="holdfast_cursor_free")
+      import
+      type(c_ptr), value :: cursor
+    end subroutine
+  end interface
+
+contains
+
+  subroutine copy_text(bytes, text)
+    type(raw_bytes), intent(in) :: bytes
+    character(:), allocatable, intent(out) :: text
+    allocate (character(bytes%size) :: text)
+    if (bytes%size > 0) call memcpy(text, bytes%data, bytes%size)
+  end subroutine
+
+  ! The bytes of a string without its trailing blanks, which Fortran pads with.
+  type(raw_bytes) function trimmed(text)
+    character(*), intent(in), target :: text
+    trimmed = raw_bytes(c_null_ptr, len_trim(text))
+    if (trimmed%size > 0) trimmed%data = c_loc(text)
+  end function
+
+  ! The index-th of `count` equal parts. If they cannot be equal, memory that every call refuses.
+  type(raw_bytes) function part_of(whole, index, count) result(part)
+    type(raw_bytes), intent(in) :: whole
+    integer, intent(in) :: index, count
+    integer(c_int8_t), pointer :: bytes(:)
+    part = raw_bytes(c_null_ptr, whole%size/count)
+    if (part%size*count /= whole%size) part%size = 1
+    if (part%size*count /= whole%size .or. part%size == 0 .or. .not. c_associated(whole%data)) return
+    call c_f_pointer(whole%data, bytes, [whole%size])
+    part%data = c_loc(bytes((index - 1)*part%size + 1))
+  end function
+
+end module

@@ -1,0 +1,46 @@
+# What `cmake --install` puts in place, and the .deb that CPack makes of it.
+include(CMakePackageConfigHelpers)
+
+# Abseil's libraries go into a folder of our own. An RPATH, unlike a RUNPATH, also finds what they
+# need of each other.
+file(RELATIVE_PATH bin_to_private
+  ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/holdfast)
+set_target_properties(holdfast PROPERTIES INSTALL_RPATH "$ORIGIN/holdfast")
+set_target_properties(holdfast_cli PROPERTIES INSTALL_RPATH "$ORIGIN/${bin_to_private}")
+target_link_options(holdfast PRIVATE LINKER:--disable-new-dtags)
+target_link_options(holdfast_cli PRIVATE LINKER:--disable-new-dtags)
+
+install(TARGETS holdfast EXPORT Holdfast RUNTIME_DEPENDENCY_SET needed)
+install(TARGETS holdfast_cli RUNTIME_DEPENDENCY_SET needed)
+install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfast
+  PRE_INCLUDE_REGEXES libabsl libxxhash libsodium PRE_EXCLUDE_REGEXES .)
+install(DIRECTORY include/holdfast TYPE INCLUDE)
+install(FILES LICENSE TYPE DOC)
+
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Holdfast)
+install(EXPORT Holdfast FILE HoldfastConfig.cmake NAMESPACE Holdfast::
+  DESTINATION ${package_folder})
+write_basic_package_version_file(HoldfastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/HoldfastConfigVersion.cmake DESTINATION ${package_folder})
+
+# The .pc files find the rest from their own place, so the tree can be moved.
+file(RELATIVE_PATH pkgconfig_to_include
+  ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+set(pkgconfig_names holdfast)
+if(TARGET holdfast_fortran)
+  list(APPEND pkgconfig_names holdfast-fortran)
+endif()
+foreach(name IN LISTS pkgconfig_names)
+  configure_file(cmake/${name}.pc.in ${name}.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME holdfast)
+set(CPACK_PACKAGE_CONTACT "The Holdfast authors")
+set(CPACK_RESOURCE_FILE_LICENSE ${PROJECT_SOURCE_DIR}/LICENSE)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+include(CPack)

@@ -1,0 +1,45 @@
+/* Opening a store from an MPI communicator, in C and C++. It is all in this header, so the library
+ * links no MPI and works with any. MPI is used only during open, as it may not outlive a failure. */
+#ifndef HOLDFAST_MPI_H
+#define HOLDFAST_MPI_H
+
+#include <mpi.h>
+
+#include "holdfast/holdfast.h"
+
+/* NOLINTBEGIN(modernize-*): this part is also C. */
+static inline int holdfast_mpi_all_gather(void* context, const void* mine, void* all, size_t size) {
+  return MPI_Allgather(mine, (int)size, MPI_BYTE, all, (int)size, MPI_BYTE, *(MPI_Comm*)context);
+}
+
+/* Like holdfast_open, and collective over `communicator`, which gives the rank and the size.
+ * `options` may be NULL; its `context` and `interrupted` are not used. */
+static inline holdfast_result holdfast_open_mpi(MPI_Comm communicator,
+                                                const holdfast_options* options,
+                                                holdfast_store** store) {
+  holdfast_options own = options != NULL ? *options : holdfast_default_options();
+  MPI_Comm_rank(communicator, &own.rank);
+  MPI_Comm_size(communicator, &own.size);
+  own.all_gather = holdfast_mpi_all_gather;
+  own.interrupted = NULL;
+  own.context = &communicator;
+  return holdfast_open(&own, store);
+}
+/* NOLINTEND(modernize-*) */
+
+#if defined(__cplusplus) && __cplusplus >= 202002L
+#include "holdfast/store.h"
+
+namespace holdfast {
+
+inline Expected<Store> open_mpi(MPI_Comm communicator, const Options& options = {}) {
+  const holdfast_options raw = options.raw();
+  holdfast_store* store = nullptr;
+  Result result(holdfast_open_mpi(communicator, &raw, &store));
+  return {std::move(result), Store(store)};
+}
+
+}  // namespace holdfast
+#endif
+
+#endif
