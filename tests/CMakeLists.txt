@@ -4,11 +4,24 @@ include(GoogleTest)
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp)
 list(TRANSFORM test_files REPLACE "/.*" "" OUTPUT_VARIABLE suites)
 list(REMOVE_DUPLICATES suites)
+
+# The other suites start real threads and processes, so `ctest -j` leaves them room.
+set(deterministic_suites kademlia membership peer replication sim storage wire)
+set(real_properties PROCESSORS 4 LABELS real)
+
 foreach(suite IN LISTS suites)
   file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
   add_executable(${suite}_test ${sources})
   target_link_libraries(${suite}_test PRIVATE holdfast_tools GTest::gmock_main rapidcheck)
   target_compile_definitions(${suite}_test PRIVATE
     HOLDFAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" HOLDFAST_BINARY_DIR="${PROJECT_BINARY_DIR}")
-  gtest_discover_tests(${suite}_test TEST_PREFIX ${suite}. DISCOVERY_MODE PRE_TEST)
+  add_dependencies(${suite}_test holdfast_cli)
+  set(properties ${real_properties})
+  if(suite IN_LIST deterministic_suites)
+    set(properties LABELS deterministic)
+  endif()
+  gtest_discover_tests(${suite}_test TEST_PREFIX ${suite}. DISCOVERY_MODE PRE_TEST
+    DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endforeach()
+
+add_subdirectory(users)

@@ -123,7 +123,7 @@ module holdfast_raw
       type(c_ptr), value :: store
       type(raw_call), intent(in) :: calls(*)
       integer(c_size_t), value :: count
-      type(raw_result), intent(out) :: results(*)
+      type(raw_result), intent(inout) :: results(*)
     end function
 
     type(raw_result) function raw_start(store, calls, count, task) bind(c, name="holdfast_start")
@@ -165,7 +165,7 @@ module holdfast_raw
         bind(c, name="holdfast_task_results")
       import
       type(c_ptr), value :: task
-      type(raw_result), intent(out) :: results(*)
+      type(raw_result), intent(inout) :: results(*)
       integer(c_size_t), value :: capacity
     end function
 

@@ -10,15 +10,19 @@ set_target_properties(holdfast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers)
 
+file(REMOVE ${package})
+file(MAKE_DIRECTORY ${package})
 file(GLOB modules CONFIGURE_DEPENDS holdfast/*.py holdfast/*.pyi holdfast/py.typed)
 foreach(module IN LISTS modules)
-  configure_file(${module} ${package}/ COPYONLY)
+  configure_file(${module} ${package} COPYONLY)
 endforeach()
 
 set(HOLDFAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING
   "Where the Python package is installed, under the prefix")
 file(RELATIVE_PATH package_to_library
   ${CMAKE_INSTALL_PREFIX}/${HOLDFAST_PYTHON_DIR}/holdfast ${CMAKE_INSTALL_FULL_LIBDIR})
-set_target_properties(holdfast_python PROPERTIES INSTALL_RPATH "$ORIGIN/${package_to_library}")
+# In a wheel the libraries are inside the package.
+set_target_properties(holdfast_python PROPERTIES
+  INSTALL_RPATH "$ORIGIN/lib;$ORIGIN/${package_to_library}")
 install(TARGETS holdfast_python DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)
 install(FILES ${modules} DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)

@@ -13,6 +13,22 @@ from .opening import attach, open
 from .store import Store
 
 __all__ = [
-    "Call", "Closed", "Conflict", "Error", "Full", "InvalidArgument", "Item", "Loaded", "Queue", "Scan",
-    "Store", "Task", "Timeout", "Unavailable", "Unknown", "__version__", "attach", "open",
+    "Call",
+    "Closed",
+    "Conflict",
+    "Error",
+    "Full",
+    "InvalidArgument",
+    "Item",
+    "Loaded",
+    "Queue",
+    "Scan",
+    "Store",
+    "Task",
+    "Timeout",
+    "Unavailable",
+    "Unknown",
+    "__version__",
+    "attach",
+    "open",
 ]

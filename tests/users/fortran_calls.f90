@@ -1,0 +1,162 @@
+! Every call of the Fortran module, made by rank 0 of a job. Its argument is a new snapshot's path.
+program fortran_calls
+  use, intrinsic :: iso_fortran_env, only: int16, int64, real64
+  use holdfast
+  implicit none
+  type(holdfast_store) :: store
+  type(holdfast_result) :: r
+
+  r = store%open(holdfast_options(copies=99))
+  call expect(r%status == HOLDFAST_INVALID_ARGUMENT .and. index(r%message, "copies") > 0, "option")
+  call holdfast_check(holdfast_open(store, holdfast_options(memory="512MiB", log="off")))
+  if (store%rank == 0) then
+    call strings()
+    call arrays()
+    call versions()
+    call batches()
+    call whole_store()
+    print '(a)', "all calls passed"
+  end if
+  call holdfast_check(store%close())
+  r = store%get("text")
+  call expect(r%status == HOLDFAST_CLOSED, "closed")
+
+contains
+
+  subroutine expect(truth, what)
+    logical, intent(in) :: truth
+    character(*), intent(in) :: what
+    if (.not. truth) error stop "failed: "//what
+  end subroutine
+
+  subroutine strings()
+    character(20) :: padded = "text"
+    character(3) :: names(2) = ["abc", "def"]
+    call holdfast_check(holdfast_put(store, padded, "hello "))
+    r = store%get("text")
+    call expect(r%value == "hello" .and. len(r%value) == 6 .and. r%version > 0, "string")
+    call holdfast_check(store%put("names", names))
+    r = store%get("names")
+    call expect(r%value == "abcdef", "array of strings")
+    call holdfast_check(store%put("empty", ""))
+    r = store%get("empty")
+    call expect(r%ok .and. len(r%value) == 0, "empty value")
+    r = store%get("absent")
+    call expect(r%status == HOLDFAST_NOT_FOUND .and. .not. r%ok, "absent")
+    r = store%get("   ")
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT .and. index(r%message, "1024") > 0, "no key")
+  end subroutine
+
+  subroutine arrays()
+    type :: particle
+      real(real64) :: x
+      integer(int64) :: id
+    end type
+    real(real64) :: grid(4, 5), copy(4, 5), row(5)
+    real(real64), allocatable :: large(:, :, :), back(:, :, :)
+    type(particle) :: particles(2)
+    integer(int16) :: small
+    integer :: i
+    grid = reshape([(i, i=1, 20)], shape(grid))
+    call holdfast_check(store%put("grid", grid))
+    r = store%get_into("grid", copy)
+    call expect(r%size == 160 .and. all(copy == grid), "matrix")
+    call holdfast_check(store%put("row", grid(2, :)))
+    call holdfast_check(store%get_into("row", row))
+    call expect(all(row == grid(2, :)), "put of a section with gaps")
+    copy = 0
+    call holdfast_check(store%get_into("row", copy(3, :)))
+    call expect(all(copy(3, :) == row) .and. count(copy /= 0) == 5, "get into a section with gaps")
+    call holdfast_check(store%put("row", 2*row(5:1:-1)))
+    call holdfast_check(store%get_into("row", copy(1, :)))
+    call expect(all(copy(1, :) == 2*row(5:1:-1)), "expression")
+    r = store%get_into("grid", row)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT .and. r%size == 160, "buffer too small")
+    call holdfast_check(store%put("small", 7_int16))
+    r = store%get_into("small", small)
+    call expect(small == 7 .and. r%size == 2, "scalar")
+    call holdfast_check(store%put("particles", [particle(1, 2), particle(3, 4)]))
+    r = store%get_into("particles", particles)
+    call expect(r%size == 32 .and. particles(2)%id == 4, "derived type")
+    allocate (large(100, 100, 100), back(100, 100, 100))
+    call random_number(large)
+    call holdfast_check(store%put("large", large))
+    call holdfast_check(store%get_into("large", back))
+    call expect(all(back == large), "8 MB")
+  end subroutine
+
+  subroutine versions()
+    integer(int64) :: first
+    r = store%put_if("claim", "mine", 0_int64)
+    first = r%version
+    r = store%put_if("claim", "yours", 0_int64)
+    call expect(r%status == HOLDFAST_CONFLICT .and. r%version == first, "conflict")
+    r = store%wait("claim", newer_than=first, timeout=0.05)
+    call expect(r%status == HOLDFAST_TIMEOUT, "timeout")
+    r = store%wait("claim")
+    call expect(r%value == "mine", "wait")
+    r = store%erase_if("claim", first + 1)
+    call expect(r%status == HOLDFAST_CONFLICT, "erase_if of another version")
+    call holdfast_check(store%erase_if("claim", first))
+    r = store%erase("claim")
+    call expect(r%status == HOLDFAST_NOT_FOUND, "erase")
+    r = store%add("count", 5_int64)
+    r = store%add("count", -7_int64)
+    call expect(r%number == -2, "add")
+    r = store%settle(123456789_int64)
+    call expect(.not. r%ok, "settle of no write")
+  end subroutine
+
+  subroutine batches()
+    character(8) :: keys(3) = ["many/1  ", "many/22 ", "many/333"]
+    integer :: values(2, 3) = reshape([1, 2, 3, 4, 5, 6], [2, 3]), back(2, 3)
+    type(holdfast_result), allocatable :: each(:)
+    type(holdfast_task) :: task
+    each = store%put_many(keys, values)
+    call expect(size(each) == 3 .and. all(each%ok), "put_many")
+    each = store%get_many(keys, into=back)
+    call expect(all(each%ok) .and. all(back == values), "get_many into")
+    each = store%put_many(keys, [1, 2, 3, 4])
+    call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "uneven parts")
+    call holdfast_check(store%start_put_many(keys, ["a", "b", "c"], task))
+    call holdfast_check(task%results(each))
+    call expect(task%done() .and. all(each%ok), "start_put_many")
+    call task%free()
+    call holdfast_check(store%start_get_many(keys, task))
+    call holdfast_check(task%results(each))
+    call task%free()
+    call expect(each(3)%value == "c", "start_get_many")
+    each = store%get_many(keys)
+    call expect(each(2)%value == "b", "get_many")
+  end subroutine
+
+  subroutine whole_store()
+    type(holdfast_cursor) :: cursor
+    type(holdfast_task) :: task
+    character(:), allocatable :: key
+    character(4096) :: path
+    integer, allocatable :: down(:)
+    integer :: length
+    call holdfast_check(store%scan("many/", cursor))
+    length = 0
+    do
+      r = cursor%next(key)
+      if (.not. r%ok) exit
+      length = length + len(key)
+    end do
+    call cursor%free()
+    call expect(r%status == HOLDFAST_NOT_FOUND .and. length == 6 + 7 + 8, "scan")
+    call holdfast_check(store%erase_prefix("many/", task))
+    r = task%wait()
+    call task%free()
+    call expect(r%number == 3, "erase_prefix")
+    call get_command_argument(1, path)
+    call holdfast_check(store%snapshot(path, task))
+    r = task%wait(60.0)
+    call task%free()
+    call expect(r%ok .and. r%number == 9, "snapshot")
+    call holdfast_check(store%down_ranks(down))
+    call expect(size(down) == 0, "down_ranks")
+  end subroutine
+
+end program
