@@ -51,7 +51,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   Pending& pending =
       pending_.emplace(number, Pending{id, std::move(call), range, began, deadline}).first->second;
   due_at_ = std::min(due_at_, deadline);
-  pending.queued = takes_window(op) && !windows_[range].enter(number, pending.call.value.size());
+  pending.queued =
+      takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
   if (!pending.queued) send(number, pending);
 }
 
@@ -76,7 +77,7 @@ void Origin::send(uint64_t number, Pending& pending) {
                   .key = call.key,
                   .value = call.value,
                   .argument = call.argument,
-                  .released = is_write(call.op) ? windows_[pending.range].lowest() : 0,
+                  .released = is_write(call.op) ? windows_[queue_of(pending)].lowest() : 0,
                   .hold = pending.heard_not_yet != Time::min()};
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + patience(pending));
@@ -207,15 +208,15 @@ void Origin::expire(uint64_t number, Pending& pending) {
   pending.call = {Op::kSettle};
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;
-  windows_[pending.range].lighten(number);
+  windows_[queue_of(pending)].lighten(number);
   send(number, pending);
-  refill(pending.range);
+  refill(queue_of(pending));
 }
 
 void Origin::finish(uint64_t number, Outcome&& outcome) {
   const auto found = pending_.find(number);
   const Op op = found->second.call.op;
-  const RangeId range = found->second.range;
+  const Queue queue = queue_of(found->second);
   if (op != Op::kSettle) {
     report(found->second, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {
@@ -223,12 +224,12 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   }
   pending_.erase(found);
   if (!takes_window(op)) return;
-  windows_[range].leave(number);
-  refill(range);
+  windows_[queue].leave(number);
+  refill(queue);
 }
 
-void Origin::refill(RangeId range) {
-  const auto window = windows_.find(range);
+void Origin::refill(Queue queue) {
+  const auto window = windows_.find(queue);
   if (window->second.empty()) return windows_.erase(window);
   window->second.refill([&](uint64_t number) { return pending_.at(number).call.value.size(); },
                         [&](uint64_t number) {

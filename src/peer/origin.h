@@ -46,13 +46,19 @@ class Origin {
     Time heard_not_yet = Time::min();  // For a wait.
   };
 
+  // A range's reads and its writes have a window each, so that stuck writes hold up no read.
+  using Queue = std::pair<RangeId, bool>;
+  static Queue queue_of(const Pending& pending) {
+    return {pending.range, is_write(pending.call.op)};
+  }
+
   void send(uint64_t number, Pending& pending);
   [[nodiscard]] Duration patience(const Pending& pending) const;
   void renew_wait(uint64_t number, Pending& pending);
   void expire(uint64_t number, Pending& pending);
   void finish(uint64_t number, Outcome&& outcome);
   void report(const Pending& pending, Outcome&& outcome);
-  void refill(RangeId range);
+  void refill(Queue queue);
   void retry_by(Pending& pending, Time time);
 
   Context& context_;
@@ -60,7 +66,7 @@ class Origin {
   Tickets tickets_;
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;
-  absl::flat_hash_map<RangeId, Window> windows_;
+  absl::flat_hash_map<Queue, Window> windows_;
   Time due_at_ = kNever;
   Time unsettled_until_ = Time::min();
 };

@@ -5,44 +5,41 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr size_t kMaxStagingBytes = size_t{512} << 20;
+constexpr size_t kMaxOutBytes = size_t{16} << 20;
+constexpr size_t kMaxOutValues = 32;
+constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
+constexpr Duration kQueuedLife = milliseconds(1600);
+constexpr Duration kOutLife = milliseconds(5000);
 constexpr Duration kSendAfterLinkLoss = milliseconds(50);
-// By then the origin has given up and is settling the write.
-constexpr Duration kLife = milliseconds(2000);
 
 }  // namespace
 
 void Staging::add(Request&& request) {
-  const WriteId id{request.path.origin, request.path.number};
-  if (pending_.contains(id)) return;
-  if (bytes_ > kMaxStagingBytes) {
-    context_.count("write_shed");
-    return;
-  }
-  bytes_ += request.value.size();
-  Pending& pending =
-      pending_[id] = {.request = std::move(request), .expires = context_.now + kLife};
-  for (const auto& link : pipeline_.links()) pending.awaited.push_back(link.member);
-  send(id, pending);
+  if (queued_bytes_ > kMaxQueuedBytes) return context_.count("write_shed");
+  queued_bytes_ += request.value.size();
+  queued_.push_back({std::move(request), context_.now + kQueuedLife});
 }
 
-void Staging::send(const WriteId& id, Pending& pending) {
-  for (const Member member : pending.awaited) {
-    context_.send(member, Stage{term_, id, pending.request.value});
-  }
-  pending.send_at = kNever;  // Only a lost link loses a Stage.
+void Staging::begin(Pending&& pending) {
+  const WriteId id{pending.request.path.origin, pending.request.path.number};
+  if (out_.contains(id)) return;
+  for (const auto& link : pipeline_.links()) pending.awaited.push_back(link.member);
+  pending.send_at = context_.now;
+  pending.expires = context_.now + kOutLife;
+  out_bytes_ += pending.request.value.size();
+  out_.emplace(id, std::move(pending));
 }
 
 bool Staging::on(Member from, const Staged& staged) {
-  const auto found = pending_.find(staged.id);
-  if (found == pending_.end()) return false;
+  const auto found = out_.find(staged.id);
+  if (found == out_.end()) return false;
   Members& awaited = found->second.awaited;
   awaited.erase(std::remove(awaited.begin(), awaited.end(), from), awaited.end());
   return true;
 }
 
 void Staging::on_link_lost(Member peer) {
-  for (auto& [id, pending] : pending_) {
+  for (auto& [id, pending] : out_) {
     if (std::ranges::count(pending.awaited, peer) == 0) continue;
     pending.send_at = std::min(pending.send_at, context_.now + kSendAfterLinkLoss);
   }
@@ -50,7 +47,7 @@ void Staging::on_link_lost(Member peer) {
 
 std::vector<Request> Staging::take_ready() {
   std::vector<Request> ready;
-  for (auto next = pending_.begin(); next != pending_.end();) {
+  for (auto next = out_.begin(); next != out_.end();) {
     Pending& pending = next->second;
     const bool complete = std::ranges::none_of(
         pending.awaited, [&](Member member) { return pipeline_.find(member) != nullptr; });
@@ -58,17 +55,33 @@ std::vector<Request> Staging::take_ready() {
       ++next;
       continue;
     }
-    bytes_ -= pending.request.value.size();
+    out_bytes_ -= pending.request.value.size();
     if (complete) ready.push_back(std::move(pending.request));
-    next = pending_.erase(next);
+    next = out_.erase(next);
   }
   return ready;
 }
 
 Time Staging::tick() {
-  Time next = kNever;
-  for (auto& [id, pending] : pending_) {
-    if (context_.now >= pending.send_at) send(id, pending);
+  for (; !queued_.empty(); queued_.pop_front()) {
+    const bool expired = context_.now >= queued_.front().expires;
+    if (!expired && (out_bytes_ >= kMaxOutBytes || out_.size() >= kMaxOutValues)) break;
+    queued_bytes_ -= queued_.front().request.value.size();
+    if (expired) {
+      context_.count("write_shed");
+    } else {
+      begin(std::move(queued_.front()));
+    }
+  }
+
+  Time next = queued_.empty() ? kNever : queued_.front().expires;
+  for (auto& [id, pending] : out_) {
+    if (context_.now >= pending.send_at) {
+      for (const Member member : pending.awaited) {
+        context_.send(member, Stage{term_, id, pending.request.value});
+      }
+      pending.send_at = kNever;  // Only a lost link loses a Stage.
+    }
     next = std::min({next, pending.send_at, pending.expires});
   }
   return next;

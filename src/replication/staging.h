@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <vector>
 
 #include "replication/pipeline.h"
@@ -9,7 +10,8 @@
 namespace holdfast::core {
 
 // Sends large values to the followers before their writes are ordered. The log then carries only
-// small entries, and a small write never waits behind a block.
+// small entries, and a small write never waits behind a block. Values queue here rather than on
+// the links, so one whose call has expired is never sent.
 class Staging {
  public:
   Staging(Context& context, Pipeline& pipeline, Term term)
@@ -26,18 +28,20 @@ class Staging {
  private:
   struct Pending {
     Request request;
+    Time expires;
     Members awaited;
     Time send_at;
-    Time expires;
   };
 
-  void send(const WriteId& id, Pending& pending);
+  void begin(Pending&& pending);
 
   Context& context_;
   Pipeline& pipeline_;
   Term term_;
-  absl::btree_map<WriteId, Pending> pending_;
-  size_t bytes_ = 0;
+  std::deque<Pending> queued_;
+  size_t queued_bytes_ = 0;
+  absl::btree_map<WriteId, Pending> out_;
+  size_t out_bytes_ = 0;
 };
 
 }  // namespace holdfast::core
