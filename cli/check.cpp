@@ -1,40 +1,57 @@
-#include <fmt/format.h>
-
-#include <CLI/CLI.hpp>
 #include <fstream>
 #include <memory>
-#include <nlohmann/json.hpp>
 
+#include "cli/chaos_report.h"
 #include "cli/command.h"
-#include "harness/checker.h"
-#include "harness/history_file.h"
+#include "harness/chaos/gather.h"
 
 namespace holdfast::cli {
 namespace {
 
 struct Options {
   std::vector<std::filesystem::path> paths;
-  int64_t clock_uncertainty_ms = 0;
+  std::optional<uint32_t> uncertainty_ms;
   std::filesystem::path export_file;
-  bool json = false;
+  ReportOptions report;
 };
+
+void export_history(const harness::History& history, const std::filesystem::path& file) {
+  std::ofstream out(file);
+  harness::write_json_lines(history, out);
+  harness::checked(out.flush() ? 0 : -1, "cannot write " + file.string());
+}
 
 int check(const Options& options) {
   harness::History history;
   for (const auto& path : options.paths) harness::load(path, history);
-  if (history.records.empty()) throw std::runtime_error("found no recorded calls there");
-  history.clock_uncertainty = std::chrono::milliseconds(options.clock_uncertainty_ms);
-  const harness::Verdict verdict = harness::check(history);
-  fmt::print("{}",
-             options.json ? nlohmann::ordered_json(verdict).dump(2) + "\n" : to_text(verdict));
-  return verdict.ok() ? 0 : 1;
+  if (history.records.empty()) {
+    throw std::runtime_error("found no calls; name *.history or *.jsonl files, or their directory");
+  }
+  history.clock_uncertainty = std::chrono::milliseconds(options.uncertainty_ms.value_or(0));
+  if (!options.export_file.empty()) export_history(history, options.export_file);
+
+  std::optional<harness::Timeline> timeline = harness::load_timeline(options.paths);
+  if (!timeline && !options.report.picture.empty()) {
+    throw std::runtime_error("a picture needs the directory that `holdfast chaos --out` wrote");
+  }
+  if (!timeline) return options.report.print(harness::check(history));
+  if (timeline->machines > 1 && !options.uncertainty_ms) {
+    throw std::runtime_error(
+        "these records are from several machines; say with --clock-uncertainty by how many "
+        "milliseconds their clocks may differ");
+  }
+  return options.report.present(harness::Report(history, std::move(*timeline)));
 }
 
 Action declare(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("path", options->paths, "History files, or directories of them")->required();
-  app.add_option("--clock-uncertainty", options->clock_uncertainty_ms);
-  app.add_flag("--json", options->json, "Report as JSON");
+  app.add_option("path", options->paths, "History files, or directories that hold them")
+      ->required()
+      ->check(CLI::ExistingPath);
+  app.add_option("--clock-uncertainty", options->uncertainty_ms,
+                 "The most by which two machines' clocks may differ, in milliseconds");
+  app.add_option("--export", options->export_file, "Also write the history here as JSON lines");
+  options->report.declare(app);
   return [options] { return check(*options); };
 }
 

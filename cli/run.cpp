@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <cstring>
 #include <memory>
 
 #include "cli/command.h"
@@ -40,15 +39,6 @@ class ExitCode {
   int first_kill_ = 0;
 };
 
-void announce(const harness::Exit& exit) {
-  if (exit.signal != 0) {
-    fmt::print(stderr, "holdfast: rank {} died of signal {} ({})\n", exit.rank.value, exit.signal,
-               sigdescr_np(exit.signal) != nullptr ? sigdescr_np(exit.signal) : "real-time");
-  } else if (exit.code != 0) {
-    fmt::print(stderr, "holdfast: rank {} exited with code {}\n", exit.rank.value, exit.code);
-  }
-}
-
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
 int stop(harness::Job& job, harness::Interrupts& interrupts, int signal) {
   job.signal_all(signal);
@@ -69,7 +59,7 @@ int run(const harness::JobOptions& options, bool quiet) {
   while (job.running() > 0) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
     for (const harness::Exit& exit : job.reap(50ms)) {
-      announce(exit);
+      if (exit.code != 0 || exit.signal != 0) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
       code.note(exit);
     }
   }
@@ -82,7 +72,8 @@ Action declare(CLI::App& app) {
   add_shape_options(app, options->shape);
   app.add_option("--dir", options->directory, "Where the ranks meet; by default a new directory")
       ->envname("HOLDFAST_DIR");
-  const CLI::Option* quiet = app.add_flag("--quiet")->description("Do not print the job's directory");
+  const CLI::Option* quiet =
+      app.add_flag("--quiet")->description("Do not print the job's directory");
   app.add_option("program", options->command, "What each rank runs, after --")->required();
   app.footer(
       "The job goes on when ranks die. The exit code is that of the first rank that failed or\n"

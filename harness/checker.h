@@ -25,6 +25,7 @@ struct Violation {
   Flaw flaw = Flaw::kWrong;
   std::string key;
   std::string explanation;  // Quotes the calls that contradict each other.
+  HOLDFAST_FIELDS(flaw, key, explanation)
 };
 
 struct Limits {

@@ -22,6 +22,11 @@ enum class FaultKind : uint8_t {
   kLast = kSaturate,
 };
 
+// Whether the fault is nothing but dropped packets.
+constexpr bool needs_own_network(FaultKind kind) {
+  return kind >= FaultKind::kPartition && kind <= FaultKind::kCut;
+}
+
 // Whole nodes, named or drawn.
 struct Victims {
   enum class Choice : uint8_t {

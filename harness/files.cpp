@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <system_error>
 
@@ -21,10 +22,29 @@ Descriptor::~Descriptor() {
   if (number_ >= 0) close(number_);
 }
 
+static Descriptor open_file(const fs::path& path, int flags) {
+  const std::string failure = fmt::format("cannot open {:?}", path.string());
+  return Descriptor(checked(open(path.c_str(), flags | O_CLOEXEC, 0666), failure));
+}
+
 Descriptor create_file(const fs::path& path) {
-  const std::string failure = fmt::format("cannot create {:?}", path.string());
-  return Descriptor(
-      checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), failure));
+  return open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
+void write_file(const fs::path& path, std::string_view bytes) {
+  write_all(open_file(path, O_WRONLY | O_CREAT | O_TRUNC), bytes);
+}
+
+std::string read_file(const fs::path& path) {
+  const Descriptor file = open_file(path, O_RDONLY);
+  std::string bytes;
+  std::array<char, 1 << 16> buffer{};
+  while (const long size =
+             checked(TEMP_FAILURE_RETRY(read(file.get(), buffer.data(), buffer.size())),
+                     "cannot read a file")) {
+    bytes.append(buffer.data(), size);
+  }
+  return bytes;
 }
 
 void write_all(const Descriptor& file, std::string_view bytes) {

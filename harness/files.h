@@ -29,9 +29,12 @@ class Descriptor {
   int number_;
 };
 
-// These throw std::system_error. A file that exists already is an error.
+// These throw std::system_error. create_file refuses a file that exists.
 Descriptor create_file(const std::filesystem::path& path);
 void write_all(const Descriptor& file, std::string_view bytes);
+
+std::string read_file(const std::filesystem::path& path);
+void write_file(const std::filesystem::path& path, std::string_view bytes);  // Replaces it.
 
 // The files with one of these extensions, at any depth, sorted.
 std::vector<std::filesystem::path> files_below(const std::filesystem::path& directory,

@@ -1,24 +1,15 @@
 #include "harness/history_file.h"
 
-#include <fcntl.h>
-#include <fmt/core.h>
-#include <unistd.h>
+#include <fmt/format.h>
 
-#include <algorithm>
-#include <cstring>
 #include <fstream>
 #include <mutex>
 #include <variant>
 
-#include "harness/files.h"
-#include "wire/codec.h"
+#include "harness/entry_file.h"
 
 namespace holdfast::harness {
 namespace {
-
-// After this line come entries, each a 4-byte length and an Entry in the wire encoding.
-constexpr std::string_view kMagic = "holdfast history 1\n";
-using Length = uint32_t;
 
 struct Began {
   std::string key;
@@ -101,33 +92,21 @@ class Replay {
   Time now_;
 };
 
-// A last entry that is cut short is one whose writer was killed while writing it.
-void read_entries(std::string_view rest, History& history) {
-  if (!rest.starts_with(kMagic) && !kMagic.starts_with(rest)) {
-    throw std::runtime_error("it is not a history file");
-  }
-  rest.remove_prefix(std::min(rest.size(), kMagic.size()));
-  Replay replay(history);
-  for (Length length = 0; rest.size() >= sizeof length; rest.remove_prefix(length)) {
-    std::memcpy(&length, rest.data(), sizeof length);
-    rest.remove_prefix(sizeof length);
-    if (length > rest.size()) return;
-    std::optional<Entry> entry = core::decode<Entry>(rest.substr(0, length));
-    if (!entry || !replay.apply(*entry)) {
-      throw std::runtime_error(fmt::format("it is damaged {} bytes from its end", rest.size()));
-    }
-  }
+void load_json_lines(const std::filesystem::path& path, History& history) try {
+  std::ifstream in(path);
+  checked(in ? 0 : -1, "cannot open it");
+  read_json_lines(in, history);
+} catch (const std::exception& error) {
+  throw std::runtime_error(fmt::format("{:?}: {}", path.string(), error.what()));
 }
 
-void load_file(const std::filesystem::path& path, History& history) try {
-  std::ifstream in(path, std::ios::binary);
-  checked(in ? 0 : -1, "cannot open it");
-  if (path.extension() == ".jsonl") return read_json_lines(in, history);
-  std::string bytes(std::filesystem::file_size(path), '\0');
-  in.read(bytes.data(), static_cast<std::streamsize>(bytes.size()));
-  read_entries(bytes, history);
-} catch (const std::exception& error) {
-  throw std::runtime_error(fmt::format("cannot load {:?}: {}", path.string(), error.what()));
+void load_file(const std::filesystem::path& path, History& history) {
+  if (path.extension() == ".jsonl") return load_json_lines(path, history);
+  Replay replay(history);
+  visit_entries(path, [&](std::string_view bytes) {
+    std::optional<Entry> entry = core::decode<Entry>(bytes);
+    return entry && replay.apply(*entry);
+  });
 }
 
 }  // namespace
@@ -138,22 +117,20 @@ Time wall_time() {
 }
 
 struct HistoryWriter::File {
+  explicit File(const std::filesystem::path& path) : entries(path) {}
+
   void append(Time time, Event event) {
-    const std::string body = core::encode(Entry{time - std::exchange(now, time), std::move(event)});
-    const auto length = std::bit_cast<std::array<char, sizeof(Length)>>(Length(body.size()));
-    write_all(descriptor, std::string(length.data(), length.size()) + body);
+    entries.append(Entry{time - std::exchange(now, time), std::move(event)});
   }
 
-  Descriptor descriptor;
+  EntryFile entries;
   std::mutex mutex;
   Time now;
   uint64_t calls = 0;
 };
 
-HistoryWriter::HistoryWriter(const std::filesystem::path& file) : file_(std::make_unique<File>()) {
-  file_->descriptor = create_file(file);
-  write_all(file_->descriptor, kMagic);
-}
+HistoryWriter::HistoryWriter(const std::filesystem::path& file)
+    : file_(std::make_unique<File>(file)) {}
 
 HistoryWriter::~HistoryWriter() = default;
 

@@ -4,7 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <cstdlib>
+#include <cstring>
 #include <thread>
 
 #include "harness/files.h"
@@ -47,6 +47,14 @@ std::vector<Rank> Shape::ranks_of(std::span<const NodeId> chosen) const {
 
 std::vector<core::Site> Shape::sites() const {
   return core::uniform_sites(nodes, ranks_per_node, nodes_per_domain);
+}
+
+std::string to_text(const Exit& exit) {
+  if (exit.signal == 0)
+    return fmt::format("rank {} exited with code {}", exit.rank.value, exit.code);
+  const char* name = sigdescr_np(exit.signal);
+  return fmt::format("rank {} died of signal {} ({})", exit.rank.value, exit.signal,
+                     name != nullptr ? name : "real-time");
 }
 
 struct Job::State {

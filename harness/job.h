@@ -47,6 +47,8 @@ struct Exit {
   int signal = 0;  // If it was killed.
 };
 
+std::string to_text(const Exit& exit);  // "rank 3 exited with code 1"
+
 // The processes of a job, each with its HOLDFAST_* variables and with HOLDFAST_RESTARTS, the
 // number of times that its rank has been started before. They die with the thread that started
 // them, even if that is killed. Not thread-safe. Throws std::runtime_error.

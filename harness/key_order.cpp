@@ -129,18 +129,23 @@ void KeyOrder::attribute_states() {
     }
   }
 
+  Time first_erase_of_unseen = core::kNever;
   for (const Record* call : unresolved_) {
     const Request& request = call->request;
-    // A version that nobody saw may be that of any unresolved put.
     const size_t next = first_state_after(request.argument);
     if (request.op == Op::kEraseIf && next > 0 && states_[next - 1].version == request.argument) {
       unresolved_erases_of_.try_emplace(request.argument, request.begin);
-    } else if (is_erase(*call)) {
+    } else if (request.op == Op::kEraseIf) {
+      first_erase_of_unseen = std::min(first_erase_of_unseen, request.begin);
+    } else if (request.op == Op::kErase) {
       first_unresolved_erase_ = std::min(first_unresolved_erase_, request.begin);
     } else if (request.op == Op::kAdd || !puts[request.value].empty()) {
       first_unresolved_put_ = std::min(first_unresolved_put_, request.begin);
     }
   }
+  // A version that nobody saw can only be that of an unresolved put.
+  first_unresolved_erase_ =
+      std::min(first_unresolved_erase_, std::max(first_erase_of_unseen, first_unresolved_put_));
 }
 
 void KeyOrder::report_unexplained(const State& state) {

@@ -1,0 +1,107 @@
+#include <memory>
+
+#include "cli/chaos_report.h"
+#include "cli/command.h"
+#include "cli/shape_options.h"
+#include "harness/chaos/gather.h"
+
+namespace holdfast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  harness::Plan plan;
+  harness::Machine machine;
+  bool loopback = false;
+  bool quiet = false;
+  fs::path out;
+  fs::path workshop;  // Set in the ranks that `chaos` starts.
+  ReportOptions report;
+};
+
+int work(const fs::path& workshop) {
+  Store store = Store::open().value();
+  const char* restarts = secure_getenv("HOLDFAST_RESTARTS");
+  const core::Incarnation life{
+      static_cast<uint32_t>(restarts != nullptr ? std::stoul(restarts) : 0)};
+  harness::Worker({workshop}, store, life).run();
+  return 0;
+}
+
+int chaos(Options& options) {
+  if (!options.workshop.empty()) return work(options.workshop);
+  if (!options.out.empty()) harness::prepare_to_save(options.out, options.machine.first_node);
+  harness::Machine& machine = options.machine;
+  machine.worker = {fs::read_symlink("/proc/self/exe"), "chaos", "--worker"};
+  machine.own_network = !options.loopback;
+  machine.progress = [&](const std::string& line) {
+    if (!options.quiet) fmt::print(stderr, "{}\n", line);
+  };
+  harness::Evidence evidence = harness::direct(options.plan, machine);
+  if (!options.out.empty()) save(evidence, options.out);
+  if (evidence.timeline.nodes.size() == options.plan.shape.nodes) {
+    return options.report.present(harness::Report(evidence.history, std::move(evidence.timeline)));
+  }
+  for (const std::string& trouble : evidence.timeline.troubles) fmt::print(stderr, "{}\n", trouble);
+  machine.progress("done; bring every machine's --out together and run `holdfast check` on them");
+  return evidence.timeline.troubles.empty() ? 0 : 1;
+}
+
+void declare_job(CLI::App& app, Options& options) {
+  harness::Plan& plan = options.plan;
+  add_shape_options(app, plan.shape);
+  app.add_option("--copies", plan.copies, "Copies of each key")->envname("HOLDFAST_COPIES");
+  app.add_option("--links", plan.links, "Link budget of a rank")->envname("HOLDFAST_LINKS");
+  app.add_option("--fault", plan.faults, "KIND:VICTIMS@SECONDS[+SECONDS]; may be repeated");
+  app.add_flag("--beyond-promises", plan.beyond_promises,
+               "Let keys stay unusable; answers must still be right");
+  app.add_flag("--loopback", options.loopback, "Make no network namespaces, so drop no packets");
+}
+
+void declare_load(CLI::App& app, harness::Plan& plan) {
+  app.option_defaults()->group("Load")->always_capture_default();
+  app.add_option("--seconds", plan.seconds, "Length of the load");
+  app.add_option("--seed", plan.seed, "Picks the victims and the calls");
+  app.add_option("--ledger", plan.ledger_per_rank, "Ledger entries for each rank");
+  app.add_option("--rate", plan.rate, "Ledger calls a second from each rank, 80% of them gets");
+  app.add_option("--skew", plan.skew, "Zipf exponent of the ledger calls; 0 is uniform");
+  app.add_option("--blocks", plan.block_bytes, "Bytes in blocks of 64 KiB to 8 MiB, such as 8GiB")
+      ->transform(CLI::AsSizeValue(true));
+  app.add_option("--block-rate", plan.block_rate, "Block gets and puts a second from each rank");
+  app.add_option("--probe-rate", plan.probe_rate, "Calls a second on every range, to time stalls");
+}
+
+void declare_machines(CLI::App& app, Options& options) {
+  app.option_defaults()->group("A job on several machines")->always_capture_default(false);
+  CLI::Option* here =
+      app.add_option("--nodes-here", options.machine.nodes, "Nodes on this machine");
+  here->check(CLI::PositiveNumber)->needs("--out");
+  app.add_option("--first-node", options.machine.first_node, "The first of them")->needs(here);
+  app.add_option("--sample", options.plan.sample, "Record one key in this many; all are audited");
+  app.add_option("--start-at", options.plan.start_at, "Unix time at which the load starts");
+  app.add_option("--outside-fault", options.plan.outside_faults,
+                 "A fault that you apply yourself, so that its victims do not count as healthy");
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  declare_job(app, *options);
+  app.add_option("--out", options->out, "Keep the records in this directory, for `holdfast check`");
+  app.add_flag("--quiet", options->quiet, "Show no progress");
+  options->report.declare(app);
+  app.add_option("--worker", options->workshop)->group("");
+  declare_load(app, options->plan);
+  declare_machines(app, *options);
+  app.footer(
+      "Kinds: kill, power, pause, partition, mute, deafen, cut, saturate.\n"
+      "Victims: node=3,5  domain=1  rank=0  random=2  percent=5  council=2  group=2  all.\n"
+      "A fault with a length is undone after it; the dead restart empty. For example:\n"
+      "  holdfast chaos --seconds 45 --fault power:domain=1@5 --fault pause:random=1@10+20");
+  return [options] { return chaos(*options); };
+}
+
+const Command kChaos("chaos", "Run a load through faults, and check every promise", declare);
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,179 @@
+#include "harness/chaos/caller.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+using core::Op;
+
+constexpr size_t kMostInFlight = 4096;
+constexpr Duration kRetryPause = 10ms;
+constexpr Duration kSettlePatience = 30s;
+
+Call to_public(const core::Call& call) {
+  switch (call.op) {
+    case Op::kPut:
+      return Call::put(call.key, call.value.bytes());
+    case Op::kPutIf:
+      return Call::put_if(call.key, call.value.bytes(), call.argument);
+    case Op::kErase:
+      return Call::erase(call.key);
+    case Op::kEraseIf:
+      return Call::erase_if(call.key, call.argument);
+    case Op::kAdd:
+      return Call::add(call.key, static_cast<int64_t>(call.argument));
+    case Op::kWait:
+      return Call::wait(call.key, call.argument, call.timeout);
+    default:
+      return Call::get(call.key);
+  }
+}
+
+// The workers' calls are valid and the job is open, so any later status is a fault of the store.
+Response to_response(const Result& result, Time now) {
+  static_assert(static_cast<int>(Status::kFull) == static_cast<int>(core::Status::kFull));
+  if (result.status() > Status::kFull) result.check();
+  return {.status = static_cast<core::Status>(result.status()),
+          .version = result.version(),
+          .number = result.number(),
+          .value = Fingerprint::of(result.value()),
+          .ticket = result.ticket(),
+          .end = now};
+}
+
+}  // namespace
+
+Caller::Caller(Store& store, const Plan& plan, core::Member self, const std::string& stem)
+    : plan_(plan),
+      self_(self),
+      queue_(store.queue().value()),
+      history_(stem + std::string(kHistoryExtension)),
+      acknowledged_(stem + std::string(kAcknowledgedExtension)) {}
+
+void Caller::expect(std::vector<Incident> incidents) {
+  incidents_ = std::move(incidents);
+  health_ = Health(incidents_, Limits{}.grace);
+}
+
+void Caller::start(Errand errand) {
+  if (flights_.size() >= kMostInFlight) {
+    ++findings().shed_calls;
+    return;
+  }
+  flights_.emplace(++last_tag_, Flight{std::move(errand), core::kNever});
+  waiting_.emplace(Time{}, last_tag_);
+}
+
+void Caller::work_until(Time deadline) {
+  do {
+    step(deadline);
+  } while (wall_time() < deadline);
+}
+
+void Caller::work_down_to(size_t in_flight) {
+  while (flights_.size() > in_flight) step(wall_time() + 1s);
+}
+
+Response Caller::run(core::Call call, Time retry_until) {
+  std::optional<Response> answer;
+  start({.call = std::move(call),
+         .retry_until = retry_until,
+         .done = [&](const core::Call&, const Response& response) { answer = response; }});
+  while (!answer) step(wall_time() + 1s);
+  return *answer;
+}
+
+void Caller::step(Time deadline) {
+  std::vector<Call> calls;
+  for (const Time now = wall_time(); !waiting_.empty() && waiting_.begin()->first <= now;) {
+    const uint64_t tag = waiting_.extract(waiting_.begin()).mapped();
+    calls.push_back(prepare(flights_.at(tag)).tagged(tag));
+  }
+  if (!calls.empty()) queue_.submit(calls).check();
+
+  if (!waiting_.empty()) deadline = std::min(deadline, waiting_.begin()->first);
+  const Duration patience = std::max(deadline - wall_time(), Duration{});
+  if (flights_.size() == waiting_.size()) return std::this_thread::sleep_for(patience);
+  const Result collected = queue_.collect(results_, patience);
+  if (collected.status() != Status::kTimeout) collected.check();
+  const Time now = wall_time();
+  for (const Result& result : results_) receive(result, now);
+  results_.clear();
+}
+
+Call Caller::prepare(Flight& flight) {
+  const core::Call& call = flight.errand.call;
+  flight.request = flight.ticket ? Request{self_, Op::kSettle, false, *flight.ticket}
+                                 : Request::of(self_, call, {});
+  flight.request.audit = flight.errand.audit;
+  flight.request.begin = wall_time();
+  flight.first_begin = std::min(flight.first_begin, flight.request.begin);
+  if (plan_.records(call.key)) flight.record = history_.begin(call.key, flight.request);
+  return flight.ticket ? Call::settle(*flight.ticket) : to_public(call);
+}
+
+void Caller::receive(const Result& result, Time now) {
+  Flight& flight = flights_.at(result.tag());
+  const Response response = to_response(result, now);
+  if (flight.record != 0) history_.end(flight.record, response);
+  verify(flight, result, response);
+  if (flight.errand.due != Time{}) measure(flight, response);
+
+  const bool is_unknown = response.status == core::Status::kUnknown;
+  const bool failed = is_error(response.status) || response.status == core::Status::kCancelled;
+  if (is_unknown && !flight.ticket) flight.ticket = response.ticket;
+  if (!is_error(response.status)) flight.ticket.reset();
+  const Time give_up =
+      flight.ticket ? std::max(flight.errand.retry_until, flight.first_begin + kSettlePatience)
+                    : flight.errand.retry_until;
+  if (failed && now < give_up) {
+    waiting_.emplace(now + kRetryPause, result.tag());
+    return;
+  }
+  const Errand errand = std::move(flights_.extract(result.tag()).mapped().errand);
+  if (errand.done) errand.done(errand.call, response);
+}
+
+// The history's checker sees to the keys that are recorded, but for the bytes of their values.
+void Caller::verify(const Flight& flight, const Result& result, const Response& response) {
+  const auto report = [&](Flaw flaw, std::string_view what) {
+    findings().add({flaw, flight.errand.call.key,
+                    fmt::format("{} {}", describe({{}, flight.request, response}), what)});
+  };
+  const std::string& key = flight.errand.call.key;
+  if (key.starts_with(kControlPrefix)) return;
+  if (result.value().size() > sizeof(int64_t) && !is_valid_value(result.value(), key)) {
+    report(Flaw::kWrong, "returned bytes that nobody wrote there");
+  }
+  if (flight.record != 0) return;
+  if (response.status == core::Status::kNotFound && !key.starts_with(kBurstPrefix)) {
+    report(flight.errand.audit ? Flaw::kLost : Flaw::kStale, "missed a key that is never erased");
+  }
+  if (flight.errand.due != Time{} && result.ok() && core::is_write(flight.request.op)) {
+    acknowledged_.end(acknowledged_.begin(key, flight.request), response);
+    ++findings().unrecorded_writes;
+  }
+}
+
+void Caller::measure(const Flight& flight, const Response& response) {
+  const core::Call& call = flight.errand.call;
+  Tick& tick = sample_.tick;
+  if (!is_error(response.status)) ++tick.calls;
+  if (response.status == core::Status::kOk) tick.written_bytes += call.value.size();
+  if (!health_.is_healthy(self_.rank, flight.first_begin, response.end)) return;
+  if (is_error(response.status) || response.status == core::Status::kFull) ++tick.errors;
+  if (call.op == Op::kWait) return;
+  tick.slowest = std::max(tick.slowest, response.end - flight.request.begin);
+  tick.stall = std::max(tick.stall, response.end - flight.first_begin);
+  if (std::max<size_t>(call.value.size(), response.value.size) < core::kLargeValueBytes) {
+    tick.latencies.add(response.end - flight.errand.due);
+  }
+}
+
+Sample Caller::take_sample() { return std::exchange(sample_, {}); }
+
+}  // namespace holdfast::harness

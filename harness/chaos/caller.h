@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "harness/chaos/plan.h"
+#include "harness/chaos/timeline.h"
+#include "harness/history_file.h"
+#include "harness/timeliness.h"
+#include "holdfast/store.h"
+
+namespace holdfast::harness {
+
+// One call, from its first try to its last.
+struct Errand {
+  core::Call call;
+  Time due{};          // If set, the call is part of the load, and is measured.
+  Time retry_until{};  // An unknown write is settled first, so that it happens at most once.
+  bool audit = false;
+  // Gets the last answer. It may start other errands.
+  std::function<void(const core::Call&, const Response&)> done;
+};
+
+// Makes a worker's calls through the public API, and records, checks and measures each.
+class Caller {
+ public:
+  // `stem` is the path of this process's files, without an extension.
+  Caller(Store& store, const Plan& plan, core::Member self, const std::string& stem);
+
+  void start(Errand errand);
+  // Hands over answers until `deadline`, or until at most `in_flight` errands are left.
+  void work_until(Time deadline);
+  void work_down_to(size_t in_flight);
+  Response run(core::Call call, Time retry_until);
+  [[nodiscard]] size_t in_flight() const { return flights_.size(); }
+
+  // Calls are measured as a healthy rank's unless one of these touches this rank.
+  void expect(std::vector<Incident> incidents);
+  Sample take_sample();
+  Findings& findings() { return sample_.findings; }
+  HistoryWriter& history() { return history_; }
+
+ private:
+  struct Flight {
+    Errand errand;
+    Time first_begin;
+    Request request;                 // Of the try under way.
+    uint64_t record = 0;             // Its number in the history, if it is recorded.
+    std::optional<uint64_t> ticket;  // While an unknown write is being settled.
+  };
+
+  Call prepare(Flight& flight);
+  void step(Time deadline);
+  void receive(const Result& result, Time now);
+  void verify(const Flight& flight, const Result& result, const Response& response);
+  void measure(const Flight& flight, const Response& response);
+
+  const Plan& plan_;
+  core::Member self_;
+  Queue queue_;
+  HistoryWriter history_;
+  HistoryWriter acknowledged_;  // The load's writes that the history leaves out, for the audit.
+  std::vector<Incident> incidents_;
+  Health health_{{}, {}};
+
+  absl::flat_hash_map<uint64_t, Flight> flights_;
+  std::multimap<Time, uint64_t> waiting_;  // Tags to send, and when.
+  uint64_t last_tag_ = 0;
+  std::vector<Result> results_;
+  Sample sample_;
+};
+
+inline constexpr std::string_view kAcknowledgedExtension = ".acknowledged";
+
+}  // namespace holdfast::harness

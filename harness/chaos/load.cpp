@@ -1,0 +1,127 @@
+// The worker's open-loop load: calls are made when they are due, whatever became of earlier ones.
+#include <algorithm>
+#include <cmath>
+
+#include "harness/chaos/observer.h"
+#include "harness/chaos/worker.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+using core::Op;
+
+constexpr Duration kBurstInterval = 5s;
+constexpr size_t kBurstBytes = size_t{8} << 20;
+// A rank that was paused does not make up for the calls that it missed.
+constexpr Duration kMostLateness = 1s;
+
+struct Stream {
+  std::function<Duration()> gap;
+  std::function<void(Time due)> act;
+  Time due;
+};
+
+}  // namespace
+
+void Worker::offer_load() {
+  std::vector<Incident> incidents;
+  for (const Strike& strike : script_.strikes) incidents.push_back(strike.incident(start_));
+  // A restarted rank is healthy no sooner than it has opened.
+  if (self_.incarnation.value > 0) incidents.push_back({{}, {self_.rank}, true, {}, wall_time()});
+  caller_.expect(std::move(incidents));
+
+  std::vector<Stream> streams;
+  const auto at_random = [&](double rate, std::function<void(Time)> act) {
+    if (rate < 1e-9) return;
+    const auto gap = [this, rate] {
+      return Duration(std::llround(-std::log1p(-random_.fraction()) * 1e6 / rate));
+    };
+    streams.push_back({gap, std::move(act), start_ + gap()});
+  };
+  at_random(plan_.rate, [&](Time due) { offer(ledger_, due); });
+  at_random(plan_.has_blocks() ? plan_.block_rate : 0, [&](Time due) { offer(blocks_, due); });
+  at_random(plan_.hot_rate(), [&](Time due) { offer(hot_, due); });
+  if (plan_.probe_rate > 1e-9) {
+    const Duration gap(std::llround(1e6 / plan_.probe_rate));
+    streams.push_back({[=] { return gap; },
+                       [=, this](Time due) { probe((due - start_) / gap, due); },
+                       start_ + Duration(random_.below(gap.count()))});
+  }
+  streams.push_back({[] { return kBurstInterval; }, [&](Time due) { burst(due); }, start_});
+  const auto last_tick = static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick());
+  streams.push_back({[&] { return plan_.tick(); },
+                     [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); },
+                     start_ + plan_.tick()});
+
+  caller_.work_until(start_);
+  write_sample(Sample::kNoTick);  // What storing the data cost is no part of any tick.
+  const Time end = start_ + plan_.length();
+  while (true) {
+    Stream& next = *std::ranges::min_element(streams, {}, &Stream::due);
+    if (next.due >= end) break;
+    if (next.due > wall_time()) caller_.work_until(next.due);
+    if (next.due + kMostLateness > wall_time()) next.act(next.due);
+    next.due += next.gap();
+  }
+  caller_.work_until(end);
+  caller_.work_down_to(0);
+  write_sample(last_tick);
+}
+
+// A conditional write that conflicts tries once more with the version that it was told, as a rank
+// that claims a task would. Otherwise too few of them would win.
+void Worker::offer(Workload& workload, Time due) {
+  const auto done = [&](const core::Call& call, const Response& response) {
+    workload.observe(call.key, {response.status, response.version});
+    if (response.status != core::Status::kConflict) return;
+    if (call.op == Op::kEraseIf && response.version == 0) return;
+    core::Call again = call;
+    again.argument = response.version;
+    if (call.op == Op::kPutIf)
+      again.value = make_value(call.key, random_.next(), call.value.size());
+    caller_.start({.call = std::move(again), .due = response.end});
+  };
+  caller_.start({.call = workload.next(), .due = due, .done = done});
+}
+
+core::Call Worker::probe_put(uint64_t range) {
+  core::Call call{.op = Op::kPut, .key = probe_key(script_.probes[range])};
+  call.value = make_value(call.key, random_.next(), kStampBytes);
+  return call;
+}
+
+// In each turn every range is probed by one rank, and by another in the next, so that neither a
+// dead rank nor one route hides a stall. A probe that fails is repeated until the key answers.
+void Worker::probe(uint64_t turn, Time due) {
+  const uint64_t range =
+      (self_.rank.value + Random::mix(turn) % plan_.shape.ranks()) % plan_.shape.ranks();
+  core::Call call = probe_put(range);
+  if ((turn + range) % 2 == 0) call = {.op = Op::kGet, .key = call.key};
+  caller_.start({.call = std::move(call), .due = due, .retry_until = start_ + plan_.length()});
+}
+
+// One rank of each saturated node puts a block, all at the same moment.
+void Worker::burst(Time due) {
+  const Duration at = due - start_;
+  const uint32_t seats = plan_.shape.ranks_per_node;
+  if (at / kBurstInterval % seats != self_.rank.value % seats) return;
+  const bool saturated = std::ranges::any_of(script_.strikes, [&](const Strike& strike) {
+    const Incident incident = strike.incident(start_);
+    return strike.fault.kind == FaultKind::kSaturate && incident.begin <= due &&
+           due < incident.end && std::ranges::binary_search(strike.ranks, self_.rank);
+  });
+  if (!saturated) return;
+  core::Call call{.op = Op::kPut, .key = burst_key(plan_.shape.node_of(self_.rank))};
+  call.value = make_value(call.key, random_.next(), kBurstBytes);
+  caller_.start({.call = std::move(call), .due = due});
+}
+
+void Worker::write_sample(uint32_t index) {
+  Sample sample = caller_.take_sample();
+  sample.index = index;
+  sample.stats = own_stats(store_);
+  samples_.append(sample);
+}
+
+}  // namespace holdfast::harness

@@ -1,0 +1,94 @@
+#include "harness/chaos/observer.h"
+
+#include <algorithm>
+#include <set>
+
+#include "client/boundary.h"
+#include "harness/chaos/timeline.h"
+#include "membership/view.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kViewInterval = 10ms;
+constexpr Duration kScanInterval = 1s;
+
+template <class Answer>
+Answer ask(Store& store, core::Op question) {
+  const core::Outcome outcome =
+      core::endpoint_of(store.raw())
+          .run({.op = question, .target = static_cast<uint32_t>(store.rank())});
+  std::optional<Answer> answer = core::decode_value<Answer>(outcome.value);
+  if (!answer) throw std::runtime_error("a rank did not answer a question about itself");
+  return std::move(*answer);
+}
+
+ViewNote note_of(const core::View& view, const std::vector<core::Rank>& suspended_before) {
+  const core::Layout& layout = view.layout();
+  ViewNote note{.epoch = view.epoch(), .fewest_copies = UINT32_MAX, .fewest_domains = UINT32_MAX};
+  for (core::RangeId range; range.value < layout.size(); range = range.next()) {
+    uint32_t copies = 0;
+    std::set<core::DomainId> domains;
+    for (const core::Member holder : view.range(range).holders) {
+      if (!view.is_up(holder)) continue;
+      ++copies;
+      domains.insert(layout.domain_of(holder.rank));
+    }
+    note.copies += std::min(copies, layout.copies());
+    note.fewest_copies = std::min(note.fewest_copies, copies);
+    note.fewest_domains = std::min(note.fewest_domains, static_cast<uint32_t>(domains.size()));
+    note.short_ranges += copies < layout.copies() ? 1 : 0;
+    note.unavailable_ranges += view.serves(range) ? 0 : 1;
+  }
+  note.suspended = static_cast<uint32_t>(view.suspended().size());
+  std::ranges::set_difference(view.suspended(), suspended_before,
+                              std::back_inserter(note.newly_suspended));
+  return note;
+}
+
+}  // namespace
+
+core::Stats own_stats(Store& store) { return ask<core::Stats>(store, core::Op::kStats); }
+
+Observer::Observer(Store& store, const Plan& plan, core::Member self, Time start,
+                   const std::filesystem::path& views, HistoryWriter& history)
+    : store_(store), plan_(plan), self_(self), start_(start), views_(views), history_(history) {
+  watcher_ = std::jthread([this](const std::stop_token& stop) { watch_views(stop); });
+  // A scan asks every range, which in a job that needs a sample would be a load of its own.
+  if (plan.sample == 1)
+    scanner_ = std::jthread([this](const std::stop_token& stop) { scan(stop); });
+}
+
+void Observer::watch_views(const std::stop_token& stop) {
+  core::ViewPtr view;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
+    if (view && view->epoch() == own_stats(store_).epoch) continue;
+    const Duration at = wall_time() - start_;
+    const core::ViewPtr before = view;
+    view = core::View::from_image(ask<core::ViewImage>(store_, core::Op::kView),
+                                  before ? before->shared_layout() : nullptr);
+    ViewNote note = note_of(*view, before ? before->suspended() : std::vector<core::Rank>());
+    note.at = at;
+    views_.append(note);
+  }
+}
+
+void Observer::scan(const std::stop_token& stop) {
+  for (Time due = start_; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
+    if (wall_time() < due) continue;
+    Scan scan{.client = self_, .prefix = plan_.hot().prefix, .begin = wall_time()};
+    due = scan.begin + kScanInterval;
+    try {
+      Cursor cursor = store_.scan(scan.prefix).value();
+      for (const std::string_view key : cursor) scan.keys.emplace_back(key);
+    } catch (const Error&) {
+      continue;  // A scan may fail, so long as it says so.
+    }
+    scan.end = wall_time();
+    history_.add(scan);
+  }
+}
+
+}  // namespace holdfast::harness

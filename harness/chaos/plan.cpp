@@ -1,0 +1,175 @@
+#include "harness/chaos/plan.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "membership/view.h"
+
+namespace holdfast::harness {
+
+// NOLINTBEGIN(misc-use-internal-linkage): found by argument-dependent lookup.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, shape, copies, links, faults, outside_faults,
+                                   beyond_promises, seconds, seed, ledger_per_rank, rate, skew,
+                                   block_bytes, block_rate, probe_rate, sample, start_at)
+// NOLINTEND(misc-use-internal-linkage)
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kSmallestBlock = size_t{64} << 10;
+constexpr size_t kLargestBlock = size_t{8} << 20;
+constexpr int kMostTicks = 200;
+constexpr std::string_view kHotPrefix = "hot/";
+
+void require(bool condition, const std::string& rule) {
+  if (!condition) throw std::invalid_argument(rule);
+}
+
+std::vector<uint32_t> find_probes(const core::Layout& layout) {
+  std::vector<uint32_t> probes(layout.size());
+  for (uint32_t number = 1, missing = layout.size(); missing > 0; ++number) {
+    uint32_t& probe = probes[layout.range_of(probe_key(number)).value];
+    if (probe != 0) continue;
+    probe = number;
+    --missing;
+  }
+  return probes;
+}
+
+}  // namespace
+
+void Plan::validate() const {
+  shape.validate();
+  require(seconds >= 0.1 && seconds <= 1e6, "a run lasts from 0.1 to 1,000,000 seconds");
+  for (const double each : {rate, block_rate, probe_rate}) {
+    require(each >= 0 && each <= 1e6, "a rate is from 0 to 1,000,000 calls a second");
+  }
+  require(skew >= 0 && skew <= 10, "the skew is from 0 to 10");
+  require(ledger_per_rank >= 1 && ledger_per_rank <= 1'000'000'000,
+          "a rank has from 1 to 1,000,000,000 ledger entries");
+  require(sample >= 1, "the sample is one key in 1 or more");
+  require(start_at >= 0 && start_at < 1e11, "the start is a Unix time in seconds");
+  for (const auto* list : {&faults, &outside_faults}) {
+    for (const std::string& text : *list) {
+      const Fault fault = parse_fault(text);
+      require(fault.at + fault.length < length(),
+              fmt::format("{} is not over within the run's {} s; raise --seconds", text, seconds));
+    }
+  }
+}
+
+Duration Plan::length() const {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+Duration Plan::tick() const { return 250ms * (1 + (length() - 1us) / (250ms * kMostTicks)); }
+
+WorkloadOptions Plan::ledger() const {
+  return {.prefix = "task/",
+          .keys = ledger_per_rank * shape.ranks(),
+          .skew = skew,
+          .min_value_bytes = 64,
+          .max_value_bytes = 64};
+}
+
+WorkloadOptions Plan::blocks() const {
+  const double mean = (kLargestBlock - kSmallestBlock) / std::log(kLargestBlock / kSmallestBlock);
+  return {.prefix = "block/",
+          .keys = 1 + static_cast<uint64_t>(static_cast<double>(block_bytes) / mean),
+          .skew = 0,
+          .mix = {.get = 50, .put = 50},
+          .min_value_bytes = kSmallestBlock,
+          .max_value_bytes = kLargestBlock};
+}
+
+WorkloadOptions Plan::hot() const {
+  const uint64_t keys = std::clamp(shape.ranks() / 4, 8U, 128U);
+  return {
+      .prefix = std::string(kHotPrefix),
+      .keys = keys,
+      .skew = 0.8,
+      .mix = {.get = 25, .put = 5, .put_if = 30, .erase = 3, .erase_if = 5, .add = 25, .wait = 7},
+      .counters = keys,
+      .min_value_bytes = 32,
+      .max_value_bytes = 32};
+}
+
+double Plan::hot_rate() const {
+  return std::clamp(2.0 * shape.ranks(), 200.0, 1000.0) / shape.ranks();
+}
+
+// Takes the last number of each run of `sample`, so that a skewed load's busiest keys, which have
+// the lowest numbers, do not swell the history.
+bool Plan::records(std::string_view key) const {
+  if (key.starts_with(kControlPrefix)) return false;
+  if (key.starts_with(kHotPrefix)) return true;
+  uint64_t number = 0;
+  std::from_chars(key.data() + key.rfind('/') + 1, key.data() + key.size(), number);
+  return number % sample == sample - 1;
+}
+
+uint64_t Plan::audited_keys() const {
+  return ledger().keys + (has_blocks() ? blocks().keys : 0) + hot().keys + hot().counters +
+         shape.ranks() + shape.nodes;
+}
+
+std::string to_json_text(const Plan& plan) { return nlohmann::json(plan).dump(); }
+
+Plan plan_from_json_text(std::string_view text) {
+  auto plan = nlohmann::json::parse(text).get<Plan>();
+  plan.validate();
+  return plan;
+}
+
+bool Strike::loses_memory() const {
+  return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPowerLoss;
+}
+
+Incident Strike::incident(Time start) const {
+  return {.label = to_string(fault),
+          // Computing is what a healthy rank does.
+          .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
+          .stopped = loses_memory() || fault.kind == FaultKind::kPause,
+          .begin = start + fault.at,
+          .end = is_for_good() ? core::kNever : start + fault.at + fault.length};
+}
+
+Script::Script(const Plan& plan) {
+  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
+  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  copies = layout->copies();
+  probes = find_probes(*layout);
+  for (const std::string& text : plan.faults) strikes.push_back({parse_fault(text)});
+  for (const std::string& text : plan.outside_faults) strikes.push_back({parse_fault(text), true});
+  std::ranges::stable_sort(strikes, {}, [](const Strike& strike) { return strike.fault.at; });
+  require(strikes.empty() || plan.shape.nodes > 1, "faults need a job of several nodes");
+
+  std::vector<bool> spared(plan.shape.nodes, true);
+  for (auto strike = strikes.begin(); strike != strikes.end(); ++strike) {
+    std::vector<core::NodeId> gone;
+    for (const Strike& earlier : std::span(strikes.begin(), strike)) {
+      const Incident incident = earlier.incident({});
+      if (!incident.victims.empty() && incident.end > Time(strike->fault.at)) {
+        gone.insert(gone.end(), earlier.nodes.begin(), earlier.nodes.end());
+      }
+    }
+    const uint64_t seed = Random::mix(plan.seed) + (strike - strikes.begin());
+    strike->nodes = choose(strike->fault.victims, *layout, view->council(), gone, seed);
+    strike->ranks = plan.shape.ranks_of(strike->nodes);
+    if (strike->fault.victims.choice == Victims::Choice::kAll) continue;
+    for (const core::NodeId node : strike->nodes) spared[node.value] = false;
+  }
+  const auto node = static_cast<uint32_t>(std::ranges::find(spared, true) - spared.begin());
+  observer = {node % plan.shape.nodes * plan.shape.ranks_per_node};
+}
+
+std::string probe_key(uint32_t number) { return fmt::format("probe/{}", number); }
+std::string burst_key(core::NodeId node) { return fmt::format("{}{}", kBurstPrefix, node.value); }
+
+}  // namespace holdfast::harness

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "harness/history.h"
+#include "harness/job.h"
+#include "harness/workload.h"
+
+namespace holdfast::harness {
+
+// A chaos run. Every machine of a job is given the same plan, and derives the same script from it.
+struct Plan {
+  Shape shape{.nodes = 16, .ranks_per_node = 2, .nodes_per_domain = 4};
+  uint32_t copies = 0;  // 0 leaves these two to the store.
+  uint32_t links = 0;
+  std::vector<std::string> faults;
+  std::vector<std::string> outside_faults;  // Somebody else applies these.
+  bool beyond_promises = false;             // Keys may stay unusable; answers must still be right.
+  double seconds = 15;
+  uint64_t seed = 1;
+
+  // Tidewater's figures for one rank.
+  uint64_t ledger_per_rank = 2500;
+  double rate = 47;
+  double skew = 0.99;
+  uint64_t block_bytes = uint64_t{64} << 20;  // In the whole job, one copy.
+  double block_rate = 0.05;
+
+  double probe_rate = 50;  // Calls a second on each range.
+  uint64_t sample = 1;     // The history holds one key in this many.
+  double start_at = 0;     // Unix time. If 0, the load starts once every rank has its data stored.
+
+  void validate() const;  // Throws std::invalid_argument.
+
+  [[nodiscard]] Duration length() const;
+  [[nodiscard]] Duration tick() const;  // The timeline's resolution.
+
+  // The ledger and the blocks are stored first and never erased. The hot keys see every call.
+  [[nodiscard]] WorkloadOptions ledger() const;
+  [[nodiscard]] WorkloadOptions blocks() const;
+  [[nodiscard]] WorkloadOptions hot() const;
+  [[nodiscard]] bool has_blocks() const { return block_bytes > 0; }
+  [[nodiscard]] double hot_rate() const;  // Of one rank.
+  [[nodiscard]] bool records(std::string_view key) const;
+  [[nodiscard]] uint64_t audited_keys() const;
+};
+
+std::string to_json_text(const Plan& plan);
+Plan plan_from_json_text(std::string_view text);
+
+// A fault, with its victims chosen.
+struct Strike {
+  Fault fault;
+  bool outside = false;
+  std::vector<core::NodeId> nodes;
+  std::vector<core::Rank> ranks;
+
+  [[nodiscard]] bool is_for_good() const { return fault.length == Duration{}; }
+  [[nodiscard]] bool loses_memory() const;
+  [[nodiscard]] Incident incident(Time start) const;  // As planned.
+};
+
+// What follows from a plan and the job's layout.
+struct Script {
+  std::vector<Strike> strikes;   // By time.
+  std::vector<uint32_t> probes;  // For each range, the number of a key that falls in it.
+  core::Rank observer;           // Records the views. If any rank is spared, this one is.
+  uint32_t copies = 0;
+
+  explicit Script(const Plan& plan);  // Throws std::invalid_argument.
+};
+
+inline constexpr std::string_view kControlPrefix = "chaos/";  // The workers' own coordination.
+inline constexpr std::string_view kBurstPrefix = "burst/";
+std::string probe_key(uint32_t number);
+std::string burst_key(core::NodeId node);
+
+}  // namespace holdfast::harness

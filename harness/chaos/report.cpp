@@ -1,0 +1,106 @@
+#include "harness/chaos/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "harness/timeliness.h"
+
+namespace holdfast::harness {
+
+using namespace std::chrono_literals;
+
+Report::Report(const History& history, Timeline merged)
+    : timeline(std::move(merged)), plan(plan_from_json_text(timeline.plan)), script(plan) {
+  measure_load();
+  measure_views();
+  judge(history);
+}
+
+void Report::measure_load() {
+  const Duration step = plan.tick();
+  const Duration calm_end = script.strikes.empty() ? plan.length() : script.strikes[0].fault.at;
+  const int64_t window = std::max<int64_t>(1s / step, 1);
+  const auto per_second = [&](uint64_t count, int64_t ticks) {
+    return static_cast<double>(count) / milliseconds(step * ticks) * 1e3;
+  };
+  int64_t calm_ticks = 0;
+  uint64_t recent_requests = 0;
+  for (int64_t index = 0; index < std::ssize(timeline.ticks); ++index) {
+    const Tick& tick = timeline.ticks[index];
+    const Time begin(step * index);
+    whole.merge(tick);
+    if (tick.repair_bytes > 0) repair.merge(tick);
+    recent_requests += tick.requests_sent;
+    if (index >= window) recent_requests -= timeline.ticks[index - window].requests_sent;
+    if (begin + step > Time(calm_end)) {
+      peak_requests_per_second =
+          std::max(peak_requests_per_second, per_second(recent_requests, window));
+    } else if (begin >= Time(1s)) {
+      calm.merge(tick);
+      calm_requests_per_second = per_second(calm.requests_sent, ++calm_ticks);
+    }
+    // An estimate: it takes writes to be spread evenly, and counts overwritten ones too.
+    for (const Strike& strike : script.strikes) {
+      const Incident incident = strike.incident({});
+      if (strike.loses_memory() || begin < incident.begin || begin >= incident.end) continue;
+      missed_bytes +=
+          tick.written_bytes * script.copies * incident.victims.size() / plan.shape.ranks();
+    }
+  }
+}
+
+void Report::measure_views() {
+  std::vector<Incident> incidents;
+  for (const Strike& strike : script.strikes) {
+    // A freeze of the whole job excuses no suspension.
+    if (strike.nodes.size() < plan.shape.nodes) incidents.push_back(strike.incident({}));
+  }
+  const Health health(incidents, Limits{}.grace);
+  const Duration last_fault = script.strikes.empty() ? Duration{} : script.strikes.back().fault.at;
+  fewest_copies = timeline.views.empty() ? 0 : script.copies;
+  for (const ViewNote& view : timeline.views) {
+    fewest_copies = std::min(fewest_copies, view.fewest_copies);
+    if (view.short_ranges > 0) {
+      full_copies.reset();
+    } else if (!full_copies) {
+      full_copies = std::max(view.at - last_fault, Duration{});
+    }
+    healthy_suspensions += std::ranges::count_if(view.newly_suspended, [&](core::Rank rank) {
+      return health.is_healthy(rank, Time(view.at), Time(view.at));
+    });
+  }
+}
+
+// The history may hold only a sample of the keys; the workers measured and audited all of them.
+void Report::judge(const History& history) {
+  Limits limits;
+  if (plan.beyond_promises) limits.recovery = Duration::max();
+  if (timeline.nodes.size() < plan.shape.nodes) {
+    timeline.troubles.push_back(fmt::format(
+        "the files of {} nodes are missing; without their writes, right answers may look wrong",
+        plan.shape.nodes - timeline.nodes.size()));
+  }
+  verdict = check(history, limits);
+  const Findings& findings = timeline.findings;
+  for (const auto& [flaw, key, explanation] : findings.violations)
+    verdict.report(flaw, key, explanation);
+  verdict.audited = findings.audited_keys;
+  verdict.healthy_errors = std::max(verdict.healthy_errors, whole.errors);
+  verdict.slowest_call = std::max(verdict.slowest_call, whole.slowest);
+  verdict.stall = std::max(verdict.stall, whole.stall);
+  if (verdict.slowest_call > limits.call && verdict.kept(4)) {
+    verdict.report(Flaw::kOverdue, "", "a call outside the sample took " + to_text(whole.slowest));
+  }
+  if (verdict.stall > limits.recovery && verdict.kept(5)) {
+    verdict.report(Flaw::kUnusable, "",
+                   "a key outside the sample stalled for " + to_text(whole.stall));
+  }
+  if (findings.audited_keys < plan.audited_keys() && !plan.beyond_promises) {
+    verdict.report(Flaw::kUnusable, "",
+                   fmt::format("the audit could read only {} of {} keys", findings.audited_keys,
+                               plan.audited_keys()));
+  }
+}
+
+}  // namespace holdfast::harness

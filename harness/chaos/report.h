@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "harness/chaos/plan.h"
+#include "harness/chaos/timeline.h"
+
+namespace holdfast::harness {
+
+// The verdict on a chaos run, and what its faults cost. "Calm" is the time before the first fault,
+// less the first second, in which links are still being made.
+struct Report {
+  Report(const History& history, Timeline timeline);
+
+  Timeline timeline;
+  Plan plan;
+  Script script;
+  Verdict verdict;
+
+  Tick whole;
+  Tick calm;
+  Tick repair;  // The ticks in which copies moved.
+  double calm_requests_per_second = 0;
+  double peak_requests_per_second = 0;  // In any one second from the first fault on.
+  uint64_t missed_bytes = 0;            // Written to ranks while they were away with their data.
+  std::optional<Duration> full_copies;  // From the last fault's start, if they came to be.
+  uint32_t fewest_copies = 0;           // At any time.
+  uint64_t healthy_suspensions = 0;
+
+  [[nodiscard]] bool ok() const { return verdict.ok() && timeline.troubles.empty(); }
+
+ private:
+  void measure_load();
+  void measure_views();
+  void judge(const History& history);
+};
+
+std::string to_text(const Report& report);
+void to_json(nlohmann::ordered_json& json, const Report& report);
+std::string to_svg(const Report& report);
+
+}  // namespace holdfast::harness

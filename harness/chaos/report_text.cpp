@@ -1,0 +1,143 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "harness/chaos/report.h"
+
+namespace holdfast::harness {
+namespace {
+
+double megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
+Duration p99(const Tick& tick) { return tick.latencies.quantile(0.99); }
+
+std::string times(double figure, double base) {
+  return base > 0 && figure > 0 ? fmt::format(" ({:.2f} times)", figure / base) : "";
+}
+
+std::string repair_line(const Report& report) {
+  const double copied = megabytes(report.whole.repair_bytes);
+  const double lost = megabytes(report.timeline.lost_bytes);
+  std::string line =
+      fmt::format("{:.1f} MB copied, {:.1f} MB lost{}", copied, lost, times(copied, lost));
+  if (report.missed_bytes > 0) {
+    line += fmt::format("; about {:.1f} MB written to ranks that were away",
+                        megabytes(report.missed_bytes));
+  }
+  return line;
+}
+
+std::string copies_line(const Report& report) {
+  if (report.timeline.views.empty()) return "not observed";
+  const ViewNote& last = report.timeline.views.back();
+  return fmt::format("fewest {} of {}; {}; each range ends in {} domains or more",
+                     report.fewest_copies, report.script.copies,
+                     report.full_copies
+                         ? fmt::format("full {} after the last fault", to_text(*report.full_copies))
+                         : fmt::format("{} ranges still short", last.short_ranges),
+                     last.fewest_domains);
+}
+
+}  // namespace
+
+std::string to_text(const Report& report) {
+  const Plan& plan = report.plan;
+  const Timeline& timeline = report.timeline;
+  const Findings& findings = timeline.findings;
+  std::string text;
+  const auto row = [&](std::string_view name, const std::string& figures) {
+    text += fmt::format("{:<13} {}\n", name, figures);
+  };
+  row("Job", fmt::format("{} ranks on {} nodes, {} to a domain; {:.1f} MB in {} copies",
+                         plan.shape.ranks(), plan.shape.nodes, plan.shape.nodes_per_domain,
+                         megabytes(timeline.held_bytes), report.script.copies));
+  row("Start", fmt::format("opened in {}, data stored by {}", to_text(timeline.opening),
+                           to_text(timeline.loading)));
+  row("Load", fmt::format("{:.0f} calls/s for {} s; {} not made",
+                          static_cast<double>(report.whole.calls) / plan.seconds, plan.seconds,
+                          findings.shed_calls));
+  for (const Strike& strike : report.script.strikes) {
+    const bool stopped_instead =
+        strike.fault.kind == FaultKind::kPowerLoss && !timeline.drops_packets;
+    row("Fault", fmt::format("{}, on {} ranks{}", to_string(strike.fault), strike.ranks.size(),
+                             strike.outside    ? ", applied from outside"
+                             : stopped_instead ? ", with no packets dropped"
+                                               : ""));
+  }
+  row("Stall",
+      fmt::format("{}; {} while calm", to_text(report.verdict.stall), to_text(report.calm.stall)));
+  row("Requests",
+      fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,
+                  report.calm_requests_per_second,
+                  times(report.peak_requests_per_second, report.calm_requests_per_second)));
+  row("p99", fmt::format("{} in repair, {} while calm{}", to_text(p99(report.repair)),
+                         to_text(p99(report.calm)),
+                         times(milliseconds(p99(report.repair)), milliseconds(p99(report.calm)))));
+  row("Repair", repair_line(report));
+  row("Copies", copies_line(report));
+  row("Suspended", fmt::format("{} healthy ranks, in {} views", report.healthy_suspensions,
+                               timeline.views.empty() ? 0 : timeline.views.back().epoch.value));
+  if (plan.sample > 1) {
+    row("Sample", fmt::format("one key in {} recorded; {} of the {} other writes audited",
+                              plan.sample, findings.audited_writes, findings.unrecorded_writes));
+  }
+  for (const std::string& trouble :
+       std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
+    row("TROUBLE", fmt::format("{:?}", trouble));
+  }
+  return text + "\n" + to_text(report.verdict);
+}
+
+void to_json(nlohmann::ordered_json& json, const Report& report) {
+  using Json = nlohmann::ordered_json;
+  const Timeline& timeline = report.timeline;
+  json = report.verdict;
+  json["ok"] = report.ok();
+  json["troubles"] = timeline.troubles;
+  json["plan"] = Json::parse(timeline.plan);
+  json["copies"] = report.script.copies;
+  json["drops_packets"] = timeline.drops_packets;
+  json["opening_ms"] = milliseconds(timeline.opening);
+  json["loading_ms"] = milliseconds(timeline.loading);
+  json["held_bytes"] = timeline.held_bytes;
+  json["calls_per_second"] = static_cast<double>(report.whole.calls) / report.plan.seconds;
+  json["shed_calls"] = timeline.findings.shed_calls;
+  json["keys_to_audit"] = report.plan.audited_keys();
+  json["unrecorded_writes"] = timeline.findings.unrecorded_writes;
+  json["unrecorded_writes_audited"] = timeline.findings.audited_writes;
+  json["calm_stall_ms"] = milliseconds(report.calm.stall);
+  json["calm_p50_ms"] = milliseconds(report.calm.latencies.quantile(0.5));
+  json["calm_p99_ms"] = milliseconds(p99(report.calm));
+  json["repair_p99_ms"] = milliseconds(p99(report.repair));
+  json["whole_p99_ms"] = milliseconds(p99(report.whole));
+  json["calm_requests_per_second"] = report.calm_requests_per_second;
+  json["peak_requests_per_second"] = report.peak_requests_per_second;
+  json["repair_bytes"] = report.whole.repair_bytes;
+  json["lost_bytes"] = timeline.lost_bytes;
+  json["missed_bytes"] = report.missed_bytes;
+  json["full_copies_ms"] = report.full_copies ? Json(milliseconds(*report.full_copies)) : Json();
+  json["fewest_copies"] = report.fewest_copies;
+  json["healthy_suspensions"] = report.healthy_suspensions;
+  json["events"] = Json::object();
+  for (const auto& [name, count] : timeline.events) json["events"][name] = count;
+  json["views"] = Json::array();
+  for (const ViewNote& view : timeline.views) {
+    json["views"].push_back({{"at_ms", milliseconds(view.at)},
+                             {"epoch", view.epoch.value},
+                             {"newly_suspended", view.newly_suspended.size()},
+                             {"short_ranges", view.short_ranges},
+                             {"unavailable_ranges", view.unavailable_ranges},
+                             {"fewest_domains", view.fewest_domains}});
+  }
+  json["tick_ms"] = milliseconds(report.plan.tick());
+  json["ticks"] = Json::array();
+  for (const Tick& tick : timeline.ticks) {
+    json["ticks"].push_back({{"calls", tick.calls},
+                             {"errors", tick.errors},
+                             {"stall_ms", milliseconds(tick.stall)},
+                             {"p99_ms", milliseconds(p99(tick))},
+                             {"requests", tick.requests_sent},
+                             {"repair_bytes", tick.repair_bytes}});
+  }
+}
+
+}  // namespace holdfast::harness

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "harness/checker.h"
+#include "wire/stats.h"
+
+namespace holdfast::harness {
+
+// Latencies, in eight buckets for each doubling.
+class Latencies {
+ public:
+  void add(Duration latency);
+  void merge(const Latencies& other);
+  [[nodiscard]] Duration quantile(double share) const;  // 0 if there are none.
+  HOLDFAST_FIELDS(counts_)
+
+ private:
+  std::vector<std::pair<uint8_t, uint64_t>> counts_;  // Sorted by bucket.
+};
+
+// What some ranks saw in one step of the load.
+struct Tick {
+  uint64_t calls = 0;  // That were answered.
+  uint64_t written_bytes = 0;
+  uint64_t requests_sent = 0;
+  uint64_t repair_bytes = 0;
+  // On healthy ranks only.
+  uint64_t errors = 0;
+  Duration slowest{};
+  Duration stall{};     // The longest from a call's first try to an answer.
+  Latencies latencies;  // Of small calls, from when they were due.
+
+  void merge(const Tick& other);
+  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest, stall,
+                  latencies)
+};
+
+// What the history cannot show, as it may hold only a sample of the keys.
+struct Findings {
+  std::vector<Violation> violations;  // The first few.
+  uint64_t audited_keys = 0;
+  uint64_t unrecorded_writes = 0;  // That were acknowledged during the load.
+  uint64_t audited_writes = 0;     // Of those.
+  uint64_t shed_calls = 0;         // Not made, as too many others were under way.
+
+  void add(Violation violation);
+  void merge(const Findings& other);
+  HOLDFAST_FIELDS(violations, audited_keys, unrecorded_writes, audited_writes, shed_calls)
+};
+
+// A worker writes one of these for each tick, with what is new since the last.
+struct Sample {
+  static constexpr uint32_t kNoTick = UINT32_MAX;  // Before and after the load.
+
+  uint32_t index = 0;
+  Tick tick;
+  Findings findings;
+  core::Stats stats;
+  HOLDFAST_FIELDS(index, tick, findings, stats)
+};
+
+// A view, as the observer found it.
+struct ViewNote {
+  Duration at{};  // From the start of the load.
+  core::Epoch epoch;
+  uint64_t copies = 0;  // Holders that are up, over all ranges.
+  uint32_t fewest_copies = 0;
+  uint32_t fewest_domains = 0;
+  uint32_t short_ranges = 0;
+  uint32_t unavailable_ranges = 0;
+  uint32_t suspended = 0;
+  std::vector<core::Rank> newly_suspended;
+  HOLDFAST_FIELDS(at, epoch, copies, fewest_copies, fewest_domains, short_ranges,
+                  unavailable_ranges, suspended, newly_suspended)
+};
+
+// All that one machine, or after merging the whole job, saw of a run besides its history.
+struct Timeline {
+  std::string plan;
+  Duration start{};  // Since the Unix epoch.
+  uint32_t machines = 1;
+  std::vector<uint32_t> nodes;
+  bool drops_packets = false;
+  Duration opening{};  // From launch until the last rank had opened, and had stored its data.
+  Duration loading{};
+  std::vector<Tick> ticks;
+  std::vector<ViewNote> views;
+  Findings findings;
+  uint64_t held_bytes = 0;  // One copy, when the load began.
+  uint64_t lost_bytes = 0;  // What the ranks that died held.
+  std::vector<std::pair<std::string, uint64_t>> events;
+  std::vector<std::string> troubles;  // Ranks that crashed or hung unasked.
+
+  void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
+  void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);
+  HOLDFAST_FIELDS(plan, start, machines, nodes, drops_packets, opening, loading, ticks, views,
+                  findings, held_bytes, lost_bytes, events, troubles)
+};
+
+inline constexpr std::string_view kTimelineExtension = ".timeline";
+
+}  // namespace holdfast::harness

@@ -1,0 +1,127 @@
+#include "harness/chaos/worker.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "harness/chaos/observer.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+using core::Op;
+
+constexpr size_t kEntriesInFlight = 32;
+constexpr Duration kStoringPatience = 120s;
+constexpr Duration kStartPatience = 1h;
+constexpr Duration kClosePatience = 120s;
+
+void require_success(const core::Call& call, const Response& response) {
+  if (response.status == core::Status::kOk) return;
+  throw std::runtime_error(fmt::format(
+      "{} of {} ended {} before the load began; ask for less data, or raise HOLDFAST_MEMORY",
+      name_of(call.op), call.key, name_of(response.status)));
+}
+
+}  // namespace
+
+std::string Workshop::stem(core::Member process) const {
+  return directory / fmt::format("rank-{}-{}", process.rank.value, process.incarnation.value);
+}
+
+// A link appears whole or not at all, so its target can carry the time.
+void Workshop::mark(core::Rank rank, std::string_view stage, Time time) const {
+  std::filesystem::create_symlink(std::to_string(time.time_since_epoch().count()),
+                                  fmt::format("{}.{}", stem({rank}), stage));
+}
+
+std::optional<Time> Workshop::marked(core::Rank rank, std::string_view stage) const {
+  std::error_code error;
+  const auto target =
+      std::filesystem::read_symlink(fmt::format("{}.{}", stem({rank}), stage), error);
+  return error ? std::nullopt : std::optional(Time(Duration(std::stoll(target))));
+}
+
+Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
+    : workshop_(std::move(workshop)),
+      store_(store),
+      plan_(plan_from_json_text(read_file(workshop_.plan()))),
+      script_(plan_),
+      self_{{static_cast<uint32_t>(store.rank())}, incarnation},
+      client_(incarnation.value * plan_.shape.ranks() + self_.rank.value),
+      caller_(store, plan_, self_, workshop_.stem(self_)),
+      samples_(workshop_.stem(self_) + std::string(kSamplesExtension)),
+      ledger_(plan_.ledger(), plan_.seed, client_),
+      blocks_(plan_.blocks(), plan_.seed + 1, client_),
+      hot_(plan_.hot(), plan_.seed + 2, client_),
+      random_(Random::mix(plan_.seed) + Random::mix(client_)) {}
+
+void Worker::run() {
+  if (self_.incarnation.value == 0) {
+    workshop_.mark(self_.rank, "opened", wall_time());
+    store_share();
+    workshop_.mark(self_.rank, "loaded", wall_time());
+    workshop_.mark(self_.rank, "start", agree_on_start());
+  }
+  start_ = workshop_.marked(self_.rank, "start").value();
+  {
+    std::optional<Observer> observer;
+    if (self_ == core::Member{script_.observer}) {
+      observer.emplace(store_, plan_, self_, start_, workshop_.views(), caller_.history());
+    }
+    offer_load();
+  }
+  audit();
+  write_sample(Sample::kNoTick);
+  const Result closed = store_.close(kClosePatience);
+  if (!plan_.beyond_promises) closed.check();
+}
+
+void Worker::store_share() {
+  store_all(plan_.ledger().keys, kEntriesInFlight, [&](uint64_t n) { return ledger_.put(n); });
+  store_all(plan_.shape.ranks(), 1, [&](uint64_t range) { return probe_put(range); });
+  if (!plan_.has_blocks()) return;
+  store_all(plan_.blocks().keys, 1, [&](uint64_t n) { return blocks_.put(n); });
+}
+
+void Worker::store_all(uint64_t count, size_t window,
+                       const std::function<core::Call(uint64_t)>& put) {
+  for (uint64_t index = self_.rank.value; index < count; index += plan_.shape.ranks()) {
+    caller_.start({.call = put(index),
+                   .retry_until = wall_time() + kStoringPatience,
+                   .done = require_success});
+    // Refilling half a window at a time lets the calls share system calls.
+    if (caller_.in_flight() >= window) caller_.work_down_to(window / 2);
+  }
+  caller_.work_down_to(0);
+}
+
+// Counts from 1; 0 if the counter could not be reached.
+int64_t Worker::draw_number(std::string_view counter, Time give_up) {
+  const std::string key = fmt::format("{}{}", kControlPrefix, counter);
+  return caller_.run({.op = Op::kAdd, .key = key, .argument = 1}, give_up).number;
+}
+
+// The last rank to have stored its share names the time.
+Time Worker::agree_on_start() {
+  const Time give_up = wall_time() + kStartPatience;
+  const std::string key = fmt::format("{}start", kControlPrefix);
+  if (draw_number("loaded", give_up) == plan_.shape.ranks()) {
+    const Time soonest = wall_time() + 500ms + 500us * plan_.shape.ranks();
+    const Time asked(Duration(std::llround(plan_.start_at * 1e6)));
+    if (plan_.start_at > 0 && asked < soonest) {
+      fmt::print(stderr, "holdfast: the data was not stored in time, so the load starts {} late\n",
+                 to_text(soonest - asked));
+    }
+    const auto start = static_cast<uint64_t>(std::max(soonest, asked).time_since_epoch().count());
+    const core::Call announce{.op = Op::kAdd, .key = key, .argument = start};
+    require_success(announce, caller_.run(announce, give_up));
+  }
+  const core::Call wait{.op = Op::kWait, .key = key, .timeout = kStartPatience};
+  const Response announcement = caller_.run(wait, give_up);
+  require_success(wait, announcement);
+  return Time(Duration(announcement.value.bits));
+}
+
+}  // namespace holdfast::harness

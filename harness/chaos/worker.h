@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+
+#include "harness/chaos/caller.h"
+#include "harness/entry_file.h"
+
+namespace holdfast::harness {
+
+// The files through which the workers of one machine and their launcher talk.
+struct Workshop {
+  std::filesystem::path directory;
+
+  [[nodiscard]] std::filesystem::path plan() const { return directory / "plan.json"; }
+  [[nodiscard]] std::filesystem::path views() const { return directory / "observer.views"; }
+  // Add an extension to get one of the process's files.
+  [[nodiscard]] std::string stem(core::Member process) const;
+
+  // Notes that a rank has come to a stage, and at what time.
+  void mark(core::Rank rank, std::string_view stage, Time time) const;
+  [[nodiscard]] std::optional<Time> marked(core::Rank rank, std::string_view stage) const;
+};
+
+inline constexpr std::string_view kSamplesExtension = ".samples";
+
+// One rank of a chaos run: stores its share of the data, offers the load, and helps to audit.
+class Worker {
+ public:
+  Worker(Workshop workshop, Store& store, core::Incarnation incarnation);
+  void run();
+
+ private:
+  void store_share();
+  void store_all(uint64_t count, size_t window, const std::function<core::Call(uint64_t)>& put);
+  Time agree_on_start();
+  int64_t draw_number(std::string_view counter, Time give_up);
+
+  // In load.cpp.
+  void offer_load();
+  void offer(Workload& workload, Time due);
+  void probe(uint64_t turn, Time due);
+  void burst(Time due);
+  core::Call probe_put(uint64_t range);
+  void write_sample(uint32_t index);
+
+  // In audit.cpp.
+  void audit();
+  void audit_writes(const std::filesystem::path& file);
+  void audit_key(std::string key, std::function<void(const Response&)> answered);
+  [[nodiscard]] std::string audited_key(uint64_t index) const;
+
+  Workshop workshop_;
+  Store& store_;
+  const Plan plan_;
+  const Script script_;
+  const core::Member self_;
+  const uint32_t client_;  // Differs between all processes of the run.
+  Caller caller_;
+  EntryFile samples_;
+  Workload ledger_;
+  Workload blocks_;
+  Workload hot_;
+  Random random_;
+  Time start_;
+  bool audit_failed_ = false;
+};
+
+}  // namespace holdfast::harness

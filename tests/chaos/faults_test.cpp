@@ -1,0 +1,123 @@
+// Real processes under load, through each kind of fault that stores like this one are known to
+// mishandle. Stalls are for bench/faults.py: these tests must also pass on a busy machine.
+#include <gtest/gtest.h>
+
+#include "harness/chaos/director.h"
+#include "harness/chaos/report.h"
+
+namespace holdfast::harness {
+namespace {
+
+constexpr uint64_t kTinyLinkBudget = 20;  // So that requests are forwarded.
+
+Plan small_plan(std::vector<std::string> faults, double seconds) {
+  return {.shape = {.nodes = 12, .ranks_per_node = 1, .nodes_per_domain = 2},
+          .links = kTinyLinkBudget,
+          .faults = std::move(faults),
+          .seconds = seconds,
+          .ledger_per_rank = 100,
+          .rate = 20,
+          .block_bytes = 4 << 20,
+          .probe_rate = 20};
+}
+
+// Every run must keep the promises, and read every key in its audit.
+Report survive(const Plan& plan) {
+  Evidence evidence =
+      direct(plan, {.worker = {HOLDFAST_BINARY_DIR "/bin/holdfast", "chaos", "--worker"},
+                    .environment = {{"HOLDFAST_LOG", "off"}},
+                    .progress = [](const std::string&) {}});
+  Report report(evidence.history, std::move(evidence.timeline));
+  EXPECT_TRUE(report.ok()) << to_text(report);
+  EXPECT_EQ(report.verdict.audited, plan.audited_keys()) << to_text(report);
+  return report;
+}
+
+void expect_failover_and_repair(const Report& report) {
+  EXPECT_LT(report.fewest_copies, report.script.copies) << to_text(report);
+  EXPECT_TRUE(report.full_copies) << to_text(report);
+}
+
+class DroppedPackets : public testing::Test {
+  void SetUp() override {
+    if (const auto obstacle = Job::why_no_own_network()) GTEST_SKIP() << *obstacle;
+  }
+};
+
+TEST(Detection, APausedNodeStopsReadingAndReturnsByItself) {
+  expect_failover_and_repair(survive(small_plan({"pause:rank=0@1+3"}, 9)));
+}
+
+TEST(Detection, BulkTrafficAndComputationCauseNoCopying) {
+  Plan plan = small_plan({"saturate:random=3@0+5.5"}, 6);
+  plan.block_rate = 1;
+  const Report report = survive(plan);
+  EXPECT_GT(report.whole.written_bytes, 40 << 20);
+  EXPECT_EQ(report.timeline.lost_bytes, 0);
+  EXPECT_LT(report.whole.repair_bytes, report.whole.written_bytes) << to_text(report);
+}
+
+TEST(Detection, TheWholeJobFreezesAndThaws) {
+  EXPECT_TRUE(survive(small_plan({"pause:all@1+3"}, 8)).full_copies);
+}
+
+TEST_F(DroppedPackets, ADomainLosesPowerInTheMiddleOfValuesAndRestarts) {
+  Plan plan = small_plan({"power:domain=0@1+2"}, 9);
+  plan.block_rate = 1;
+  expect_failover_and_repair(survive(plan));
+}
+
+TEST_F(DroppedPackets, ANodeIsolatedForLongerThanEveryTimerFindsItsWayBack) {
+  const Report report = survive(small_plan({"partition:council=1@0.5+33"}, 42));
+  expect_failover_and_repair(report);
+  EXPECT_EQ(report.timeline.views.back().suspended, 0) << to_text(report);
+}
+
+TEST_F(DroppedPackets, NoStepEscapesTheDeadlineWhenLinksWorkOneWay) {
+  expect_failover_and_repair(survive(small_plan({"mute:node=2@1+3", "deafen:node=7@1+3"}, 12)));
+}
+
+TEST_F(DroppedPackets, TwoHoldersCannotReachEachOther) {
+  expect_failover_and_repair(survive(small_plan({"cut:group=2@1+4"}, 12)));
+}
+
+TEST(Repair, CopiesStaySpreadAsNodesDieOneAfterAnother) {
+  const Report report = survive(
+      small_plan({"kill:rank=0@1", "kill:council=1@4", "kill:random=1@7", "kill:random=1@10"}, 15));
+  expect_failover_and_repair(report);
+  EXPECT_GE(report.timeline.views.back().fewest_domains, 4) << to_text(report);
+}
+
+TEST(Repair, EndsUnderSteadyWritesAndCopiesEachByteAboutOnce) {
+  Plan plan = small_plan({"kill:group=2@1"}, 7);
+  plan.block_bytes = 32 << 20;
+  plan.rate = 150;
+  plan.skew = 0;
+  const Report report = survive(plan);
+  expect_failover_and_repair(report);
+  EXPECT_LT(report.whole.repair_bytes, 2 * report.timeline.lost_bytes) << to_text(report);
+}
+
+TEST(WrongAnswers, RanksRestartEmptyBeforeAnyoneNotices) {
+  const Report report = survive(small_plan({"kill:rank=0@1+0.001", "kill:group=2@4+0.001"}, 9));
+  EXPECT_TRUE(report.full_copies) << to_text(report);
+  EXPECT_GT(report.whole.repair_bytes, 0);
+}
+
+TEST(WrongAnswers, BeyondThePromisesCallsFailAndFailedWritesNeverLand) {
+  const Report report = survive(small_plan({"pause:random=7@1+4"}, 10));
+  EXPECT_GT(report.verdict.healthy_errors, 0);
+  EXPECT_EQ(report.verdict.unresolved, 0);
+}
+
+// The workers' own audit, which stands in for the history when that holds only a sample.
+TEST(Sampling, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
+  Plan plan = small_plan({"kill:random=2@2"}, 4);
+  plan.sample = 10;
+  const Findings findings = survive(plan).timeline.findings;
+  EXPECT_GT(findings.unrecorded_writes, 100);
+  EXPECT_GE(findings.audited_writes, findings.unrecorded_writes);
+}
+
+}  // namespace
+}  // namespace holdfast::harness
