@@ -8,10 +8,13 @@ namespace holdfast::core {
 namespace {
 
 // Reports of one failure arrive within a few milliseconds if its ports refuse connections, and
-// over a heartbeat period if it is silent. Each gap is the least time between two such views.
+// over a heartbeat period if it is silent. The first few get a view at once. The rest share a
+// second one, as soon as they cover the node or domain, and at the latest after the gap.
 constexpr Duration kGather = milliseconds(3);
-constexpr Duration kGapAfterRefusal = milliseconds(10);
-constexpr Duration kGapAfterSilence = milliseconds(40);
+constexpr Duration kGapAfterRefusal = milliseconds(25);
+constexpr Duration kGapAfterSilence = kHeartbeatPeriod + milliseconds(15);
+// Ranks that return or restart do so a node at a time too.
+constexpr Duration kGapOtherwise = milliseconds(20);
 // Every view costs every rank a message, so what can wait waits longer in a larger job.
 constexpr Duration kLazyWait = milliseconds(10);
 constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
@@ -27,6 +30,7 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   if (epoch <= view.epoch()) prune(requests, view);
   if (is_empty(requests)) return;
   if (agenda_.accusations.empty()) accusations_expire_ = context_.now + kAccusationLife;
+  new_accusations_ = new_accusations_ || !requests.accusations.empty();
   due_ = std::min(due_, due_for(requests));
   agenda_epoch_ = std::max(agenda_epoch_, epoch);
   merge(agenda_, std::move(requests), view.layout());
@@ -39,15 +43,30 @@ Time Council::due_for(const Requests& requests) const {
   if (!is_urgent(requests, view)) {
     return now + std::min(kLazyWait + kLazyWaitPerRank * view.layout().size(), kLongestLazyWait);
   }
-  const bool only_silence = requests.joins.empty() && requests.promotions.empty() &&
-                            std::ranges::none_of(requests.accusations, &Accusation::dead);
-  const Duration gap = only_silence ? kGapAfterSilence : kGapAfterRefusal;
-  return std::max(now + kGather, standings_changed_ + gap);
+  if (!requests.accusations.empty() && requests.joins.empty() && requests.promotions.empty() &&
+      requests.comebacks.empty()) {
+    return kNever;
+  }
+  return std::max(now + kGather, standings_changed_ + kGapOtherwise);
+}
+
+Time Council::accusations_due() const {
+  const auto& accusations = agenda_.accusations;
+  if (accusations.empty()) return kNever;
+  const Time now = context_.now;
+  const bool refusals = std::ranges::any_of(accusations, &Accusation::dead);
+  const Time gap_ends = standings_changed_ + (refusals ? kGapAfterRefusal : kGapAfterSilence);
+  if (!is_partial(accusations, *context_.view, standings_epoch_)) return now;
+  return std::max(now + kGather, gap_ends);
 }
 
 void Council::on_view(bool standings_changed) {
   const View& view = *context_.view;
-  if (standings_changed) standings_changed_ = context_.now;
+  if (standings_changed) {
+    standings_changed_ = context_.now;
+    standings_epoch_ = view.epoch();
+  }
+  new_accusations_ = true;
   deadlock_reported_ = false;
   if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
   accusations_expire_ = context_.now + kAccusationLife;
@@ -60,6 +79,7 @@ Time Council::tick() {
     if (proposer_.waited() >= kDeadlock) report_deadlock();
     return kNever;
   }
+  if (std::exchange(new_accusations_, false)) due_ = std::min(due_, accusations_due());
   if (context_.now < due_ && !steward_.has_business()) return due_;
   due_ = kNever;
   const bool seated = std::ranges::count(view.council(), context_.self) > 0;

@@ -20,6 +20,7 @@ class Council {
 
  private:
   [[nodiscard]] Time due_for(const Requests& requests) const;
+  [[nodiscard]] Time accusations_due() const;
   std::optional<Change> draft();
   void report_deadlock();
 
@@ -31,6 +32,8 @@ class Council {
   Time due_ = kNever;
   Time accusations_expire_ = kNever;
   Time standings_changed_ = Time::min();
+  Epoch standings_epoch_;
+  bool new_accusations_ = false;
   bool deadlock_reported_ = false;
 };
 

@@ -104,7 +104,8 @@ Time Heartbeats::tick() {
 
 void Heartbeats::look_around() {
   next_look_ = context_.now + kLookPeriod;
-  for (const Member who : silent_) context_.send(who, Probe{stamp_of(context_.now)});
+  // This finds a port that has closed, and tells a rank that was cut off where to fetch views.
+  for (const Member who : silent_) send_heartbeat(who);
   // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to
   // bring it up to date.
   if (hears_nobody()) {

@@ -67,6 +67,8 @@ class Membership::Roles {
       context_.count("replaced_process_told");
       return spread_.update(from, heartbeat.address, epoch);
     }
+    if (!context_.view->is_current(from))
+      return spread_.fetch_from_stranger(from, heartbeat.address);
     heartbeats_.on_heartbeat(from, heartbeat);
     spread_.inform(from, epoch);
   }

@@ -1,6 +1,7 @@
 #include "membership/requests.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace holdfast::core {
@@ -96,6 +97,29 @@ bool is_urgent(const Requests& requests, const View& view) {
   return !requests.accusations.empty() || !requests.comebacks.empty() || !requests.joins.empty() ||
          std::ranges::any_of(requests.promotions,
                              [&](const Promotion& each) { return is_urgent(each, view); });
+}
+
+bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent) {
+  const Layout& layout = view.layout();
+  std::vector<bool> accused(layout.size());
+  std::map<DomainId, std::set<NodeId>> hit;
+  for (const Accusation& accusation : accusations) {
+    const Rank rank = accusation.suspect.rank;
+    accused[rank.value] = true;
+    hit[layout.domain_of(rank)].insert(layout.node_of(rank));
+  }
+  for (const Rank rank : view.suspended()) {
+    const auto domain = hit.find(layout.domain_of(rank));
+    if (domain != hit.end() && view.state(rank).since >= recent) {
+      domain->second.insert(layout.node_of(rank));
+    }
+  }
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const auto domain = hit.find(layout.domain_of(rank));
+    if (domain == hit.end() || accused[rank.value] || !view.is_up(rank)) continue;
+    if (domain->second.size() > 1 || domain->second.contains(layout.node_of(rank))) return true;
+  }
+  return false;
 }
 
 Change change_for(const Requests& requests, const View& view) {

@@ -18,6 +18,10 @@ bool is_urgent(const Promotion& promotion, const View& view);
 // Whether calls may be stalled until one of the requests is granted.
 bool is_urgent(const Requests& requests, const View& view);
 
+// Whether more accusations are likely on their way: these and the suspensions since view `recent`
+// cover only part of a node, or several nodes but only part of their domain.
+bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent);
+
 // The next change to propose, from pruned requests.
 Change change_for(const Requests& requests, const View& view);
 

@@ -1,7 +1,6 @@
 #include "membership/seating.h"
 
 #include <algorithm>
-#include <map>
 
 namespace holdfast::core {
 namespace {
@@ -64,20 +63,6 @@ std::vector<Rank> seat_council(const Layout& layout, std::span<const Rank> incum
     if (seats - largest_share >= majority_of(seats)) return first_seats(found, seats);
   }
   return first_seats(found, most);
-}
-
-Resilience resilience_of(const Layout& layout, std::span<const Rank> council) {
-  if (council.empty()) return {};
-  std::map<NodeId, size_t> in_node;
-  std::map<DomainId, size_t> in_domain;
-  size_t fullest_node = 0;
-  size_t fullest_domain = 0;
-  for (const Rank rank : council) {
-    fullest_node = std::max(fullest_node, ++in_node[layout.node_of(rank)]);
-    fullest_domain = std::max(fullest_domain, ++in_domain[layout.domain_of(rank)]);
-  }
-  const size_t spare = council.size() - majority_of(council.size());
-  return {.any_domain = fullest_domain <= spare, .nodes = spare / fullest_node, .ranks = spare};
 }
 
 }  // namespace holdfast::core

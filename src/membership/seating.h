@@ -21,13 +21,4 @@ constexpr size_t majority_of(size_t seats) { return seats / 2 + 1; }
 std::vector<Rank> seat_council(const Layout& layout, std::span<const Rank> incumbents,
                                absl::FunctionRef<bool(Rank)> eligible);
 
-// What a council survives; more is better, and the fields are in order of importance.
-struct Resilience {
-  bool any_domain = false;
-  size_t nodes = 0;
-  size_t ranks = 0;
-  auto operator<=>(const Resilience&) const = default;
-};
-Resilience resilience_of(const Layout& layout, std::span<const Rank> council);
-
 }  // namespace holdfast::core

@@ -133,6 +133,12 @@ void Spread::want(Member source, Epoch epoch) {
   if (fetch_at_ == kNever) fetch_at_ = context_.now;
 }
 
+void Spread::fetch_from_stranger(Member source, const Address& address) {
+  context_.count("view_fetched_from_stranger");
+  ++context_.stats.messages_sent;
+  context_.host.send(source, address, {context_.view->epoch(), FetchView{}});
+}
+
 void Spread::inform(Member peer, Epoch its_epoch) {
   const Time now = context_.now;
   if (its_epoch >= context_.view->epoch()) return;

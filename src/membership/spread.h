@@ -26,6 +26,8 @@ class Spread {
 
   // `source` has a view that is newer than this rank's.
   void want(Member source, Epoch epoch);
+  // The same for a restart that this rank has yet to hear of. All that it knows may be gone.
+  void fetch_from_stranger(Member source, const Address& address);
   void inform(Member peer, Epoch its_epoch);
   // Sends what follows `its_epoch`, even to a member that a restart has replaced.
   void update(Member peer, const Address& address, Epoch its_epoch);

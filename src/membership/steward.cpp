@@ -7,6 +7,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kReviewPeriod = seconds(1);
+constexpr Duration kProbeRetry = milliseconds(20);
 
 bool is_steward(const View& view, Member who) {
   const auto& seats = view.council();
@@ -34,12 +35,8 @@ void Steward::on_view(bool standings_changed) {
       recent_.emplace_back(view.epoch(), context_.now + kReviewPeriod);
     }
   }
-  while (!recent_.empty() && context_.now >= recent_.front().second + kExpectedBack) {
-    settled_ = recent_.front().first.next();
-    recent_.pop_front();
-  }
   const bool steward = is_steward(view, context_.self);
-  if (standings_changed || !steward || seats_ == view.council()) {
+  if (forget_old() || standings_changed || !steward || seats_ == view.council()) {
     seats_in_question_ = true;
     seats_.clear();
     unconfirmed_.clear();
@@ -55,22 +52,33 @@ Time Steward::tick() {
 
 void Steward::review() {
   const Time now = context_.now;
-  const Epoch settled_before = settled_;
-  on_view(false);
-  closing_ = everyone_finished();
-  if (seats_in_question_ || settled_ != settled_before ||
-      (!seats_.empty() && now >= probed_ + kReviewPeriod)) {
+  const View& view = *context_.view;
+  if (forget_old() || seats_in_question_ || (seats_ready() && now >= probed_ + kReviewPeriod)) {
     seats_in_question_ = false;
     seats_ = better_council();
     // A seat is vacated only for ranks that have just answered. That includes those that stay,
     // since a council that is mostly dead already could never be replaced.
     unconfirmed_ = seats_;
     std::erase_if(unconfirmed_,
-                  [&](Member who) { return who == context_.self || !context_.view->is_up(who); });
+                  [&](Member who) { return who == context_.self || !view.is_up(who); });
     probed_ = now;
-    for (const Member who : unconfirmed_) context_.send(who, Probe{stamp_of(now)});
+    probes_ = 0;
   }
-  review_at_ = recent_.empty() && seats_.empty() ? kNever : now + kReviewPeriod;
+  closing_ = everyone_finished();
+  for (const Member who : unconfirmed_) context_.send(who, Probe{stamp_of(now)});
+  // A restarted rank is in the view a moment before it listens.
+  const Duration pause =
+      unconfirmed_.empty() ? kReviewPeriod : doubled(kProbeRetry, probes_++, kReviewPeriod);
+  review_at_ = recent_.empty() && seats_.empty() ? kNever : now + pause;
+}
+
+bool Steward::forget_old() {
+  const Epoch before = settled_;
+  while (!recent_.empty() && context_.now >= recent_.front().second + kExpectedBack) {
+    settled_ = recent_.front().first.next();
+    recent_.pop_front();
+  }
+  return settled_ != before;
 }
 
 bool Steward::is_expected_back(Rank rank) const {

@@ -26,6 +26,8 @@ class Steward {
   [[nodiscard]] bool everyone_finished() const;
   [[nodiscard]] std::vector<Member> better_council() const;
   void review();
+  // Returns whether some standings have just become old.
+  bool forget_old();
 
   Context& context_;
   std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
@@ -36,6 +38,7 @@ class Steward {
   std::vector<Member> seats_;        // The council to propose, if it differs.
   std::vector<Member> unconfirmed_;  // Its members that have yet to answer a probe.
   Time probed_;
+  uint32_t probes_ = 0;
 };
 
 }  // namespace holdfast::core

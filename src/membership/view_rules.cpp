@@ -79,7 +79,7 @@ std::vector<Member> View::apply_standings(const Change& change) {
                                         .nonce = join.nonce,
                                         .since = epoch_};
   }
-  if (!was_up.empty()) index_suspended();
+  if (!was_up.empty() || !change.joins.empty()) index_suspended();
 
   std::vector<Member> moved;
   for (const auto& [who, up] : was_up) {

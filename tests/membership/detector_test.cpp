@@ -1,0 +1,185 @@
+#include <gmock/gmock.h>
+
+#include "troupe.h"
+
+namespace holdfast::core {
+namespace {
+
+using State = Troupe::State;
+using Fate = Troupe::Fate;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// 16 nodes of 2 ranks in 4 domains, with routes of several hops.
+class Detector : public testing::Test {
+ protected:
+  Detector() { job.run(1s); }
+  Duration settle(const std::vector<Rank>& suspended) {
+    return job.run_until([&] { return job.all_agree_on(suspended); }, 5s);
+  }
+  Rank first_seat() { return job.view().council().front().rank; }
+
+  Troupe job{16, 2, 4, 8};
+};
+
+TEST(DetectorTargets, HoldWhicheverNodeOrDomainFails) {
+  for (uint32_t node = 0; node < 16; ++node) {
+    for (const auto& [state, whole_domain, limit] :
+         {std::tuple(State::kKilled, false, 40ms), std::tuple(State::kKilled, true, 40ms),
+          std::tuple(State::kSilent, false, 350ms), std::tuple(State::kSilent, true, 350ms)}) {
+      Troupe job(16, 4, 4, 8);
+      job.stagger();
+      job.run(1s + node * 7ms);
+      const auto victims = whole_domain ? job.domain_of({node * 4}) : job.node_of({node * 4});
+      job.set(victims, state);
+      EXPECT_LT(job.run_until([&] { return job.all_agree_on(victims); }, 2s), limit)
+          << "node " << node << (whole_domain ? "'s domain" : "")
+          << testing::PrintToString(job.log);
+      EXPECT_LE(job.log.size(), 2U) << testing::PrintToString(job.log);
+      EXPECT_EQ(job.ever_suspended.size(), victims.size());
+    }
+  }
+}
+
+TEST(DetectorTargets, IdleCostDoesNotGrowWithTheJob) {
+  for (const uint32_t nodes : {8U, 128U}) {
+    Troupe job(nodes, 4, nodes / 4);
+    job.run(2s);
+    const size_t before = job.actor({5}).wake_ups;
+    job.run(1s);
+    EXPECT_LE(job.actor({5}).wake_ups - before, 20U);
+    EXPECT_EQ(job.view().epoch(), Epoch{0});
+  }
+}
+
+TEST_F(Detector, LogsOneLineThatNamesTheDomain) {
+  job.set(job.domain_of({0}), State::kSilent);
+  job.run(2s);
+  EXPECT_THAT(job.log, ElementsAre(HasSubstr("suspended: domain chassis0 (4 nodes)")));
+}
+
+TEST_F(Detector, FindsRanksWhoseWatchersDiedWithThem) {
+  const Ring& ring = job.view().ring();
+  const std::vector victims{ring.after({9}, 0), ring.after({9}, 1), ring.after({9}, 2)};
+  job.set(victims, State::kSilent);
+  EXPECT_LT(settle(victims), 600ms);
+}
+
+TEST_F(Detector, ForgivesAShortStall) {
+  for (int phase = 0; phase < 20; ++phase) {
+    job.set(job.node_of({6}), State::kPaused);
+    job.run(190ms);
+    job.set(job.node_of({6}), State::kRunning);
+    job.run(1005ms);
+  }
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+}
+
+TEST_F(Detector, AWakingRankReturnsAndAccusesNobody) {
+  const auto sleepers = job.node_of(first_seat());
+  for (const State pause : {State::kPaused, State::kFrozen}) {
+    job.set(sleepers, pause);
+    job.run(25s);
+    ASSERT_TRUE(job.all_agree_on(sleepers));
+    job.set(sleepers, State::kRunning);
+    EXPECT_LT(settle({}), 300ms);
+    job.run(25s);
+    EXPECT_EQ(job.ever_suspended.size(), sleepers.size());
+  }
+}
+
+TEST_F(Detector, AJobWideFreezeWithAStaggeredThawSuspendsNobody) {
+  job.set(job.ranks_where([](Rank) { return true; }), State::kPaused);
+  job.run(10s);
+  for (uint32_t rank = 0; rank < job.layout().size(); ++rank) {
+    job.set({{rank}}, State::kRunning);
+    job.run(15ms);
+  }
+  job.run(3s);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+}
+
+TEST_F(Detector, AccusationsFromTheLosingSideOfAPartitionAreIgnored) {
+  std::vector<Rank> minority = job.domain_of({0});
+  std::ranges::copy(job.node_of({8}), std::back_inserter(minority));
+  job.fate = [&](const Letter& letter) {
+    const bool crosses = std::ranges::count(minority, letter.from.rank) !=
+                         std::ranges::count(minority, letter.to.rank);
+    return crosses ? Fate::kHold : Fate::kDeliver;
+  };
+  job.run(40s);
+  ASSERT_TRUE(job.all_agree_on(minority));
+  job.fate = nullptr;
+  job.release_held();
+  EXPECT_LT(settle({}), 1s);
+  job.run(2s);
+  EXPECT_EQ(job.ever_suspended.size(), minority.size());
+}
+
+TEST_F(Detector, ADeafRankIsSuspendedAndNobodyElse) {
+  job.fate = [](const Letter& letter) {
+    return letter.to.rank == Rank{7} ? Fate::kDrop : Fate::kDeliver;
+  };
+  EXPECT_LT(settle({{7}}), 1500ms);
+  job.run(5s);
+  EXPECT_THAT(job.ever_suspended, ElementsAre(Rank{7}));
+  job.fate = nullptr;
+  EXPECT_LT(settle({}), 1s);
+}
+
+TEST_F(Detector, ACutLinkCostsOneEndOnlyIfItBlocksARange) {
+  const Rank primary{3};
+  const Rank follower = job.view().ring().before(primary, 1);
+  job.fate = [&](const Letter& letter) {
+    return letter.from.rank == follower && letter.to.rank == primary ? Fate::kDrop : Fate::kDeliver;
+  };
+  job.run(5s);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  for (int turn = 0; turn < 10 && job.ever_suspended.empty(); ++turn) {
+    job.actor(primary).membership.complain({follower});
+    job.run(100ms);
+  }
+  EXPECT_THAT(job.ever_suspended, ElementsAre(follower));
+}
+
+TEST_F(Detector, AComplaintAboutARankThatAnswersCostsNothing) {
+  for (int turn = 0; turn < 50; ++turn) {
+    job.actor({3}).membership.complain({{20}});
+    job.run(100ms);
+  }
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+}
+
+TEST_F(Detector, AFlappingRankStaysOutLongerEachTime) {
+  std::vector<Duration> waits;
+  for (int turn = 0; turn < 4; ++turn) {
+    job.set({{11}}, State::kPaused);
+    settle({{11}});
+    job.set({{11}}, State::kRunning);
+    waits.push_back(settle({}));
+  }
+  EXPECT_LT(waits[0], 300ms);
+  EXPECT_GT(waits[3], 2s);
+  EXPECT_TRUE(std::ranges::is_sorted(waits));
+}
+
+TEST_F(Detector, ASilentRankThatThenDiesIsKnownDead) {
+  job.set({{11}}, State::kPaused);
+  settle({{11}});
+  job.set({{11}}, State::kKilled);
+  job.run(1500ms);
+  EXPECT_EQ(job.view().state({11}).standing, Standing::kDead);
+}
+
+TEST(Launch, WaitsForALateRankButNotForEver) {
+  Troupe job(16, 2, 4);
+  job.set({{4}, {5}, {20}}, State::kFrozen);
+  job.run(6s);
+  job.set({{4}, {5}}, State::kRunning);
+  job.run(6s);
+  EXPECT_THAT(job.ever_suspended, ElementsAre(Rank{20}));
+}
+
+}  // namespace
+}  // namespace holdfast::core

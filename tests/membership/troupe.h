@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "membership/membership.h"
+
+namespace holdfast::core {
+
+using namespace std::chrono_literals;
+
+struct Letter {
+  Member from;
+  Member to;
+  Envelope envelope;
+
+  template <class Body>
+  [[nodiscard]] bool is() const {
+    const auto* message = std::get_if<MembershipMessage>(&envelope.message);
+    return message != nullptr && std::holds_alternative<Body>(*message);
+  }
+};
+
+// A job of bare Membership machines, for scripts that decide the fate of single messages.
+class Troupe {
+ public:
+  enum class State : uint8_t { kRunning, kPaused, kFrozen, kSilent, kKilled };
+  enum class Fate : uint8_t { kDeliver, kDrop, kHold };
+
+  // One process. A frozen one is paused with its clock stopped.
+  class Actor : public Host, public RouterHost {
+   public:
+    Actor(Troupe& troupe, Member self, ViewPtr view);
+    void send(Member to, const Address& address, Envelope&& envelope) override;
+    void complete(CallId call, Outcome&& outcome) override;
+    void log(std::string_view line) override { troupe_.log.emplace_back(line); }
+    Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
+    [[nodiscard]] Time now() const override { return context.now; }
+    [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
+    void send_routing(Rank to, RoutingMessage message) override { context.send(to, message); }
+    void step();
+
+    Context context;
+    Router router;
+    Membership membership;
+    State state = State::kRunning;
+    bool exits_on_outcome = false;
+    std::deque<Letter> inbox;
+    std::deque<std::pair<Member, LinkLoss>> losses;
+    std::set<Member> links;
+    size_t wake_ups = 0;
+
+   private:
+    Troupe& troupe_;
+    Duration clock_behind_{};
+    Time due_ = Time::min();
+  };
+
+  Troupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain, uint32_t links = 384);
+
+  void run(Duration duration);
+  // How long it took for `done` to hold, or `limit`.
+  Duration run_until(const std::function<bool()>& done, Duration limit = 60s);
+  void set(const std::vector<Rank>& ranks, State state);
+  // Starts the ranks at different moments of a heartbeat period, as real ones do.
+  void stagger();
+  void release_held();
+  CallId call(Rank rank, Call call);
+  Outcome await(CallId id);
+  // Joins through `sponsor`, and starts the new process if that succeeds.
+  Status restart(Rank rank, Rank sponsor);
+
+  Actor& actor(Rank rank) { return *std::prev(actors_.lower_bound({rank.next()}))->second; }
+  [[nodiscard]] const View& view() const { return *latest_; }  // The latest that anyone holds.
+  [[nodiscard]] const Layout& layout() const { return latest_->layout(); }
+  [[nodiscard]] std::vector<Rank> ranks_where(const std::function<bool(Rank)>& wanted) const;
+  [[nodiscard]] std::vector<Rank> node_of(Rank rank) const;
+  [[nodiscard]] std::vector<Rank> domain_of(Rank rank) const;
+  // Whether every running process holds the latest view, and it suspends exactly `ranks`.
+  [[nodiscard]] bool all_agree_on(std::vector<Rank> ranks) const;
+  [[nodiscard]] uint64_t count(std::string_view event) const;
+
+  std::function<Fate(const Letter&)> fate;
+  std::vector<std::string> log;
+  std::map<CallId, Outcome> outcomes;
+  std::set<Rank> ever_suspended;
+
+ private:
+  void deliver(Letter&& letter);
+  void check_agreement(const ViewPtr& view);
+
+  Settings settings_;
+  Time now_;
+  std::map<Member, std::unique_ptr<Actor>> actors_;
+  std::vector<Letter> in_flight_;
+  std::vector<Letter> held_;
+  ViewPtr latest_;
+  std::map<Epoch, ViewPtr> views_;
+  CallId last_call_ = 0;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,144 @@
+#include "membership/view.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+ViewPtr launch(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain) {
+  auto layout = std::make_shared<Layout>(uniform_sites(nodes, ranks_per_node, nodes_per_domain), 0);
+  return View::launch(layout, std::vector<Address>(layout->size()));
+}
+
+std::vector<Member> holders_up(const View& view, RangeId range) {
+  std::vector<Member> up;
+  std::ranges::copy_if(view.range(range).holders, std::back_inserter(up),
+                       [&](Member who) { return view.is_up(who); });
+  return up;
+}
+
+bool naively_meets_floor(const View& view, std::span<const Member> holders) {
+  std::set<NodeId> nodes;
+  std::set<DomainId> domains;
+  for (const Member who : holders) {
+    nodes.insert(view.layout().node_of(who.rank));
+    domains.insert(view.layout().domain_of(who.rank));
+  }
+  return nodes.size() >= view.floor().nodes && domains.size() >= view.floor().domains;
+}
+
+Change random_change(const View& view, std::minstd_rand& random) {
+  const auto any = [&] { return static_cast<uint32_t>(random() % view.layout().size()); };
+  const auto member = [&] { return random() % 8 == 0 ? Member{{any()}} : view.member({any()}); };
+  Change change;
+  while (random() % 2 == 0) change.silent.push_back(member());
+  while (random() % 6 == 0) change.dead.push_back(member());
+  while (random() % 5 != 0) change.resumed.push_back(member());
+  while (random() % 8 == 0) change.joins.push_back({member()});
+  while (random() % 4 != 0) {
+    Promotion promotion{{any()}};
+    promotion.generation = view.range(promotion.range).generation;
+    for (uint32_t count = random() % 7; count > 0; --count) promotion.holders.push_back(member());
+    change.promotions.push_back(promotion);
+  }
+  if (random() % 100 == 0) change.recoveries.push_back({{{any()}, {any()}}, random() % 2 == 0});
+  return change;
+}
+
+TEST(View, KeepsTheRulesThatReplicationRestsOn) {
+  for (uint32_t seed = 1; seed <= 60; ++seed) {
+    std::minstd_rand random(seed);
+    ViewPtr view = launch(3 + seed % 8, 1 + seed % 2, seed % 4);
+    for (int step = 0; step < 300; ++step) {
+      const Change change = random_change(*view, random);
+      const ViewPtr before = std::exchange(view, View::advance(view, change));
+      for (Rank rank; rank.value < view->layout().size(); rank = rank.next()) {
+        ASSERT_NE(view->is_up(rank), std::ranges::binary_search(view->suspended(), rank));
+      }
+      for (RangeId range; range.value < view->layout().size(); range = range.next()) {
+        const RangeState& old = before->range(range);
+        const RangeState& now = view->range(range);
+        ASSERT_TRUE(naively_meets_floor(*view, now.holders));
+        ASSERT_GE(now.generation, old.generation);
+        if (now.holders != old.holders || holders_up(*view, range) != holders_up(*before, range)) {
+          ASSERT_GT(now.generation, old.generation);
+        }
+        if (now.born != old.born) continue;
+        ASSERT_EQ(view->serves(range), naively_meets_floor(*view, holders_up(*view, range)) &&
+                                           !holders_up(*view, range).empty());
+        if (std::ranges::count(change.promotions, range, &Promotion::range) > 0) continue;
+        for (const Member who : now.holders) ASSERT_THAT(old.holders, testing::Contains(who));
+      }
+    }
+  }
+}
+
+TEST(View, APromotionLapsesIfTheSameChangeMovesAHolder) {
+  const ViewPtr view = launch(16, 1, 4);
+  const Members holders = view->range({0}).holders;
+  const Promotion promotion{{0}, {1}, {{{5}}, {{9}}, {{14}}}};
+  const ViewPtr next = View::advance(view, {.silent = {holders[3]}, .promotions = {promotion}});
+  EXPECT_THAT(next->range({0}).holders, testing::ElementsAre(holders[0], holders[1], holders[2]));
+}
+
+TEST(View, ARefusedPromotionStillEndsTheGeneration) {
+  const ViewPtr view = launch(16, 1, 4);
+  const ViewPtr next = View::advance(view, {.promotions = {{{0}, {1}, {{{0}}, {{5}}}}}});
+  EXPECT_EQ(next->range({0}).holders, view->range({0}).holders);
+  EXPECT_EQ(next->range({0}).generation, Generation{2});
+}
+
+TEST(View, OnlyRangesWhoseHoldersAreAllKnownDeadAreReset) {
+  const ViewPtr view = launch(16, 1, 4);
+  const Members holders = view->range({0}).holders;
+  const Change reset{.recoveries = {{.reset_lost = true}}};
+  ViewPtr next =
+      View::advance(view, {.silent = {holders[0]}, .dead = {holders.begin() + 1, holders.end()}});
+  next = View::advance(next, reset);
+  EXPECT_EQ(next->range({0}).holders, holders);
+  next = View::advance(next, {.joins = {{holders[0]}}});
+  EXPECT_TRUE(next->is_lost({0}));
+  next = View::advance(next, reset);
+  EXPECT_TRUE(next->serves({0}));
+  EXPECT_EQ(next->range({0}).born, next->range({0}).generation);
+}
+
+TEST(View, TheFloorRisesAgainOnceEveryListHas) {
+  ViewPtr view = View::advance(launch(3, 1, 0), {.recoveries = {{{{1}, {2}}}}});
+  EXPECT_EQ(view->floor(), (Floor{1, 1}));
+  view = View::advance(view, {.joins = {{{{1}}}, {{{2}}}}});
+  for (uint32_t range = 0; range < 3; ++range) {
+    EXPECT_EQ(view->floor(), (Floor{1, 1}));
+    const Members all{view->member({0}), view->member({1}), view->member({2})};
+    view = View::advance(view, {.promotions = {{{range}, view->range({range}).generation, all}}});
+  }
+  EXPECT_EQ(view->floor(), (Floor{3, 2}));
+}
+
+TEST(View, SharesSuccessorsAndChangesInPlaceWhenAlone) {
+  ViewPtr view = launch(8, 1, 2);
+  const Change change{.silent = {{{1}}}};
+  EXPECT_EQ(View::advance(view, change), View::advance(view, change));
+  EXPECT_TRUE(View::advance(view, {})->suspended().empty());
+  EXPECT_EQ(view->epoch(), Epoch{0});
+  const View* const address = view.get();
+  EXPECT_EQ(View::advance(std::move(view), change).get(), address);
+}
+
+TEST(View, SurvivesItsImageAndRefusesOneThatContradictsItself) {
+  const ViewPtr view = View::advance(launch(8, 2, 2), {.silent = {{{1}}}, .joins = {{{{4}}}}});
+  const ViewPtr copy = View::from_image(view->image());
+  EXPECT_EQ(encode(copy->image()), encode(view->image()));
+  EXPECT_EQ(copy->suspended(), view->suspended());
+  ViewImage image = view->image();
+  image.ranges[3].holders[0].rank = {16};
+  EXPECT_THROW(View::from_image(image), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace holdfast::core
