@@ -62,16 +62,17 @@ std::vector<Interface> interfaces() {
                   setting, host_name(), choices));
 }
 
-Address resolve_host(const std::string& name) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+// Prefers an address that other hosts can reach.
+std::optional<Address> resolve_host(const std::string& name, const char* port) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
-  if (getaddrinfo(name.c_str(), nullptr, &hints, &first) != 0) reject_setting(name);
+  if (getaddrinfo(name.c_str(), port, &hints, &first) != 0) return std::nullopt;
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
     const Address address = address_of(entry->ai_addr);
     if (!is_loopback(address) && !is_link_local(address)) return address;
   }
-  return {};
+  return address_of(first->ai_addr);
 }
 
 }  // namespace
@@ -156,7 +157,21 @@ Address resolve_setting(const std::string& setting) {
   for (const Interface& interface : interfaces()) {
     if (interface.name == setting) return interface.address;
   }
-  return resolve_host(setting);
+  const auto address = resolve_host(setting, nullptr);
+  if (!address) reject_setting(setting);
+  return is_loopback(*address) || is_link_local(*address) ? Address{} : *address;
+}
+
+Address resolve_rendezvous(const std::string& setting) {
+  const size_t colon = setting.rfind(':');
+  std::string host = setting.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string port = setting.substr(colon + 1);
+  const auto address = resolve_host(host, port.c_str());
+  if (address && address->port != 0 && std::to_string(address->port) == port) return *address;
+  throw StartError(fmt::format(
+      "HOLDFAST_RENDEZVOUS is {:?}; give rank 0's host and a free port, as in nid001:9000",
+      setting));
 }
 
 }  // namespace holdfast::core

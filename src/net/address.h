@@ -29,6 +29,10 @@ bool is_ipv4(const Address& address);
 bool is_loopback(const Address& address);
 inline bool has_ip(const Address& address) { return address.ip != Address{}.ip; }
 
+inline bool same_host(const Address& a, const Address& b) {
+  return a.ip == b.ip || (is_loopback(a) && is_loopback(b));
+}
+
 std::string host_name();
 
 // This host's addresses: fast fabrics first, container bridges late, loopback last.
@@ -37,5 +41,8 @@ std::vector<Address> host_addresses();
 // What HOLDFAST_ADDRESS names. It has no IP if the choice is left to start-up: for an empty
 // setting, a wildcard, or a host name that resolves only to loopback. Throws StartError.
 Address resolve_setting(const std::string& setting);
+
+// The address in HOLDFAST_RENDEZVOUS. Throws StartError.
+Address resolve_rendezvous(const std::string& setting);
 
 }  // namespace holdfast::core

@@ -8,11 +8,6 @@
 #include "net/socket.h"
 
 namespace holdfast::core {
-namespace {
-
-constexpr Duration kAnswerTimeout = 2s;
-
-}  // namespace
 
 Attendance::Attendance(Opening& opening, Meeting meeting)
     : opening_(opening), meeting_(std::move(meeting)) {

@@ -19,7 +19,8 @@ std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::t
 
 Gathering::Gathering(Opening& opening)
     : opening_(opening),
-      meeting_{.secret = random_secret(), .host = host_name()},
+      meeting_{.secret = opening.arranged ? opening.arranged->secret : random_secret(),
+               .host = host_name()},
       roster_{std::vector<Site>(config_.size), std::vector<Address>(config_.size)},
       processes_(config_.size) {
   const Address& source = opening.station.identity.source;

@@ -27,6 +27,13 @@ bool same(const Signature& a, const Signature& b) {
 Secret random_secret() { return random_bytes<Secret>(); }
 uint64_t random_number() { return random_bytes<uint64_t>(); }
 
+Secret secret_from(std::string_view text) {
+  Secret secret = random_secret();  // This also starts libsodium.
+  crypto_generichash(secret.data(), secret.size(), reinterpret_cast<const uint8_t*>(text.data()),
+                     text.size(), nullptr, 0);
+  return secret;
+}
+
 // Covers the step and all that was said so far, so that no signature serves in another place.
 Signature Handshake::sign(Step step) const {
   constexpr size_t kSigned = offsetof(Greeting, signature);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <limits>
+#include <string_view>
 #include <type_traits>
 
 #include "wire/types.h"
@@ -14,6 +15,7 @@ using Secret = std::array<uint8_t, 32>;
 using Signature = std::array<uint8_t, 32>;
 
 Secret random_secret();
+Secret secret_from(std::string_view text);
 uint64_t random_number();
 
 // A guest's name for itself, and for whichever rank may listen at an address.

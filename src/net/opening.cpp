@@ -9,7 +9,19 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kInterruptInterval = 100ms;
-constexpr Duration kAnswerTimeout = 2s;
+constexpr size_t kMinSecretBytes = 16;
+
+std::optional<Meeting> arranged_by(const RankConfig& config) {
+  if (config.rendezvous.empty()) return std::nullopt;
+  if (config.secret.size() < kMinSecretBytes) {
+    throw StartError(fmt::format(
+        "HOLDFAST_RENDEZVOUS needs a HOLDFAST_SECRET of at least {} characters, new for each job; "
+        "make one with `openssl rand -hex 16`",
+        kMinSecretBytes));
+  }
+  return Meeting{
+      secret_from(config.secret), config.rendezvous, {resolve_rendezvous(config.rendezvous)}};
+}
 
 }  // namespace
 
@@ -44,10 +56,13 @@ ViewPtr view_in(const std::optional<Outcome>& outcome) {
 Opening::Opening(const RankConfig& config, Station& station)
     : config(config),
       station(station),
+      arranged(arranged_by(config)),
       deadline_(after(station.reactor.tick(), config.open_timeout)) {
   station.identity.source = resolve_setting(config.address);
+  PortRange ports = config.ports;
+  if (arranged && config.rank == 0) ports.first = ports.last = arranged->addresses.front().port;
   station.listener.emplace(station.reactor, station.identity,
-                           listen_socket(station.identity.source, config.ports, config.rank));
+                           listen_socket(station.identity.source, ports, config.rank));
   station.listener->on_connection = [this](ConnectionPtr connection) {
     if (connection->purpose() != Purpose::kStart) return;
     callers.push_back(std::make_unique<Channel>(std::move(connection)));

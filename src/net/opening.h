@@ -9,6 +9,9 @@
 
 namespace holdfast::core {
 
+// How long start-up waits for one answer before it reconsiders.
+inline constexpr Duration kAnswerTimeout = 2s;
+
 // Takes turns until `ready()` or `until`, and returns ready(). Throws StartError if interrupted.
 bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
                         const std::function<bool()>& interrupted);
@@ -57,6 +60,7 @@ class Opening {
   const RankConfig& config;
   Station& station;
   const Directory directory{config.dir};
+  const std::optional<Meeting> arranged;  // Given by the settings instead of a file.
   const Member launch_self{{config.rank}, {}};
   const uint64_t process = random_number() | 1;
   std::vector<ChannelPtr> callers;  // Other ranks that have dialed this one to start the job.

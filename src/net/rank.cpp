@@ -5,11 +5,11 @@
 #include <filesystem>
 
 #include "net/address.h"
-#include "net/directory.h"
 #include "net/errands.h"
 #include "net/gateway.h"
 #include "net/links.h"
 #include "net/loop_endpoint.h"
+#include "net/record_keeper.h"
 #include "net/startup.h"
 #include "peer/peer.h"
 #include "wire/block_pool.h"
@@ -22,11 +22,9 @@ constexpr Duration kLastWords = 500ms;
 constexpr Duration kTidyInterval = 1s;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
-  const Address& own = view.state(self).address;
   uint32_t count = 0;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    const Address& address = view.state(rank).address;
-    if (address.ip == own.ip || (is_loopback(address) && is_loopback(own))) ++count;
+    if (same_host(view.state(rank).address, view.state(self).address)) ++count;
   }
   return count;
 }
@@ -61,7 +59,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   Time flush() override {
     const Time due = peer_->flush();
-    if (peer_->view().epoch() != recorded_epoch_) keep_record();
+    keeper_.review(peer_->view());
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
@@ -113,27 +111,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     }
   }
 
-  // The first rank that is up keeps the job's contacts current, for guests and restarts.
-  void keep_record() {
-    const View& view = peer_->view();
-    recorded_epoch_ = view.epoch();
-    Rank keeper;
-    while (keeper < self().rank && !view.is_up(keeper)) keeper = keeper.next();
-    if (keeper != self().rank || !view.is_up(self())) return;
-    errands_.post([directory = Directory(config_.dir), sink = config_.log,
-                   record = record_of(station_.identity.secret, view)] {
-      try {
-        // A rank that wakes from a long pause must not overwrite the record of a later job.
-        const auto old = directory.read_job();
-        if (!old || (old->secret == record.secret && !old->finished && *old != record)) {
-          if (old || !record.finished) directory.write(record);
-        }
-      } catch (const StartError& error) {
-        if (sink) sink(error.what());
-      }
-    });
-  }
-
   RankConfig config_;
   Errands errands_;
   Station station_;
@@ -141,7 +118,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   std::optional<Links> links_;
   Gateway gateway_{*this};
   std::optional<Peer> peer_;
-  Epoch recorded_epoch_;
+  RecordKeeper keeper_{config_, station_.identity, errands_};
   Time next_tidy_;
   bool stopping_ = false;
 };

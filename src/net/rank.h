@@ -44,6 +44,10 @@ struct RankConfig {
   // Where ranks find each other. With `all_gather` it is optional, and serves guests and restarts.
   std::string dir;
   AllGather all_gather;
+  // For nodes that share no file system: the HOST:PORT where rank 0 listens, and a text that only
+  // this job knows. `dir` may then be local to each host.
+  std::string rendezvous;
+  std::string secret;
 
   uint32_t rank = 0;
   uint32_t size = 0;
@@ -58,8 +62,9 @@ struct RankConfig {
   Duration open_timeout = std::chrono::seconds(120);
   std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 
-  // These run on whichever thread drives the rank, and must neither block nor call the rank.
+  // Runs on whichever thread drives the rank, and must neither block nor call the rank.
   std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
+  // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
 };
 

@@ -122,7 +122,7 @@ ViewPtr Startup::gather() {
 }
 
 ViewPtr Startup::attend() {
-  const auto meeting = opening_.directory.read_meeting();
+  const auto meeting = opening_.arranged ? opening_.arranged : opening_.directory.read_meeting();
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
@@ -130,7 +130,7 @@ ViewPtr Startup::attend() {
     attendance_.emplace(opening_, *meeting);
     opening_.station.listener->set_paused(false);
   }
-  if (attendance_ && !attendance_->abandoned()) {
+  if (attendance_ && (opening_.arranged || !attendance_->abandoned())) {
     if (ViewPtr view = attendance_->run()) return view;
   }
   if (!attendance_ || failed) {

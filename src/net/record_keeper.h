@@ -1,0 +1,32 @@
+#pragma once
+
+#include "net/connection.h"
+#include "net/directory.h"
+#include "net/errands.h"
+#include "net/rank.h"
+
+namespace holdfast::core {
+
+// Keeps the job's record current, so that guests and restarts find ranks that still live. The
+// first rank that is up writes it: in the job, or on each host if they share no directory.
+class RecordKeeper {
+ public:
+  RecordKeeper(const RankConfig& config, const Identity& identity, Errands& errands)
+      : config_(config), identity_(identity), errands_(errands) {}
+
+  void review(const View& view) {
+    if (view.epoch() != reviewed_) take_new(view);
+  }
+
+ private:
+  void take_new(const View& view);
+  [[nodiscard]] bool is_keeper(const View& view) const;
+
+  const RankConfig& config_;
+  const Identity& identity_;
+  Errands& errands_;
+  std::optional<Epoch> reviewed_;
+  JobRecord written_;
+};
+
+}  // namespace holdfast::core
