@@ -1,6 +1,6 @@
 # A .mod file serves only the compiler that made it, so the sources are installed as well.
 add_library(holdfast_fortran STATIC
-  holdfast_raw.f90 holdfast_handles.f90 holdfast.f90 holdfast_bytes.c)
+  holdfast_raw.f90 holdfast_handles.f90 holdfast.F90 holdfast_bytes.c)
 add_library(Holdfast::fortran ALIAS holdfast_fortran)
 set_target_properties(holdfast_fortran PROPERTIES
   EXPORT_NAME fortran Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
@@ -15,4 +15,4 @@ target_compile_options(holdfast_fortran PRIVATE
 install(TARGETS holdfast_fortran EXPORT Holdfast)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ ./
   DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/holdfast/fortran
-  FILES_MATCHING PATTERN *.mod PATTERN *.f90 PATTERN *.c)
+  FILES_MATCHING PATTERN *.mod PATTERN *.[fF]90 PATTERN *.inc PATTERN *.c)

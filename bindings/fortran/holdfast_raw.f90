@@ -210,6 +210,28 @@ contains
     if (trimmed%size > 0) trimmed%data = c_loc(text)
   end function
 
+  type(raw_bytes) function scalar_bytes(object)
+    class(*), intent(in), target :: object
+    select type (object)
+    type is (character(*))
+      scalar_bytes = bytes_of(object)
+    class default
+      scalar_bytes = raw_bytes(address_of(object), storage_size(object, c_size_t)/8)
+    end select
+  end function
+
+  type(c_ptr) function address_of(object)
+    type(*), intent(in), target :: object
+    address_of = c_loc(object)
+  end function
+
+  ! For a scalar, memory that every call refuses.
+  type(raw_bytes) function array_bytes(object)
+    type(*), intent(in), target :: object(..)
+    array_bytes = bytes_of(object)
+    if (rank(object) == 0) array_bytes = raw_bytes(c_null_ptr, 1)
+  end function
+
   ! The index-th of `count` equal parts. If they cannot be equal, memory that every call refuses.
   type(raw_bytes) function part_of(whole, index, count) result(part)
     type(raw_bytes), intent(in) :: whole

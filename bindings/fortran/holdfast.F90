@@ -37,13 +37,37 @@ module holdfast
   contains
     procedure :: open => holdfast_open, attach => holdfast_attach, close => holdfast_close, &
       leave => holdfast_leave, down_ranks => holdfast_down_ranks, get => holdfast_get, &
-      get_into => holdfast_get_into, put => holdfast_put, put_if => holdfast_put_if, &
       erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
       wait => holdfast_wait, settle => holdfast_settle, get_many => holdfast_get_many, &
       put_many => holdfast_put_many, start_get_many => holdfast_start_get_many, &
       start_put_many => holdfast_start_put_many, scan => holdfast_scan, &
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
+    procedure, private :: put0, put1, put2, put3, &
+      put4, put5, put6, put7
+    generic :: put => put0, put1, put2, put3, &
+      put4, put5, put6, put7
+    procedure, private :: put_if0, put_if1, put_if2, put_if3, &
+      put_if4, put_if5, put_if6, put_if7
+    generic :: put_if => put_if0, put_if1, put_if2, put_if3, &
+      put_if4, put_if5, put_if6, put_if7
+    procedure, private :: get_into0, get_into1, get_into2, get_into3, &
+      get_into4, get_into5, get_into6, get_into7
+    generic :: get_into => get_into0, get_into1, get_into2, get_into3, &
+      get_into4, get_into5, get_into6, get_into7
   end type
+
+  interface holdfast_put
+    module procedure put0, put1, put2, put3, &
+      put4, put5, put6, put7
+  end interface
+  interface holdfast_put_if
+    module procedure put_if0, put_if1, put_if2, put_if3, &
+      put_if4, put_if5, put_if6, put_if7
+  end interface
+  interface holdfast_get_into
+    module procedure get_into0, get_into1, get_into2, get_into3, &
+      get_into4, get_into5, get_into6, get_into7
+  end interface
 
 contains
 
@@ -114,30 +138,50 @@ contains
     call adopt(raw_run(store%raw, raw_call(op_get, trimmed(key))), outcome)
   end function
 
-  ! Sets the first outcome%size bytes of `buffer`, and leaves the rest.
-  type(holdfast_result) function holdfast_get_into(store, key, buffer) result(outcome)
-    class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: key
-    type(*), intent(inout), contiguous, target :: buffer(..)
-    call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=bytes_of(buffer))), &
-               outcome)
-  end function
-
-  type(holdfast_result) function holdfast_put(store, key, value) result(outcome)
-    class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: key
-    type(*), intent(in), contiguous, target :: value(..)
-    call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), bytes_of(value))), outcome)
-  end function
-
-  type(holdfast_result) function holdfast_put_if(store, key, value, version) result(outcome)
-    class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: key
-    type(*), intent(in), contiguous, target :: value(..)
-    integer(c_int64_t), intent(in) :: version
-    call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), bytes_of(value), &
-                                           version=version)), outcome)
-  end function
+  ! One assumed-rank argument would do, but gfortran 12 then loses the length of a string.
+#define BYTES scalar_bytes
+#define ANY_VALUE class(*)
+#define PUT put0
+#define PUT_IF put_if0
+#define GET_INTO get_into0
+#include "holdfast_values.inc"
+#undef BYTES
+#define BYTES bytes_of
+#define ANY_VALUE type(*), contiguous, dimension(:)
+#define PUT put1
+#define PUT_IF put_if1
+#define GET_INTO get_into1
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:)
+#define PUT put2
+#define PUT_IF put_if2
+#define GET_INTO get_into2
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:,:)
+#define PUT put3
+#define PUT_IF put_if3
+#define GET_INTO get_into3
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:)
+#define PUT put4
+#define PUT_IF put_if4
+#define GET_INTO get_into4
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:)
+#define PUT put5
+#define PUT_IF put_if5
+#define GET_INTO get_into5
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:,:)
+#define PUT put6
+#define PUT_IF put_if6
+#define GET_INTO get_into6
+#include "holdfast_values.inc"
+#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:,:,:)
+#define PUT put7
+#define PUT_IF put_if7
+#define GET_INTO get_into7
+#include "holdfast_values.inc"
 
   type(holdfast_result) function holdfast_erase(store, key) result(outcome)
     class(holdfast_store), intent(in) :: store
@@ -185,7 +229,7 @@ contains
     type(*), intent(inout), contiguous, target, optional :: into(..)
     type(holdfast_result), allocatable :: outcomes(:)
     if (present(into)) then
-      call run_all(store, calls_on(op_get_into, keys, bytes_of(into)), outcomes)
+      call run_all(store, calls_on(op_get_into, keys, array_bytes(into)), outcomes)
     else
       call run_all(store, calls_on(op_get, keys, raw_bytes()), outcomes)
     end if
@@ -197,7 +241,7 @@ contains
     character(*), intent(in), target :: keys(:)
     type(*), intent(in), contiguous, target :: values(..)
     type(holdfast_result), allocatable :: outcomes(:)
-    call run_all(store, calls_on(op_put, keys, bytes_of(values)), outcomes)
+    call run_all(store, calls_on(op_put, keys, array_bytes(values)), outcomes)
   end function
 
   ! The non-blocking forms. Take the results with task%results, then free the task.
@@ -213,7 +257,7 @@ contains
     character(*), intent(in), target :: keys(:)
     type(*), intent(in), contiguous, target :: values(..)
     type(holdfast_task), intent(out) :: task
-    call start_all(store, calls_on(op_put, keys, bytes_of(values)), task, outcome)
+    call start_all(store, calls_on(op_put, keys, array_bytes(values)), task, outcome)
   end function
 
   type(holdfast_result) function holdfast_scan(store, prefix, cursor) result(outcome)

@@ -1,0 +1,31 @@
+! The calls that take a value, for one rank of value. holdfast.F90 includes this once for each.
+
+  type(holdfast_result) function PUT(store, key, value) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    ANY_VALUE, intent(in), target :: value
+    call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), BYTES(value))), outcome)
+  end function
+
+  type(holdfast_result) function PUT_IF(store, key, value, version) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    ANY_VALUE, intent(in), target :: value
+    integer(c_int64_t), intent(in) :: version
+    call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), BYTES(value), &
+                                           version=version)), outcome)
+  end function
+
+  ! Sets the first outcome%size bytes of `buffer`, and leaves the rest.
+  type(holdfast_result) function GET_INTO(store, key, buffer) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    ANY_VALUE, intent(inout), target :: buffer
+    call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=BYTES(buffer))), &
+               outcome)
+  end function
+
+#undef ANY_VALUE
+#undef PUT
+#undef PUT_IF
+#undef GET_INTO
