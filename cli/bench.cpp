@@ -1,0 +1,52 @@
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/command.h"
+#include "harness/bench_store.h"
+
+namespace holdfast::cli {
+namespace {
+
+struct Arguments {
+  bench::Plan plan;
+  uint32_t ranks_per_node = 1;
+  uint32_t copies = 0;
+  uint32_t links = 0;
+};
+
+int launch(const Arguments& arguments) {
+  if (arguments.plan.clients % arguments.ranks_per_node != 0) {
+    throw std::invalid_argument("--ranks must be a multiple of --ranks-per-node");
+  }
+  const uint32_t nodes = arguments.plan.clients / arguments.ranks_per_node;
+  harness::JobOptions options{.shape = {.nodes = nodes,
+                                        .ranks_per_node = arguments.ranks_per_node,
+                                        .nodes_per_domain = std::max(nodes / 8, 1U)}};
+  if (arguments.copies != 0) {
+    options.environment["HOLDFAST_COPIES"] = std::to_string(arguments.copies);
+  }
+  if (arguments.links != 0) options.environment["HOLDFAST_LINKS"] = std::to_string(arguments.links);
+  return bench::launch_clients(std::move(options));
+}
+
+Action declare(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  arguments->plan.declare(app);
+  app.add_option("--ranks-per-node", arguments->ranks_per_node, "Ranks that count as one node")
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--copies", arguments->copies, "Default: as HOLDFAST_COPIES")
+      ->check(CLI::Range(3, 8))
+      ->default_str("");
+  app.add_option("--links", arguments->links, "Default: as HOLDFAST_LINKS")
+      ->check(CLI::PositiveNumber)
+      ->default_str("");
+  return [arguments] {
+    return arguments->plan.in_job ? bench::run_rank(arguments->plan) : launch(*arguments);
+  };
+}
+
+const Command kBench("bench", "Run a job under load, check every answer and report its speed",
+                     declare);
+
+}  // namespace
+}  // namespace holdfast::cli
