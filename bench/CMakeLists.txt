@@ -1,0 +1,11 @@
+# What compare.py runs beside `holdfast bench`.
+add_executable(bench_valkey valkey_main.cpp valkey_target.cpp valkey_connection.cpp)
+add_executable(bench_tcp tcp_streams.cpp)
+target_link_libraries(bench_valkey PRIVATE holdfast_tools)
+target_link_libraries(bench_tcp PRIVATE holdfast_tools)
+
+find_package(benchmark QUIET)
+if(benchmark_FOUND)
+  add_executable(table_bench table_bench.cpp)
+  target_link_libraries(table_bench PRIVATE holdfast_core benchmark::benchmark)
+endif()

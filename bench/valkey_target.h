@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "harness/bench_target.h"
+
+namespace holdfast::bench {
+
+struct ValkeyOptions {
+  // The primaries' loopback ports. Of n, number i serves the slots s with s * n / 16384 == i.
+  std::vector<uint16_t> ports;
+  // A put is answered once this many replicas have it.
+  uint32_t replicas = 2;
+  // WAIT holds up its connection. This gives gets their own, at the price of smaller batches.
+  bool split = false;
+};
+
+// A Valkey or Redis cluster client that pipelines: the calls queued for a shard go out in one
+// write, its gets first, and its puts share one WAIT. Large values are never copied.
+std::unique_ptr<Target> connect_valkey(const ValkeyOptions& options);
+
+}  // namespace holdfast::bench
