@@ -1,0 +1,172 @@
+// get, put, scan and snapshot: the public API, as a guest.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cli/command.h"
+#include "cli/guest.h"
+#include "harness/files.h"
+#include "harness/shown.h"
+#include "holdfast/store.h"
+
+namespace holdfast::cli {
+namespace {
+
+using harness::checked;
+using harness::shown;
+
+// For the answers that scripts branch on. Any other failure exits with 1.
+constexpr int kExitNotFound = 2;
+constexpr int kExitConflict = 3;
+constexpr int kExitUnknown = 4;
+
+struct Arguments {
+  GuestOptions guest;
+  KeyArgument key;
+  std::optional<std::string> value;
+  std::optional<uint64_t> if_version;
+  std::string path;
+
+  [[nodiscard]] Store attach() const { return Store::attach({.dir = guest.dir}).value(); }
+};
+
+// Prints what became of a call on one key, and returns the exit code.
+int report(const Arguments& arguments, const Result& result, Json more = Json::object()) {
+  const int code = result.status() == Status::kNotFound   ? kExitNotFound
+                   : result.status() == Status::kConflict ? kExitConflict
+                   : result.status() == Status::kUnknown  ? kExitUnknown
+                                                          : (result.check(), 0);
+  if (arguments.guest.json) {
+    Json object{{"status", to_string(result.status())}, {"version", result.version()}};
+    set_bytes(object, "key", arguments.key.bytes());
+    object.update(more);
+    print_json(object);
+  } else if (code == kExitConflict) {
+    fmt::print(stderr, "holdfast: nothing changed, as {} is at version {}\n",
+               shown(arguments.key.bytes()), result.version());
+  } else if (code != 0) {
+    fmt::print(stderr, "holdfast: {}: {}\n", shown(arguments.key.bytes()),
+               code == kExitNotFound ? "no such key"
+                                     : "the put may have happened; get the key to find out");
+  }
+  return code;
+}
+
+int get(const Arguments& arguments) {
+  const Result item = arguments.attach().get(arguments.key.bytes());
+  Json more = Json::object();
+  if (item && arguments.guest.json) {
+    set_bytes(more, "value", item.value());
+  } else if (item && isatty(STDOUT_FILENO) != 0) {
+    fmt::print("{}\n", shown(item.value()));
+  } else if (item) {
+    fmt::print("{}", item.value());
+  }
+  return report(arguments, item, std::move(more));
+}
+
+// Stops just past the limit, so that an endless input is refused like any other that is too large.
+std::string read_standard_input() {
+  std::string bytes;
+  std::array<char, 1 << 16> chunk;
+  while (bytes.size() <= HOLDFAST_MAX_VALUE_SIZE) {
+    const ssize_t count = read(STDIN_FILENO, chunk.data(), chunk.size());
+    if (checked(count, "cannot read the value") == 0) break;
+    bytes.append(chunk.data(), static_cast<size_t>(count));
+  }
+  return bytes;
+}
+
+int put(const Arguments& arguments) {
+  const std::string value = arguments.value ? *arguments.value : read_standard_input();
+  const std::string key = arguments.key.bytes();
+  Store store = arguments.attach();
+  Result result = arguments.if_version ? store.put_if(key, value, *arguments.if_version)
+                                       : store.put(key, value);
+  for (int tries = 0; result.status() == Status::kUnknown && tries < 15; ++tries) {
+    result = store.settle(result.ticket());
+  }
+  if (result && !arguments.guest.json) fmt::print("version {}\n", result.version());
+  return report(arguments, result);
+}
+
+int scan(const Arguments& arguments) {
+  Store store = arguments.attach();
+  Cursor cursor = store.scan(arguments.key.bytes()).value();
+  while (true) {
+    auto page = cursor.next();
+    if (page.status() == Status::kNotFound) return 0;
+    for (const holdfast_entry& entry : page.value()) {
+      const std::string_view key(entry.key, entry.key_size);
+      if (arguments.guest.json) {
+        Json object{{"version", entry.version}};
+        set_bytes(object, "key", key);
+        print_json(object);
+      } else {
+        fmt::print("{}\n", shown(key));
+      }
+    }
+  }
+}
+
+int snapshot(const Arguments& arguments) {
+  // The ranks write it, and they have other working directories.
+  const std::string path = std::filesystem::absolute(arguments.path);
+  const auto start = std::chrono::steady_clock::now();
+  Store store = arguments.attach();
+  store.snapshot(path)->wait().check();
+  const double seconds = Seconds(std::chrono::steady_clock::now() - start).count();
+  if (arguments.guest.json) {
+    Json object{{"seconds", seconds}};
+    set_bytes(object, "path", path);
+    print_json(object);
+  } else {
+    fmt::print("saved {} in {:.1f} s; load it with HOLDFAST_RESTORE\n", shown(path), seconds);
+  }
+  return 0;
+}
+
+template <int (*run)(const Arguments&), class Declare>
+Action command(CLI::App& app, Declare declare) {
+  auto arguments = std::make_shared<Arguments>();
+  declare(*arguments);
+  arguments->guest.declare(app);
+  return [arguments] {
+    const int code = run(*arguments);
+    checked(std::fflush(stdout), "cannot write the output");
+    return code;
+  };
+}
+
+const Command kGet("get", "Write a key's value to standard output", [](CLI::App& app) {
+  return command<get>(app, [&](Arguments& given) { given.key.declare(app, "key", "The key"); });
+});
+
+const Command kPut("put", "Store a value in a running job", [](CLI::App& app) {
+  return command<put>(app, [&](Arguments& given) {
+    given.key.declare(app, "key", "The key");
+    app.add_option_function<std::string>(
+        "value", [&given](const std::string& value) { given.value = value; },
+        "The value; if there is none, standard input");
+    app.add_option("--if-version", given.if_version, "Only at this version; 0 means if absent")
+        ->check(CLI::NonNegativeNumber);
+  });
+});
+
+const Command kScan("scan", "List the keys that start with a prefix", [](CLI::App& app) {
+  return command<scan>(
+      app, [&](Arguments& given) { given.key.declare(app, "prefix", "By default, all keys"); });
+});
+
+const Command kSnapshot("snapshot", "Save a running job's data", [](CLI::App& app) {
+  return command<snapshot>(app, [&](Arguments& given) {
+    app.add_option("path", given.path, "A new directory that all ranks can write")->required();
+  });
+});
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,56 @@
+#include "cli/guest.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "client/failure.h"
+#include "client/translate.h"
+
+namespace holdfast::cli {
+
+void GuestOptions::declare(CLI::App& app) {
+  app.add_option("--dir", dir, "The job's directory")->envname("HOLDFAST_DIR")->required();
+  app.add_flag("--json", json, "Report as JSON");
+}
+
+void KeyArgument::declare(CLI::App& app, const char* name, const char* help) {
+  app.add_option(name, text, help)->required(std::string_view(name) == "key");
+  app.add_flag("--base64", base64, fmt::format("The {} is given in base64", name));
+}
+
+std::string KeyArgument::bytes() const {
+  std::string bytes = text;
+  if (base64 && !absl::Base64Unescape(text, &bytes)) {
+    throw std::invalid_argument(core::in_quotes(text) + " is not base64");
+  }
+  return bytes;
+}
+
+core::Value ask(core::Endpoint& job, core::Call call) {
+  core::Outcome outcome = job.run(std::move(call));
+  if (outcome.status != core::Status::kOk) throw core::Failure(core::translate(outcome.status));
+  return std::move(outcome.value);
+}
+
+core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last) {
+  return core::View::from_image(ask_for<core::ViewImage>(job, {.op = core::Op::kView}),
+                                last ? last->shared_layout() : nullptr);
+}
+
+void set_bytes(Json& object, const std::string& name, std::string_view bytes) {
+  Json text = bytes;
+  try {
+    text.dump();
+    object[name] = std::move(text);
+  } catch (const Json::type_error&) {
+    object[name + "_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
+  }
+}
+
+void print_json(const Json& object) {
+  fmt::print("{}\n", object.dump(-1, ' ', true, Json::error_handler_t::replace));
+}
+
+}  // namespace holdfast::cli

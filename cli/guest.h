@@ -1,0 +1,55 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "membership/view.h"
+#include "net/endpoint.h"
+#include "wire/codec.h"
+
+namespace CLI {
+class App;
+}
+
+// What the commands that attach to a running job share.
+namespace holdfast::cli {
+
+using Json = nlohmann::ordered_json;
+
+struct GuestOptions {
+  std::string dir;
+  bool json = false;
+
+  // Adds --dir, which defaults to HOLDFAST_DIR, and --json.
+  void declare(CLI::App& app);
+};
+
+// A key on the command line, which cannot carry every byte as it is.
+struct KeyArgument {
+  std::string text;
+  bool base64 = false;
+
+  void declare(CLI::App& app, const char* name, const char* help);
+  [[nodiscard]] std::string bytes() const;
+};
+
+// The value of the call's outcome. Throws unless it is OK.
+core::Value ask(core::Endpoint& job, core::Call call);
+
+template <class Answer>
+Answer ask_for(core::Endpoint& job, core::Call call) {
+  auto answer = core::decode_value<Answer>(ask(job, std::move(call)));
+  if (!answer) throw std::runtime_error("the job's answer is malformed; use its own holdfast");
+  return std::move(*answer);
+}
+
+// Pass the last view, if any, to save working out the layout again.
+core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last = nullptr);
+
+// Sets `name` if `bytes` are UTF-8, else `name`_base64.
+void set_bytes(Json& object, const std::string& name, std::string_view bytes);
+// One line of ASCII.
+void print_json(const Json& object);
+
+}  // namespace holdfast::cli

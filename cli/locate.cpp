@@ -1,0 +1,85 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/guest.h"
+#include "harness/shown.h"
+#include "net/rank.h"
+
+namespace holdfast::cli {
+namespace {
+
+using harness::shown;
+
+struct Arguments {
+  GuestOptions guest;
+  KeyArgument key;
+  std::optional<uint32_t> from;
+};
+
+std::vector<uint32_t> numbers_of(const std::vector<core::Rank>& ranks) {
+  std::vector<uint32_t> numbers;
+  for (const core::Rank rank : ranks) numbers.push_back(rank.value);
+  return numbers;
+}
+
+Json describe(const core::Location& location, const core::View& view) {
+  const core::Layout& layout = view.layout();
+  const auto id_of = [&](auto what) { return fmt::format("{:016x}", layout.id_of(what).value); };
+  Json holders = Json::array();
+  for (const core::Member holder : location.holders) {
+    holders.push_back({{"rank", holder.rank.value},
+                       {"id", id_of(holder.rank)},
+                       {"node", layout.name_of(layout.node_of(holder.rank))},
+                       {"domain", layout.name_of(layout.domain_of(holder.rank))},
+                       {"state", view.primary(location.range) == holder ? "primary"
+                                 : view.is_up(holder)                   ? "up"
+                                                                        : "down"}});
+  }
+  return {{"range", location.range.value},           {"id", id_of(location.range)},
+          {"generation", location.generation.value}, {"holders", holders},
+          {"route", numbers_of(location.route)},     {"closest", numbers_of(location.closest)}};
+}
+
+void print_text(std::string_view key, const Json& place) {
+  const auto text = [](const Json& field) { return shown(field.get<std::string>()); };
+  fmt::print("{} belongs to range {} (ID {}), generation {}\n\n", shown(key), place["range"].dump(),
+             text(place["id"]), place["generation"].dump());
+  constexpr std::string_view kRow = "{:>6}  {:<16}  {:<16}  {:<16}  {}\n";
+  fmt::print(kRow, "holder", "ID", "node", "domain", "state");
+  for (const Json& holder : place["holders"]) {
+    fmt::print(kRow, holder["rank"].dump(), text(holder["id"]), text(holder["node"]),
+               text(holder["domain"]), text(holder["state"]));
+  }
+  fmt::print("\nroute    {}\nclosest  {}\n",
+             fmt::join(place["route"].get<std::vector<uint32_t>>(), " -> "),
+             fmt::join(place["closest"].get<std::vector<uint32_t>>(), ", "));
+}
+
+int locate(const Arguments& arguments) {
+  const std::string key = arguments.key.bytes();
+  if (key.empty() || key.size() > core::kMaxKeyBytes) {
+    throw std::invalid_argument(fmt::format("a key has 1 to {} bytes", core::kMaxKeyBytes));
+  }
+  core::GuestConfig config{.dir = arguments.guest.dir};
+  if (arguments.from) config.through = core::Rank{*arguments.from};
+  const auto job = core::attach(config);
+  const auto location = ask_for<core::Location>(*job, {.op = core::Op::kLocate, .key = key});
+  Json place = describe(location, *fetch_view(*job));
+  set_bytes(place, "key", key);
+  arguments.guest.json ? print_json(place) : print_text(key, place);
+  return 0;
+}
+
+const Command kLocate("locate", "Show a key's holders and its route", [](CLI::App& app) -> Action {
+  auto arguments = std::make_shared<Arguments>();
+  arguments->key.declare(app, "key", "The key, which need not exist");
+  app.add_option("--from", arguments->from, "The rank that the route starts at");
+  arguments->guest.declare(app);
+  return [arguments] { return locate(*arguments); };
+});
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,68 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/guest.h"
+#include "harness/health.h"
+#include "net/rank.h"
+
+namespace holdfast::cli {
+namespace {
+
+constexpr int kExitKeysUnusable = 2;
+
+struct Arguments {
+  GuestOptions guest;
+  bool watch = false;
+  bool prometheus = false;
+  double interval_seconds = 1;
+};
+
+void print(const Arguments& arguments, const harness::Health& health) {
+  if (arguments.guest.json) {
+    print_json(health);
+  } else if (arguments.prometheus) {
+    fmt::print("{}", harness::health_metrics(health));
+  } else {
+    const char* before = !arguments.watch ? "" : isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "\n";
+    fmt::print("{}{}", before, harness::health_text(health));
+  }
+  std::fflush(stdout);
+}
+
+int status(const Arguments& arguments) {
+  const auto job = core::attach(arguments.guest.dir);
+  harness::Reading earlier = harness::read_job(*job, fetch_view(*job));
+  while (true) {
+    std::this_thread::sleep_until(earlier.time +
+                                  std::chrono::duration<double>(arguments.interval_seconds));
+    harness::Reading now = harness::read_job(*job, fetch_view(*job, earlier.view));
+    const harness::Health health = harness::assess(earlier, now);
+    print(arguments, health);
+    if (!arguments.watch || now.view->closing()) {
+      return health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;
+    }
+    earlier = std::move(now);
+  }
+}
+
+const Command kStatus(
+    "status", "Say whether a job's data is safe now", [](CLI::App& app) -> Action {
+      auto arguments = std::make_shared<Arguments>();
+      arguments->guest.declare(app);
+      app.add_flag("--prometheus", arguments->prometheus, "Report in Prometheus's text format")
+          ->excludes("--json");
+      app.add_flag("--watch", arguments->watch, "Report after every interval, until the job ends");
+      app.add_option("--interval", arguments->interval_seconds,
+                     "Seconds over which rates are measured")
+          ->check(CLI::Range(0.05, 86400.0))
+          ->capture_default_str();
+      return [arguments] { return status(*arguments); };
+    });
+
+}  // namespace
+}  // namespace holdfast::cli
