@@ -1,0 +1,210 @@
+#include "cli/demo_job.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/demo_rank.h"
+#include "cli/guest.h"
+#include "client/failure.h"
+#include "harness/health.h"
+#include "harness/interrupts.h"
+#include "net/rank.h"
+
+namespace holdfast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using tidewater::Event;
+
+harness::JobOptions job_options(const DemoPlan& plan) {
+  return {.shape = plan.shape,
+          .command = {std::filesystem::read_symlink("/proc/self/exe"), "demo", "--in-job",
+                      std::to_string(plan.ensemble.members), std::to_string(plan.ensemble.steps),
+                      std::to_string(std::lround(plan.step_time / 1ms))},
+          // So few links that requests are forwarded, as they are in a large job.
+          .environment = {{"HOLDFAST_LINKS", "8"}, {"HOLDFAST_LOG", "off"}}};
+}
+
+class DemoJob {
+ public:
+  explicit DemoJob(const DemoPlan& plan)
+      : plan_(plan),
+        job_(job_options(plan)),
+        events_(job_.directory()),
+        guest_(core::attach({.dir = job_.directory(), .through = core::Rank{0}, .timeout = 60s})),
+        earlier_(harness::read_job(*guest_, fetch_view(*guest_))) {}
+
+  DemoResult run() {
+    measure_routes();
+    start_ = Clock::now();
+    for (auto next_report = start_ + 3s; step_ < plan_.ensemble.steps || faults_remain();) {
+      supervise();
+      for (size_t index = 0; index < plan_.faults.size(); ++index) advance_fault(index);
+      follow();
+      if (plan_.narrate && Clock::now() >= next_report) {
+        report_progress();
+        next_report += 3s;
+      }
+    }
+    audit();
+    return std::move(result_);
+  }
+
+ private:
+  template <class... Arguments>
+  void say(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (!plan_.narrate) return;
+    fmt::print("{:5.1f} s  {}\n", Seconds(Clock::now() - start_).count(),
+               fmt::format(format, std::forward<Arguments>(arguments)...));
+    std::fflush(stdout);
+  }
+
+  void measure_routes() {
+    for (int key = 0; key < 64; ++key) {
+      const auto location =
+          ask_for<core::Location>(*guest_, {.op = core::Op::kLocate, .key = std::to_string(key)});
+      result_.longest_route_hops =
+          std::max(result_.longest_route_hops + 1, location.route.size()) - 1;
+    }
+    // From here on, rank 0 may die.
+    guest_ = core::attach(job_.directory());
+  }
+
+  void supervise() {
+    if (interrupts_.take() != 0) throw std::runtime_error("interrupted");
+    for (const harness::Exit& exit : job_.reap(50ms)) {
+      if (doomed_.contains(exit.rank) || (over_ && exit.code == 0 && exit.signal == 0)) continue;
+      throw std::runtime_error(fmt::format("rank {} ended by itself, with code {} and signal {}",
+                                           exit.rank.value, exit.code, exit.signal));
+    }
+    if (Clock::now() > last_progress_ + 60s) {
+      throw std::runtime_error(fmt::format("the job has been stuck at step {} for 60 s", step_));
+    }
+  }
+
+  [[nodiscard]] bool is_pending(size_t index) const {
+    return !incidents_.contains(index) ||
+           (plan_.faults[index].length > 0s && incidents_.at(index).end == core::kNever);
+  }
+
+  [[nodiscard]] bool faults_remain() const {
+    for (size_t index = 0; index < plan_.faults.size(); ++index) {
+      if (is_pending(index)) return true;
+    }
+    return false;
+  }
+
+  void advance_fault(size_t index) {
+    const DemoFault& fault = plan_.faults[index];
+    if (!is_pending(index)) return;
+    if (!incidents_.contains(index) && Clock::now() >= start_ + fault.at) {
+      const std::vector<core::Rank> victims = plan_.shape.ranks_of(fault.nodes);
+      incidents_[index] = {fault.story, victims, true, harness::wall_time()};
+      if (fault.length == 0s) doomed_.insert(victims.begin(), victims.end());
+      job_.apply(fault.kind, fault.nodes);
+      say("** {}", fault.story);
+    } else if (incidents_.contains(index) &&
+               harness::wall_time() >= incidents_[index].begin + fault.length) {
+      job_.undo(fault.kind, fault.nodes);
+      incidents_[index].end = harness::wall_time();
+      say("** the paused node wakes");
+    }
+  }
+
+  void follow() {
+    std::map<Event::Kind, std::vector<int>> members;
+    for (const Event& event : events_.read()) {
+      members[event.kind].push_back(event.task.member);
+      if (event.kind == Event::Kind::kFinished) finishers_[event.task].push_back(event.rank);
+    }
+    if (const auto& taken = members[Event::Kind::kTookOver]; !taken.empty()) {
+      result_.taken_over += static_cast<int>(taken.size());
+      say("   members taken over from their last block: {}", fmt::join(taken, ", "));
+    }
+    if (const auto& fenced = members[Event::Kind::kFenced]; !fenced.empty()) {
+      result_.fenced += static_cast<int>(fenced.size());
+      say("   late work refused by the ledger, on members: {}", fmt::join(fenced, ", "));
+    }
+    // A rank can die between finishing a task and reporting it, so only the store knows the end.
+    int step = finishers_.empty() ? 0 : finishers_.rbegin()->first.step;
+    if (step + 1 == plan_.ensemble.steps) {
+      const core::Outcome item = guest_->run({.op = core::Op::kGet, .key = tidewater::kStepKey});
+      if (item.status == core::Status::kOk) step = std::stoi(std::string(item.value.bytes()));
+    }
+    if (step > step_) {
+      step_ = step;
+      last_progress_ = Clock::now();
+    }
+  }
+
+  void report_progress() try {
+    harness::Reading now = harness::read_job(*guest_, fetch_view(*guest_, earlier_.view));
+    const harness::Health health = harness::assess(earlier_, now);
+    earlier_ = std::move(now);
+    say("step {:2} of {}   ranks up {:2}   fewest copies {}   {}", step_, plan_.ensemble.steps,
+        health["ranks"]["up"].get<int>(), health["ranges"]["fewest_copies"].get<int>(),
+        health["verdict"].get<std::string>());
+  } catch (const core::Failure&) {
+    say("step {:2} of {}", step_, plan_.ensemble.steps);
+  }
+
+  void audit() {
+    follow();
+    Store store = Store::attach({.dir = job_.directory()}).value();
+    Recorder recorder(store, job_.directory(), true);
+    const tidewater::PatientStore calls(std::ref(recorder));
+    for (int member = 0; member < plan_.ensemble.members; ++member) {
+      for (int step = 0; step < plan_.ensemble.steps; ++step) {
+        const tidewater::Entry entry = tidewater::Ledger(calls).read({step, member});
+        const std::vector<int>& reported = finishers_[{step, member}];
+        const bool once = reported.empty() ? doomed_.contains({static_cast<uint32_t>(entry.rank)})
+                                           : reported == std::vector{entry.rank};
+        result_.finished_once += entry.done && once ? 1 : 0;
+      }
+      const auto state = tidewater::load_state(calls, member, plan_.ensemble.steps);
+      if (!state) throw std::runtime_error(fmt::format("member {} has no final block", member));
+      result_.final_states.emplace_back(state->block().begin(), state->block().end());
+    }
+    const harness::History before_audit = load_history();
+    for (const std::string& key : before_audit.keys()) (void)calls.run(Call::get(key));
+    result_.verdict = harness::check(load_history());
+
+    // The job may close before the guest hears back, so the ranks' exits are the only answer.
+    over_ = true;
+    (void)store.put(kDemoOverKey, "");
+    for (const core::Rank rank : doomed_) job_.signal(rank, SIGKILL);
+    while (job_.running() > 0) supervise();
+  }
+
+  [[nodiscard]] harness::History load_history() const {
+    harness::History history;
+    harness::load(job_.directory(), history);
+    for (const auto& [index, incident] : incidents_) history.incidents.push_back(incident);
+    return history;
+  }
+
+  const DemoPlan& plan_;
+  harness::Interrupts interrupts_;
+  harness::Job job_;
+  EventLog events_;
+  std::unique_ptr<core::Endpoint> guest_;
+  harness::Reading earlier_;
+
+  Clock::time_point start_;
+  Clock::time_point last_progress_ = Clock::now();
+  int step_ = 0;
+  bool over_ = false;
+  std::map<size_t, harness::Incident> incidents_;  // By the fault's place in the plan.
+  std::set<core::Rank> doomed_;
+  std::map<tidewater::Task, std::vector<int>> finishers_;
+  DemoResult result_;
+};
+
+}  // namespace
+
+DemoResult run_demo_job(const DemoPlan& plan) { return DemoJob(plan).run(); }
+
+}  // namespace holdfast::cli
