@@ -9,6 +9,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kInterruptInterval = 100ms;
+constexpr Duration kProbeTimeout = 500ms;
 constexpr size_t kMinSecretBytes = 16;
 
 std::optional<Meeting> arranged_by(const RankConfig& config) {
@@ -88,12 +89,12 @@ std::string Opening::timeout_text() const {
 void Opening::time_out() const { throw StartError(timeout_text()); }
 
 ChannelPtr Opening::connect(const Secret& secret, Purpose purpose, Member to,
-                            const Address& address) {
+                            const Address& address, Duration longest) {
   station.reactor.tick();
   const Identity identity{secret, launch_self, station.identity.source};
   auto channel =
       std::make_unique<Channel>(Connection::dial(station.reactor, identity, purpose, to, address));
-  wait([&] { return channel->is_open() || channel->ended(); }, kAnswerTimeout);
+  wait([&] { return channel->is_open() || channel->ended(); }, longest);
   return channel;
 }
 
@@ -104,7 +105,7 @@ Opening::Presence Opening::probe(const Secret& secret, Member who, const Address
     const std::vector<Address> own = has_ip(source) ? std::vector{source} : host_addresses();
     if (std::ranges::count(own, address.ip, &Address::ip) > 0) return Presence::kGone;
   }
-  const ChannelPtr channel = connect(secret, Purpose::kProbe, who, address);
+  const ChannelPtr channel = connect(secret, Purpose::kProbe, who, address, kProbeTimeout);
   if (channel->is_open()) return Presence::kAlive;
   return channel->refused() ? Presence::kGone : Presence::kSilent;
 }

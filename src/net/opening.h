@@ -45,7 +45,8 @@ class Opening {
   [[nodiscard]] std::string timeout_text() const;
 
   // Returns once the channel is open, has ended, or has taken too long.
-  ChannelPtr connect(const Secret& secret, Purpose purpose, Member to, const Address& address);
+  ChannelPtr connect(const Secret& secret, Purpose purpose, Member to, const Address& address,
+                     Duration longest = kAnswerTimeout);
 
   enum class Presence : uint8_t { kAlive, kSilent, kGone };
   // Whether another process that is `who` listens at `address`.

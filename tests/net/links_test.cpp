@@ -1,0 +1,275 @@
+#include <linux/filter.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <list>
+#include <numeric>
+#include <random>
+
+#include "link_end.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Member member(uint32_t rank) { return {{rank}, {}}; }
+
+std::vector<uint64_t> first_numbers(size_t count) {
+  std::vector<uint64_t> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+// Makes this process's sockets at `port` drop every packet, as a cut cable would, or stop that.
+void set_deaf(uint16_t port, bool deaf) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop};
+  for (int number = 0; number < 256; ++number) {
+    SocketAddress own;
+    if (getsockname(number, own.get(), &own.length) != 0) continue;
+    if (address_of(own.get()).port != port) continue;
+    setsockopt(number, SOL_SOCKET, deaf ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &program,
+               sizeof program);
+  }
+}
+
+class LinkPair : public testing::Test {
+ protected:
+  bool run(const std::function<bool()>& holds) { return core::run({&a, &b}, holds); }
+  bool arrives(uint64_t number) {
+    a.send(b, number);
+    return run([&] { return !at_b.empty() && at_b.back() == number; });
+  }
+  Descriptor stranger_sends(std::string_view bytes) {
+    Descriptor socket = dial_socket(b.address, {});
+    EXPECT_TRUE(
+        run([&] { return ::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= 0; }));
+    return socket;
+  }
+
+  Secret secret = random_secret();
+  LinkEnd a{member(0), secret};
+  LinkEnd b{member(1), secret};
+  std::vector<uint64_t>& at_a = a.received[b.self()];
+  std::vector<uint64_t>& at_b = b.received[a.self()];
+};
+
+TEST_F(LinkPair, BothDirectionsShareOneConnection) {
+  ASSERT_TRUE(arrives(7));
+  b.send(a, 8);
+  ASSERT_TRUE(run([&] { return !at_a.empty(); }));
+  EXPECT_EQ(a.connections(), 1);
+}
+
+TEST(Links, EndsThatDialAtOnceKeepOneConnectionAndTheOrder) {
+  const Secret secret = random_secret();
+  for (uint32_t seed = 1; seed <= 200; ++seed) {
+    std::minstd_rand random(seed);
+    LinkEnd a(member(0), secret);
+    LinkEnd b(member(1), secret);
+    for (uint64_t number = 0; number < 30; ++number) {
+      a.send(b, number);
+      b.send(a, number);
+      (random() % 2 == 0 ? a : b).turn();
+    }
+    ASSERT_TRUE(run({&a, &b}, [&] {
+      return a.received[b.self()].size() + b.received[a.self()].size() == 60 &&
+             a.connections() == 1 && b.connections() == 1;
+    })) << seed;
+    ASSERT_EQ(a.received[b.self()], first_numbers(30)) << seed;
+    ASSERT_EQ(b.received[a.self()], first_numbers(30)) << seed;
+    ASSERT_EQ(a.losses.size() + b.losses.size(), 0) << seed;
+  }
+}
+
+TEST_F(LinkPair, NobodyAnotherIncarnationAndAnotherJobAreAllRefusals) {
+  LinkEnd other_job(member(2), random_secret());
+  const Address nobody = LinkEnd(member(3), secret).address;
+  a.send({{1}, {5}}, b.address, 1);
+  a.send(other_job, 2);
+  a.send(member(3), nobody, 3);
+  ASSERT_TRUE(core::run({&a, &b, &other_job}, [&] { return a.losses.size() == 3; }));
+  EXPECT_THAT(a.losses, Each(LinkLoss::kRefused));
+  EXPECT_THAT(at_b, IsEmpty());
+  EXPECT_THAT(other_job.received, IsEmpty());
+}
+
+TEST_F(LinkPair, ARankThatIsNotReadyIsNotTakenForDead) {
+  b.station.identity.serving = false;
+  a.send(b, 1);
+  ASSERT_TRUE(run([&] { return !a.losses.empty(); }));
+  EXPECT_THAT(a.losses, ElementsAre(LinkLoss::kBroken));
+  b.station.identity.serving = true;
+  EXPECT_TRUE(arrives(2));
+}
+
+TEST_F(LinkPair, TheEndThatWasDialedReportsACrash) {
+  ASSERT_TRUE(arrives(1));
+  a.links.reset();
+  ASSERT_TRUE(core::run({&b}, [&] { return !b.losses.empty(); }));
+  EXPECT_THAT(b.losses, ElementsAre(LinkLoss::kBroken));
+}
+
+TEST_F(LinkPair, DialsOfADeadRankBackOff) {
+  b.station.listener.reset();
+  const Time start = read_clock();
+  run([&] {
+    a.send(b, 0);
+    return a.losses.size() == 7;
+  });
+  EXPECT_GE(read_clock() - start, 600ms);
+}
+
+TEST_F(LinkPair, StrangersAreDroppedAndKeepNobodyOut) {
+  std::vector<Descriptor> strangers;
+  for (int count = 0; count < 100; ++count) {
+    strangers.push_back(stranger_sends(""));
+    strangers.push_back(stranger_sends("h"));
+    strangers.push_back(stranger_sends(std::string(1000, '\xff')));
+  }
+  EXPECT_TRUE(arrives(1));
+  EXPECT_LE(b.connections(), 33);
+  EXPECT_THAT(b.losses, IsEmpty());
+}
+
+TEST_F(LinkPair, AReplayedHandshakeDeliversNothing) {
+  Handshake recorded(secret);
+  recorded.make_hello(Purpose::kSmallLane, a.self(), b.self());
+  recorded.make_answer(b.self());
+  std::string bytes(reinterpret_cast<const char*>(&recorded.hello()), sizeof(Greeting));
+  for (const uint8_t byte : recorded.proof()) bytes += static_cast<char>(byte);
+  FrameWriter frames;
+  frames.push(Packet(Envelope{{}, Request{}}));
+  iovec piece{};
+  frames.gather({&piece, 1});
+  bytes.append(static_cast<const char*>(piece.iov_base), piece.iov_len);
+  const Descriptor socket = stranger_sends(bytes);
+  ASSERT_TRUE(run([&] {
+    char byte = 0;
+    const ssize_t count = recv(socket.get(), &byte, 1, 0);
+    return count == 0 || (count < 0 && errno != EAGAIN);
+  }));
+  EXPECT_THAT(at_b, IsEmpty());
+}
+
+TEST_F(LinkPair, APeerThatStopsReadingFillsABoundedQueue) {
+  ASSERT_TRUE(arrives(0));
+  const Value value = Value::copy_of(std::string(kLargeValueBytes - 1, 'x'));
+  for (size_t count = 0; count < 2 * Links::kSmallQueueBytes / value.size(); ++count) {
+    a.send(b, 1, value);
+  }
+  ASSERT_TRUE(core::run({&a}, [&] { return !a.losses.empty(); }));
+  EXPECT_THAT(a.losses, Each(LinkLoss::kBroken));
+  ASSERT_TRUE(run([&] {
+    a.send(b, 2);
+    return at_b.back() == 2;
+  }));
+  EXPECT_LE(std::ranges::count(at_b, 1), Links::kSmallQueueBytes / value.size() + 1);
+}
+
+TEST_F(LinkPair, ASmallMessageOvertakesBulk) {
+  const Value block = Value::copy_of(std::string(size_t{8} << 20, 'x'));
+  a.send(b, 0, block);
+  ASSERT_TRUE(arrives(1));
+  ASSERT_TRUE(run([&] { return at_b.size() == 2; }));
+  at_b.clear();
+  for (int count = 0; count < 4; ++count) a.send(b, 2, block);
+  a.turn();
+  a.send(b, 3);
+  ASSERT_TRUE(run([&] { return at_b.size() == 5; }));
+  EXPECT_THAT(at_b, ElementsAre(3, 2, 2, 2, 2));
+}
+
+TEST_F(LinkPair, ASilentPathIsGivenUpAndFoundAgain) {
+  ASSERT_TRUE(arrives(0));
+  set_deaf(b.address.port, true);
+  // The first loss is the connection's, and the others are dials that got no answer.
+  ASSERT_TRUE(run([&] {
+    a.send(b, 1);
+    return a.losses.size() >= 3;
+  }));
+  EXPECT_THAT(a.losses, Each(LinkLoss::kBroken));
+  set_deaf(b.address.port, false);
+  ASSERT_TRUE(run([&] {
+    a.send(b, 2);
+    return at_b.back() == 2;
+  }));
+  EXPECT_TRUE(run([&] { return b.connections() == 1; }));
+}
+
+TEST_F(LinkPair, WindingDownDeliversWhatIsQueuedAndIsNoLoss) {
+  a.send(b, 1, Value::copy_of(std::string(size_t{8} << 20, 'x')));
+  a.send(b, 2);
+  ASSERT_TRUE(run([&] { return a.links->wind_down(); }));
+  EXPECT_THAT(at_b, testing::UnorderedElementsAre(1, 2));
+  ASSERT_TRUE(run([&] { return b.connections() == 0; }));
+  EXPECT_THAT(b.losses, IsEmpty());
+}
+
+class LinkStar : public testing::Test {
+ protected:
+  void add_spokes(uint32_t count) {
+    for (uint32_t rank = 1; rank <= count; ++rank) {
+      ends.push_back(&spokes.emplace_back(member(rank), secret));
+    }
+  }
+
+  Secret secret = random_secret();
+  std::list<LinkEnd> spokes;
+  std::vector<LinkEnd*> ends;
+};
+
+TEST_F(LinkStar, IdleLinksBeyondTheBudgetCloseOldestFirst) {
+  add_spokes(5);
+  LinkEnd hub(member(0), secret, 2);
+  ends.push_back(&hub);
+  for (LinkEnd& spoke : spokes) {
+    hub.send(spoke, 0);
+    ASSERT_TRUE(run(ends, [&] { return !spoke.received.empty(); }));
+  }
+  ASSERT_TRUE(run(ends, [&] { return hub.connections() == 2; }));
+  EXPECT_EQ(ends[3]->connections() + ends[4]->connections(), 2);
+  for (const LinkEnd* end : ends) EXPECT_THAT(end->losses, IsEmpty());
+}
+
+TEST_F(LinkStar, MorePeersThanDescriptorsLoseNoMessage) {
+  constexpr uint64_t kRounds = 20;
+  add_spokes(60);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low{48, limit.rlim_max};
+  // The hub sizes itself by the limit that it finds; the spokes in this process need more.
+  LinkEnd hub(member(0), secret);
+  setrlimit(RLIMIT_NOFILE, &low);
+  const size_t allowance = socket_allowance();
+  hub.links.emplace(hub.station.reactor, hub.station.identity, 384, hub);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  ends.push_back(&hub);
+
+  size_t most = 0;
+  for (uint64_t round = 0; round < kRounds; ++round) {
+    for (LinkEnd& spoke : spokes) hub.send(spoke, round);
+    ASSERT_TRUE(run(ends, [&] {
+      most = std::max(most, hub.connections());
+      return std::ranges::all_of(
+          spokes, [&](LinkEnd& spoke) { return spoke.received[hub.self()].size() > round; });
+    }));
+  }
+  EXPECT_LE(most, allowance);
+  for (uint64_t round = 0; round < kRounds; ++round) {
+    for (LinkEnd& spoke : spokes) spoke.send(hub, round);
+    run_for(ends, 2ms);
+  }
+  for (LinkEnd& spoke : spokes) {
+    ASSERT_TRUE(run(ends, [&] { return hub.received[spoke.self()].size() == kRounds; }));
+    EXPECT_EQ(hub.received[spoke.self()], first_numbers(kRounds));
+    EXPECT_EQ(spoke.received[hub.self()], first_numbers(kRounds));
+  }
+  for (const LinkEnd* end : ends) EXPECT_THAT(end->losses, IsEmpty());
+}
+
+}  // namespace
+}  // namespace holdfast::core
