@@ -3,30 +3,16 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
+
+#include "net/signals_blocked.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxErrands = 1024;
 constexpr std::chrono::seconds kLastWait(2);
-
-// A new thread inherits the mask, so there is no moment at which it could take a signal.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all, fault);
-    pthread_sigmask(SIG_BLOCK, &all, &earlier_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &earlier_, nullptr); }
-
- private:
-  sigset_t earlier_{};
-};
 
 }  // namespace
 
