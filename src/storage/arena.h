@@ -9,7 +9,7 @@ namespace holdfast::core {
 // addresses, of which only the pages in use take memory, so it grows without moving or slack.
 class Arena {
  public:
-  static constexpr int kOffsetBits = 17;
+  static constexpr int kOffsetBits = 18;
   static constexpr size_t kMaxBytes = size_t{1} << kOffsetBits;
 
   Arena() = default;
