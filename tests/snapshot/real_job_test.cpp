@@ -1,0 +1,187 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+
+#include "client/snapshot.h"
+#include "fake_job.h"
+#include "harness/files.h"
+#include "harness/job.h"
+#include "net/rank.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::HasSubstr;
+
+bool eventually(const std::function<bool()>& holds) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(2ms)) {
+    if (holds()) return true;
+  }
+  return false;
+}
+
+// Real processes, one a node, and a guest that talks to them.
+class RealJob {
+ public:
+  explicit RealJob(uint32_t size, const std::string& restore = "")
+      : size_(size),
+        processes_({.shape = {.nodes = size},
+                    .command = {fs::read_symlink("/proc/self/exe"), "rank", reports_.path()},
+                    .environment = {{"HOLDFAST_RESTORE", restore}, {"HOLDFAST_LOG", "off"}}}) {}
+
+  // Each rank's "open", or its error.
+  std::vector<std::string> reports() {
+    std::vector<std::string> lines(size_);
+    for (uint32_t rank = 0; rank < size_; ++rank) {
+      EXPECT_TRUE(eventually([&] {
+        return std::getline(std::ifstream(reports_.path() / std::to_string(rank)), lines[rank])
+            .good();
+      }));
+    }
+    return lines;
+  }
+
+  void kill(Rank rank) { processes_.signal(rank, SIGKILL); }
+
+  void restart(Rank rank) {
+    remove(reports_.path() / std::to_string(rank.value));
+    processes_.restart(rank);
+  }
+
+  Endpoint& guest() {
+    if (!guest_) guest_ = attach(processes_.directory());
+    return *guest_;
+  }
+
+  Outcome run(const Call& call) {
+    Outcome outcome;
+    EXPECT_TRUE(eventually([&] {
+      outcome = guest().run(call);
+      return outcome.status != Status::kUnavailable && outcome.status != Status::kUnknown;
+    }));
+    return outcome;
+  }
+
+  void put(Contents& contents, const std::string& key, const std::string& bytes) {
+    contents[key] = {run({Op::kPut, key, Value::copy_of(bytes)}).version, bytes};
+  }
+
+  Location locate(const std::string& key) {
+    return decode_value<Location>(run({Op::kLocate, key}).value).value();
+  }
+
+  Contents contents() {
+    Contents found;
+    for (uint32_t range = 0; range < size_; ++range) {
+      for (Page page; !page.last;) {
+        const Outcome outcome = run({.op = Op::kExport, .argument = page.next, .target = range});
+        page = decode_value<Page>(outcome.value).value();
+        for (const Item& item : page.items)
+          found.try_emplace(item.key, item.version, item.value.bytes());
+      }
+    }
+    return found;
+  }
+
+ private:
+  uint32_t size_;
+  harness::ScratchDirectory reports_;
+  harness::Job processes_;
+  std::unique_ptr<Endpoint> guest_;
+};
+
+class RealSnapshot : public SnapshotTest {
+ protected:
+  RealSnapshot() {
+    EXPECT_THAT(source.reports(), Each("open"));
+    for (const auto& [key, stored] : sample_contents(300)) source.put(saved, key, stored.second);
+  }
+
+  // The name of a file of `range` that has begun to fill; empty if there is none yet.
+  [[nodiscard]] std::string file_under_way(RangeId range) const {
+    std::error_code gone;
+    for (fs::recursive_directory_iterator file(root, gone); file != end(file);
+         file.increment(gone)) {
+      std::string name = file->path().filename();
+      if (name.starts_with("range-" + std::to_string(range.value) + "-") &&
+          file->file_size(gone) > kLargeValueBytes) {
+        return name;
+      }
+    }
+    return "";
+  }
+
+  RealJob source{6};
+  Contents saved;
+};
+
+TEST_F(RealSnapshot, OutlivesAPrimaryKilledInTheMiddleOfItsFile) {
+  // Pacing makes this one range take half a second.
+  const Location heavy = source.locate("block/0");
+  for (size_t index = 0, blocks = 0; blocks < 32; ++index) {
+    const std::string key = "block/" + std::to_string(index);
+    if (source.locate(key).range != heavy.range) continue;
+    source.put(saved, key, std::string(size_t{2} << 20, static_cast<char>(++blocks)));
+  }
+  auto snapshot = std::async([&] { return take_snapshot(source.guest(), path); });
+  std::string interrupted;
+  ASSERT_TRUE(eventually([&] { return !(interrupted = file_under_way(heavy.range)).empty(); }));
+  source.kill(heavy.holders[0].rank);
+  EXPECT_EQ(snapshot.get().keys, saved.size());
+  EXPECT_TRUE(contents_of(path) == saved);
+  EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 6 + 1);
+  if (exists(path / interrupted)) GTEST_SKIP() << "the file was complete before the kill";
+
+  RealJob restored(4, path);
+  ASSERT_THAT(restored.reports(), Each("open"));
+  EXPECT_TRUE(restored.contents() == saved);
+}
+
+TEST_F(RealSnapshot, RestoresAtOtherSizesAndVersionsNeverGoBack) {
+  // After a failover, so that the erased key's generation is above every saved key's.
+  const Location before = source.locate("erased");
+  source.kill(before.holders[0].rank);
+  ASSERT_TRUE(eventually([&] { return source.locate("erased").generation > before.generation; }));
+  const Version erased = source.run({Op::kPut, "erased"}).version;
+  source.run({Op::kErase, "erased"});
+  take_snapshot(source.guest(), path);
+
+  for (const uint32_t size : {1, 3, 9}) {
+    RealJob restored(size, path);
+    ASSERT_THAT(restored.reports(), Each("open"));
+    EXPECT_TRUE(restored.contents() == saved) << size;
+    EXPECT_GT(restored.run({Op::kPut, "erased"}).version, erased);
+    EXPECT_EQ(restored.run({Op::kPutIf, "k", {}, saved["k"].first}).status, Status::kOk);
+  }
+}
+
+TEST_F(RealSnapshot, ARestartedRankDoesNotBringErasedKeysBack) {
+  take_snapshot(source.guest(), path);
+  RealJob restored(6, path);
+  ASSERT_THAT(restored.reports(), Each("open"));
+  for (const auto& [key, stored] : saved) restored.run({Op::kErase, key});
+  restored.restart({2});
+  ASSERT_THAT(restored.reports(), Each("open"));
+  EXPECT_TRUE(restored.contents().empty());
+
+  remove_all(path);
+  restored.restart({3});
+  EXPECT_THAT(restored.reports(), Each("open"));
+}
+
+TEST_F(RealSnapshot, EveryRankRefusesADamagedOneByName) {
+  take_snapshot(source.guest(), path);
+  const fs::path file = path / read_manifest(path).parts[4].name;
+  std::fstream(file, std::ios::in | std::ios::out).seekp(40).write("damage", 6);
+  EXPECT_THAT(RealJob(5, path).reports(), Each(HasSubstr(file.native() + "\" is damaged")));
+  EXPECT_THAT(RealJob(3, root / "typo").reports(), Each(HasSubstr("typo/manifest")));
+}
+
+}  // namespace
+}  // namespace holdfast::core
