@@ -25,12 +25,14 @@ Health assess_ranks(const Reading& now) {
   for (const auto& [domain, ranks] : down) {
     std::vector<uint32_t> silent;
     std::vector<uint32_t> dead;
-    std::set<std::string> nodes;
+    std::set<core::NodeId> node_ids;
     for (const core::Rank rank : ranks) {
       (now.view->state(rank).standing == core::Standing::kDead ? dead : silent)
           .push_back(rank.value);
-      nodes.insert(layout.name_of(layout.node_of(rank)));
+      node_ids.insert(layout.node_of(rank));
     }
+    std::vector<std::string> nodes;
+    for (const core::NodeId node : node_ids) nodes.push_back(layout.name_of(node));
     domains.push_back(
         {{"domain", layout.name_of(domain)}, {"nodes", nodes}, {"silent", silent}, {"dead", dead}});
   }

@@ -56,11 +56,17 @@ std::string survival(const Health& health) {
   if (count(health, "ranges", "fewest_copies") == 0) return "some ranges have no copy that is up";
   const uint64_t nodes = count(health, "survives", "nodes");
   return fmt::format(
-      "{}, {} any one domain; chance of loss if a random 5% ({}) die at once: at most {}",
-      nodes == 0 ? "no further loss of a node" : fmt::format("any {} of its nodes", nodes),
-      health["survives"]["any_domain"] == true ? "or" : "not",
-      count(health, "survives", "five_percent_nodes"),
-      core::describe_chance(health["survives"]["five_percent_loss_chance"]));
+      "{}, {} any one domain",
+      nodes == 0 ? "no further loss of a node" : fmt::format("any {} more of its nodes", nodes),
+      health["survives"]["any_domain"] == true ? "or" : "but not");
+}
+
+std::string odds(const Health& health) {
+  const double chance = health["survives"]["five_percent_loss_chance"];
+  return fmt::format("if a random 5% of nodes ({}) die at once, {}",
+                     count(health, "survives", "five_percent_nodes"),
+                     chance == 0 ? "nothing is lost"
+                                 : "the chance of a loss is at most " + core::describe_chance(chance));
 }
 
 std::string down_list(const Health& domains) {
@@ -91,7 +97,7 @@ std::string repair(const Health& health) {
   if (missing == 0 && under_way == 0) return "nothing to do";
   return fmt::format("{} copies missing, {} being made, {}/s{}", missing, under_way,
                      in_bytes(count(health, "repair", "bytes_per_second")),
-                     under_way == 0 ? "; it waits for silent ranks, or for a node with room" : "");
+                     under_way == 0 ? "; waiting for silent ranks or for room" : "");
 }
 
 }  // namespace
@@ -118,6 +124,7 @@ std::string health_text(const Health& health) {
                              of("ranges", "lost"), of("ranges", "fewest_copies")));
   line("repair", repair(health));
   line("survives", survival(health));
+  line("odds", odds(health));
   line("data", fmt::format("{} keys, {}", of("data", "keys"), in_bytes(of("data", "bytes"))));
   line("memory",
        fmt::format("{} of {}; the fullest rank uses {:.0f}% of its budget",

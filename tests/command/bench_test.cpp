@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "shell.h"
+
+namespace holdfast::harness {
+namespace {
+
+nlohmann::json bench(const std::string& options) {
+  const Ran ran =
+      shell("holdfast bench --json --ranks 5 --keys 200 --seconds 0.2 --warm-up 0 " + options);
+  EXPECT_EQ(ran.code, 0) << ran.output;
+  return ran.json();
+}
+
+TEST(Bench, RunsEachKindOfLoad) {
+  for (const char* options : {"--in-flight 1", "--batches --value-size 64KiB",
+                              "--mode open --rate 500", "--mode compute --rate 500 --pin"}) {
+    const auto report = bench(options);
+    EXPECT_EQ(report["fill"]["puts"], 200) << options;
+    EXPECT_GT(report["load"]["gets"], 0) << options;
+  }
+}
+
+TEST(Bench, CountsEveryCallOfEveryBurst) {
+  const auto load = bench("--mode burst --period 0.1 --in-flight 50 --blocks 20")["load"];
+  EXPECT_EQ(load["gets"].get<int>() + load["puts"].get<int>(), 5 * 2 * 50);
+}
+
+TEST(Bench, TimesTheOtherCalls) {
+  const auto report = bench("--mode calls");
+  EXPECT_EQ(report["wait_for_one_key"]["gets"], 4 * 50);
+  EXPECT_GT(report["snapshot"]["keys_per_s"], 0);
+}
+
+}  // namespace
+}  // namespace holdfast::harness

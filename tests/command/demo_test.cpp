@@ -1,0 +1,39 @@
+#include <gmock/gmock.h>
+
+#include "examples/tidewater/ensemble.h"
+#include "shell.h"
+
+namespace holdfast::harness {
+namespace {
+
+TEST(Tidewater, ForecastsWhatOneProcessWithNoStoreDoes) {
+  const tidewater::Ensemble ensemble{.members = 7, .steps = 4};
+  std::vector<tidewater::Flood> states;
+  for (int member = 0; member < ensemble.members; ++member) {
+    states.push_back(tidewater::Ensemble::initial_state(member));
+  }
+  for (int step = 0; step < ensemble.steps; ++step) {
+    const std::vector<tidewater::Flood> before = states;
+    for (int member = 0; member < ensemble.members; ++member) {
+      tidewater::Ensemble::advance(member, step, states[member],
+                                   before[ensemble.partner_of(member)]);
+    }
+  }
+  double depth = 0;
+  for (const tidewater::Flood& state : states) depth += state.mean_depth();
+
+  const Ran ran = shell("holdfast run --nodes 5 -- tidewater 7 4 0");
+  EXPECT_EQ(ran.code, 0);
+  const size_t at = ran.output.find("depth of ");
+  ASSERT_NE(at, std::string::npos) << ran.output;
+  EXPECT_EQ(std::stod(ran.output.substr(at + 9)), depth / ensemble.members);
+}
+
+TEST(Demo, Passes) {
+  const Ran ran = shell("holdfast demo --json");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_GE(ran.json()["longest_route_hops"], 2);
+}
+
+}  // namespace
+}  // namespace holdfast::harness

@@ -1,0 +1,103 @@
+#include "harness/health.h"
+
+#include <gmock/gmock.h>
+
+#include "harness/job.h"
+#include "wire/codec.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+using core::View;
+using testing::HasSubstr;
+using testing::Not;
+
+core::ViewPtr launch(std::vector<core::Site> sites) {
+  const std::vector<core::Address> addresses(sites.size());
+  return View::launch(std::make_shared<core::Layout>(std::move(sites), 0), addresses);
+}
+
+std::vector<core::Member> first_ranks(uint32_t count) {
+  std::vector<core::Member> members;
+  for (uint32_t rank = 0; rank < count; ++rank) members.push_back({{rank}});
+  return members;
+}
+
+// Answers for every rank from `first_answering` on, each of which has made `reads` reads.
+class FakeJob : public core::Endpoint {
+ public:
+  FakeJob(uint32_t first_answering, uint64_t reads) : first_(first_answering), reads_(reads) {}
+
+  void run(std::span<core::Call> calls, std::span<core::Outcome> outcomes) override {
+    core::Stats stats{.reads = reads_, .primary_keys = 2};
+    stats.latency[7] = reads_;
+    for (size_t i = 0; i < calls.size(); ++i) {
+      outcomes[i] = calls[i].target < first_ ? core::Outcome{.status = core::Status::kUnavailable}
+                                             : core::Outcome{.value = core::encode_value(stats)};
+    }
+  }
+  MOCK_METHOD(void, start, (std::span<core::Call>, std::function<void(size_t, core::Outcome&&)>),
+              (override));
+  MOCK_METHOD(bool, drive, (const std::function<bool()>&, core::Duration), (override));
+  MOCK_METHOD(void, shutdown, (), (override));
+
+ private:
+  uint32_t first_;
+  uint64_t reads_;
+};
+
+Health health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
+  FakeJob before(first_answering, 100);
+  FakeJob after(first_answering, 120);
+  const Reading earlier = read_job(before, view);
+  Reading now = read_job(after, view);
+  now.time = earlier.time + 2s;
+  return assess(earlier, now);
+}
+
+TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
+  const core::ViewPtr whole = launch(Shape{2000, 8, 64}.sites());
+  const Health calm = health_of(whole);
+  EXPECT_EQ(calm["verdict"], "safe");
+  EXPECT_EQ(calm["survives"]["nodes"], 4);
+  EXPECT_NEAR(calm["survives"]["five_percent_loss_chance"], 0.00011, 0.00001);
+  EXPECT_EQ(calm["data"]["keys"], 32'000);
+  EXPECT_EQ(calm["calls"]["reads_per_second"], 160'000);
+  EXPECT_EQ(calm["calls"]["p99_microseconds"], 128);
+
+  const Health health = health_of(View::advance(whole, {.silent = first_ranks(512)}));
+  EXPECT_EQ(health["verdict"], "degraded");
+  EXPECT_EQ(health["ranges"]["short_of_copies"], 512 * 5);
+  EXPECT_EQ(health["survives"]["nodes"], 3);
+  const std::string text = health_text(health);
+  EXPECT_THAT(text, HasSubstr("chassis0: 512 silent, 0 dead"));
+  EXPECT_LE(std::ranges::count(text, '\n'), 24);
+}
+
+TEST(Health, DoesNotTrustAViewThatCannotChange) {
+  const Health health = health_of(launch(Shape{4, 1, 1}.sites()), 2);
+  EXPECT_EQ(health["verdict"], "unavailable");
+  EXPECT_EQ(health["ranks"]["not_answering"], 2);
+  EXPECT_THAT(health_text(health), HasSubstr("holdfast recover"));
+}
+
+TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
+  const core::ViewPtr whole = launch(Shape{16, 1, 4}.sites());
+  const auto& listed = whole->range({0}).holders;
+  const std::vector<core::Member> holders(listed.begin(), listed.end());
+  EXPECT_EQ(health_of(View::advance(whole, {.silent = holders}))["verdict"], "unavailable");
+  EXPECT_EQ(health_of(View::advance(whole, {.dead = holders}))["verdict"], "lost");
+}
+
+TEST(Health, NamesStayText) {
+  std::vector<core::Site> sites = Shape{8, 1, 1}.sites();
+  sites[0] = {"no\x1b[2Jde", "a\"} 1\nforged 2"};
+  const Health health = health_of(View::advance(launch(sites), {.dead = first_ranks(1)}));
+  EXPECT_THAT(health_text(health), HasSubstr(R"(no\x1b[2Jde)"));
+  EXPECT_THAT(health_metrics(health), Not(HasSubstr("\nforged")));
+  EXPECT_THAT(health_metrics(health), HasSubstr(R"({domain="\"a\\\"} 1\\nforged 2\""} 1)"));
+}
+
+}  // namespace
+}  // namespace holdfast::harness
