@@ -65,8 +65,9 @@ std::string odds(const Health& health) {
   const double chance = health["survives"]["five_percent_loss_chance"];
   return fmt::format("if a random 5% of nodes ({}) die at once, {}",
                      count(health, "survives", "five_percent_nodes"),
-                     chance == 0 ? "nothing is lost"
-                                 : "the chance of a loss is at most " + core::describe_chance(chance));
+                     chance == 0
+                         ? "nothing is lost"
+                         : "the chance of a loss is at most " + core::describe_chance(chance));
 }
 
 std::string down_list(const Health& domains) {
