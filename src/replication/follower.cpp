@@ -64,24 +64,6 @@ Lack Follower::take(Append& append) {
 }
 
 void Follower::on(Stage&& stage) {
-  if (!stage.onward.empty()) {
-    Stage passed = stage;
-    passed.onward.erase(passed.onward.begin());
-    services_.context.send(stage.onward.front(), std::move(passed));
-  }
-  if (stage.total != 0) {
-    auto& [whole, filled] = partial_[stage.id];
-    if (stage.offset == 0) {
-      whole = Value::uninitialized(stage.total, stage.checksum);
-      filled = 0;
-    }
-    if (stage.offset != filled || filled + stage.value.size() > whole.size()) return;
-    std::ranges::copy(stage.value.bytes(), whole.writable().begin() + filled);
-    filled += stage.value.size();
-    if (filled < whole.size()) return;
-    stage.value = std::move(whole);
-    partial_.erase(stage.id);
-  }
   const Time expires = services_.context.now + kStagedLife;
   lacks_value_ = false;
   staged_[stage.id] = {std::move(stage.value), expires};

@@ -37,7 +37,6 @@ class Follower {
   Sequence matched_;  // The log is known to equal this primary's up to here.
   absl::btree_map<WriteId, StagedValue> staged_;
   bool lacks_value_ = false;
-  absl::btree_map<WriteId, std::pair<Value, size_t>> partial_;
   Time next_expiry_ = kNever;
   std::optional<Learner> learner_;
 };

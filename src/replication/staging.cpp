@@ -6,7 +6,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kMaxOutBytes = size_t{16} << 20;
-constexpr size_t kPieceBytes = size_t{1} << 20;
 constexpr size_t kMaxOutValues = 32;
 constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
 constexpr Duration kQueuedLife = milliseconds(1600);
@@ -25,24 +24,10 @@ void Staging::begin(Pending&& pending) {
   const WriteId id{pending.request.path.origin, pending.request.path.number};
   if (out_.contains(id)) return;
   for (const auto& link : pipeline_.links()) pending.awaited.push_back(link.member);
-  pending.send_at = kNever;
-  if (!pending.awaited.empty()) send_along_chain(id, pending);
+  pending.send_at = context_.now;
   pending.expires = context_.now + kOutLife;
   out_bytes_ += pending.request.value.size();
   out_.emplace(id, std::move(pending));
-}
-
-void Staging::send_along_chain(const WriteId& id, const Pending& pending) {
-  const Value& value = pending.request.value;
-  const std::vector<Member> onward(pending.awaited.begin() + 1, pending.awaited.end());
-  if (value.size() <= kPieceBytes) {
-    return context_.send(pending.awaited[0], Stage{term_, id, value, 0, 0, 0, onward});
-  }
-  for (size_t offset = 0; offset < value.size(); offset += kPieceBytes) {
-    const Value piece = Value::copy_of(value.bytes().substr(offset, kPieceBytes));
-    context_.send(pending.awaited[0],
-                  Stage{term_, id, piece, offset, value.size(), value.checksum(), onward});
-  }
 }
 
 bool Staging::on(Member from, const Staged& staged) {

@@ -33,7 +33,6 @@ class Staging {
     Time send_at;
   };
 
-  void send_along_chain(const WriteId& id, const Pending& pending);
   void begin(Pending&& pending);
 
   Context& context_;

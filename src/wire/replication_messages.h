@@ -75,12 +75,7 @@ struct Stage {
   Term term;
   WriteId id;
   Value value;
-  // A value may come in pieces, each of which is passed on to the next follower at once.
-  uint64_t offset = 0;
-  uint64_t total = 0;  // 0 if `value` is whole.
-  uint32_t checksum = 0;
-  std::vector<Member> onward;
-  HOLDFAST_FIELDS(term, id, value, offset, total, checksum, onward)
+  HOLDFAST_FIELDS(term, id, value)
 };
 
 struct Staged {
