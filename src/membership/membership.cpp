@@ -234,6 +234,7 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
   if (loss == LinkLoss::kRefused) {
     roles.inquiries_.on_refused(peer);
     roles.witness_.on_refused(peer);
+    roles.recoveries_.on_refused(peer);
   } else {
     roles.inquiries_.on_broken(peer);
     roles.witness_.on_broken(peer);

@@ -60,6 +60,10 @@ void Recoveries::on_probe_answer(Member from, Time sent) {
   }
 }
 
+void Recoveries::on_refused(Member peer) {
+  if (attempt_ && !attempt_->id && peer == to_probe_.front()) attempt_->refused = true;
+}
+
 void Recoveries::on_view() {
   if (!attempt_) return;
   const View& view = *context_.view;
@@ -111,7 +115,8 @@ Time Recoveries::tick() {
       end(Status::kConflict, std::vector(attempt_->answering));
       return kNever;
     }
-    if (attempt_->probes == kProbeRounds || to_probe_.empty()) {
+    const bool probed = attempt_->probes == kProbeRounds || to_probe_.empty();
+    if (attempt_->id ? probed : attempt_->refused) {
       propose();
     } else {
       probe();
@@ -134,9 +139,15 @@ void Recoveries::propose() {
   const View& view = *context_.view;
   attempt_->proposing = true;
   attempt_->due = kNever;
+  const auto declared = [&](Rank rank) { return std::ranges::binary_search(attempt_->dead, rank); };
   const auto survives = [&](Member who) {
-    if (std::ranges::binary_search(attempt_->dead, who.rank)) return false;
-    return who == context_.self || !view.is_dead(who);
+    return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
+  };
+  // This view may be old, and a rank that it calls dead may have restarted and know a later one.
+  // A forced join is exempt: the other seat of two has had a part in every decision.
+  const auto must_vote = [&](Member who) {
+    const bool seated = std::ranges::count(view.council(), who.rank, &Member::rank) > 0;
+    return attempt_->id || seated ? !declared(who.rank) : survives(who);
   };
   Change change = attempt_->change;
   Electorate electorate = council_electorate(view);
@@ -147,7 +158,7 @@ void Recoveries::propose() {
     for (const Member seat : view.council()) incumbents.push_back(seat.rank);
     for (uint32_t index = 0; index < view.layout().size(); ++index) {
       const Member who = view.member({index});
-      if (survives(who)) {
+      if (must_vote(who)) {
         electorate.voters.push_back(who);
         if (!view.is_up(who)) change.resumed.push_back(who);
       } else {
@@ -155,7 +166,7 @@ void Recoveries::propose() {
       }
     }
     electorate.quorum = electorate.voters.size();
-    const auto eligible = [&](Rank rank) { return survives(view.member(rank)); };
+    const auto eligible = [&](Rank rank) { return must_vote(view.member(rank)); };
     for (const Rank rank : seat_council(view.layout(), incumbents, eligible)) {
       change.council.push_back(view.member(rank));
     }

@@ -18,9 +18,11 @@ class Recoveries {
   Recoveries(Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
 
   void on_call(CallId id, const Call& call);
-  // The same for a restart that needs the vote of the seat that it replaces.
+  // The same for a restart that needs the vote of the seat that it replaces. With no user's word
+  // to go on, silence is not enough: the old process's port must refuse connections.
   void force_join(const Join& join);
   void on_probe_answer(Member from, Time sent);
+  void on_refused(Member peer);
   void on_view();
   void listen_afresh();
   void end_all(Status status);
@@ -41,6 +43,7 @@ class Recoveries {
     Time due;
     size_t probes = 0;
     bool proposing = false;
+    bool refused = false;
   };
 
   void begin(std::optional<CallId> id, Change change, std::vector<Rank> dead);

@@ -128,8 +128,8 @@ void Spread::publish(const std::map<Rank, RankState>& before, bool reset) {
 }
 
 void Spread::want(Member source, Epoch epoch) {
+  if (epoch >= wanted_ && (epoch > wanted_ || context_.view->is_current(source))) source_ = source;
   wanted_ = std::max(wanted_, epoch);
-  if (context_.view->is_current(source)) source_ = source;
   if (fetch_at_ == kNever) fetch_at_ = context_.now;
 }
 
@@ -171,8 +171,8 @@ Time Spread::tick() {
     fetches_ = 0;
     return fetch_at_ = kNever;
   }
-  if (source_) {
-    context_.send(*std::exchange(source_, std::nullopt), FetchView{});
+  if (fetches_ % 2 == 0 && context_.view->is_current(source_)) {
+    context_.send(source_, FetchView{});
   } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
     context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
   }

@@ -43,7 +43,7 @@ class Spread {
   Router& router_;
   OnView on_view_;
   Epoch wanted_;
-  std::optional<Member> source_;  // Not yet asked since it showed a newer view.
+  Member source_;  // The last to show the wanted view.
   uint32_t fetches_ = 0;
   Time fetch_at_ = kNever;
   std::optional<Decided> owed_;  // Arrived ahead of its predecessor, and is yet to be passed on.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kReviewPeriod = seconds(1);
 constexpr Duration kProbeRetry = milliseconds(20);
+// Seats are filled once all of a failure is known, not with ranks that are about to be suspended.
+constexpr Duration kCalm = kHeartbeatPeriod + milliseconds(30);
 
 bool is_steward(const View& view, Member who) {
   const auto& seats = view.council();
@@ -42,6 +44,7 @@ void Steward::on_view(bool standings_changed) {
     unconfirmed_.clear();
   }
   closing_ = false;
+  if (standings_changed) calm_at_ = context_.now + kCalm;
   review_at_ = steward ? context_.now : kNever;
 }
 
@@ -53,7 +56,13 @@ Time Steward::tick() {
 void Steward::review() {
   const Time now = context_.now;
   const View& view = *context_.view;
-  if (forget_old() || seats_in_question_ || (seats_ready() && now >= probed_ + kReviewPeriod)) {
+  seats_in_question_ = forget_old() || seats_in_question_;
+  closing_ = everyone_finished();
+  if (now < calm_at_) {
+    review_at_ = calm_at_;
+    return;
+  }
+  if (seats_in_question_ || (seats_ready() && now >= probed_ + kReviewPeriod)) {
     seats_in_question_ = false;
     seats_ = better_council();
     // A seat is vacated only for ranks that have just answered. That includes those that stay,
@@ -64,7 +73,6 @@ void Steward::review() {
     probed_ = now;
     probes_ = 0;
   }
-  closing_ = everyone_finished();
   for (const Member who : unconfirmed_) context_.send(who, Probe{stamp_of(now)});
   // A restarted rank is in the view a moment before it listens.
   const Duration pause =

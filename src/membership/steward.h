@@ -33,6 +33,7 @@ class Steward {
   std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
   Epoch settled_;                              // Standings from before this view are old.
   Time review_at_;
+  Time calm_at_;
   bool seats_in_question_ = true;
   bool closing_ = false;
   std::vector<Member> seats_;        // The council to propose, if it differs.

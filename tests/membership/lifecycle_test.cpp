@@ -93,7 +93,7 @@ TEST(Join, WorksForEveryRankOfASmallJob) {
     Troupe job(ranks, 1, 0);
     job.run(1s);
     for (uint32_t rank = 0; rank < ranks; ++rank) {
-      job.set({{rank}}, rank % 2 == 0 ? State::kKilled : State::kSilent);
+      job.set({{rank}}, rank % 2 == 0 || ranks == 2 ? State::kKilled : State::kSilent);
       job.run(rank * 200ms);
       ASSERT_EQ(job.restart({rank}, {(rank + 1) % ranks}), Status::kOk) << rank << " of " << ranks;
       job.run(2s);
@@ -101,6 +101,14 @@ TEST(Join, WorksForEveryRankOfASmallJob) {
       EXPECT_EQ(job.view().member({rank}).incarnation, Incarnation{1});
     }
   }
+}
+
+TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
+  Troupe job(2, 1, 0);
+  job.run(1s);
+  job.fate = [](const Letter&) { return Fate::kDrop; };
+  EXPECT_EQ(job.restart({0}, {1}), Status::kUnavailable);
+  EXPECT_EQ(job.restart({1}, {0}), Status::kUnavailable);
 }
 
 TEST(Join, TellsTheProcessThatItReplaced) {
@@ -167,6 +175,20 @@ TEST(Recover, RefusesRanksThatAnswerAndNamesThoseThatItWaitsFor) {
   EXPECT_THAT(decode_value<std::vector<Rank>>(outcome.value).value(), testing::Contains(Rank{2}));
   EXPECT_EQ(recover(job, {4}, {{{9}}}).status, Status::kInvalid);
   EXPECT_EQ(job.view().epoch(), Epoch{0});
+}
+
+TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
+  Troupe job(7, 1, 0);
+  job.run(1s);
+  job.set({{1}}, State::kKilled);
+  job.run(1s);
+  job.fate = [](const Letter& letter) {
+    return letter.to.rank == Rank{0} || letter.from.rank == Rank{0} ? Fate::kDrop : Fate::kDeliver;
+  };
+  ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
+  const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
+  job.set(dead, State::kKilled);
+  EXPECT_EQ(recover(job, {0}, {dead}).status, Status::kUnknown);
 }
 
 // The troupe itself fails the test if two views ever share an epoch.

@@ -1,0 +1,163 @@
+// `holdfast recover`: takes the user's word where the job cannot decide for itself.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/guest.h"
+#include "client/topology_hosts.h"
+#include "membership/announcements.h"
+#include "membership/seating.h"
+#include "net/rank.h"
+
+namespace holdfast::cli {
+namespace {
+
+using core::Rank;
+
+struct Arguments {
+  GuestOptions guest;
+  std::vector<std::string> dead;
+  std::vector<uint32_t> dead_ranks;
+  bool reset_lost = false;
+  bool accept_old_values = false;
+};
+
+std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& layout) {
+  std::map<std::string, std::vector<Rank>> by_name;
+  for (uint32_t index = 0; index < layout.size(); ++index) {
+    const Rank rank{index};
+    by_name[layout.name_of(layout.node_of(rank))].push_back(rank);
+    by_name[layout.name_of(layout.domain_of(rank))].push_back(rank);
+  }
+  std::set<Rank> ranks;
+  for (const std::string& list : arguments.dead) {
+    for (const auto& name : by_name.contains(list) ? std::vector{list} : core::expand_hosts(list)) {
+      const auto found = by_name.find(name);
+      if (found == by_name.end()) {
+        throw std::invalid_argument(
+            fmt::format("the job has no node or domain {:?}; its nodes have names like {:?}", name,
+                        layout.name_of(core::NodeId{0})));
+      }
+      ranks.insert(found->second.begin(), found->second.end());
+    }
+  }
+  for (const uint32_t rank : arguments.dead_ranks) {
+    if (rank >= layout.size()) {
+      throw std::invalid_argument(
+          fmt::format("the job has no rank {}; its ranks are 0 to {}", rank, layout.size() - 1));
+    }
+    ranks.insert({rank});
+  }
+  return {ranks.begin(), ranks.end()};
+}
+
+std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
+  auto ranks = core::decode_value<std::vector<Rank>>(outcome.value).value_or(std::vector<Rank>{});
+  std::erase_if(ranks, [&](Rank rank) { return rank.value >= layout.size(); });
+  const std::string names = core::describe_ranks(layout, ranks);
+  if (outcome.status == core::Status::kConflict) {
+    return fmt::format(
+        "nothing was changed, because these still answer: {}; stop them first, "
+        "or leave them out of --dead",
+        names);
+  }
+  if (outcome.status == core::Status::kClosed) return "the job has closed";
+  if (ranks.empty()) {
+    return "the recovery did not finish in time, or another is running; check `holdfast status` "
+           "and run this again";
+  }
+  return fmt::format(
+      "the recovery needs an answer from {}; if they are gone for good, add them "
+      "to --dead, and run this again",
+      names);
+}
+
+// Whether the ranks declared dead could have carried on by themselves, unknown to the others.
+bool could_have_moved_on(const std::vector<Rank>& dead, const core::View& view) {
+  std::map<core::NodeId, core::Member> one_a_node;
+  for (const Rank rank : dead) one_a_node.emplace(view.layout().node_of(rank), view.member(rank));
+  std::vector<core::Member> members;
+  for (const auto& entry : one_a_node) members.push_back(entry.second);
+  const size_t seats = std::ranges::count_if(view.council(), [&](core::Member seat) {
+    return std::ranges::binary_search(dead, seat.rank);
+  });
+  return seats >= core::majority_of(view.council().size()) && view.meets_floor(members);
+}
+
+void report(const Arguments& arguments, const std::vector<Rank>& dead, const core::View& before,
+            const core::View& after) {
+  const core::Outage outage = core::outage_of(after);
+  size_t reset = 0;
+  for (uint32_t index = 0; index < after.layout().size(); ++index) {
+    if (after.range({index}).born != before.range({index}).born) ++reset;
+  }
+  if (arguments.guest.json) {
+    Json numbers = Json::array();
+    for (const Rank rank : dead) numbers.push_back(rank.value);
+    return print_json(
+        {{"epoch", after.epoch().value},
+         {"dead_ranks", numbers},
+         {"floor", {{"nodes", after.floor().nodes}, {"domains", after.floor().domains}}},
+         {"ranges", after.layout().size()},
+         {"reset_ranges", reset},
+         {"unavailable_ranges", outage.unavailable},
+         {"lost_ranges", outage.lost}});
+  }
+  if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
+  if (arguments.reset_lost) fmt::print("reset          {} lost ranges, now empty\n", reset);
+  fmt::print("a write needs  {} node(s) in {} domain(s)\n", after.floor().nodes,
+             after.floor().domains);
+  fmt::print("serving        {} of {} ranges\n", after.layout().size() - outage.unavailable,
+             after.layout().size());
+  if (outage.lost > 0) {
+    fmt::print("lost           {} ranges; add --reset-lost to carry on without their keys\n",
+               outage.lost);
+  }
+}
+
+int recover(const Arguments& arguments) {
+  if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
+    throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
+  }
+  const auto job = core::attach(arguments.guest.dir);
+  const core::ViewPtr before = fetch_view(*job);
+  const core::Recovery recovery{ranks_named(arguments, before->layout()), arguments.reset_lost};
+  if (!arguments.accept_old_values && could_have_moved_on(recovery.dead, *before)) {
+    throw std::runtime_error(
+        "nothing was changed: those nodes are enough to run the job by themselves, so if the "
+        "others were cut off or paused before they died, the surviving copies are out of date. "
+        "Restart from a snapshot, or add --accept-old-values to carry on with these copies");
+  }
+  const core::Outcome outcome =
+      job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
+  if (outcome.status != core::Status::kOk) {
+    throw std::runtime_error(explain(outcome, before->layout()));
+  }
+  report(arguments, recovery.dead, *before, *fetch_view(*job, before));
+  return 0;
+}
+
+const Command kRecover(
+    "recover", "Declare nodes dead when the job cannot decide that, or reset lost ranges",
+    [](CLI::App& app) -> Action {
+      auto arguments = std::make_shared<Arguments>();
+      app.add_option("--dead", arguments->dead,
+                     "Nodes or domains that are gone for good, such as n[3-4] or chassis1. They "
+                     "must be off, not merely cut off: two halves that each recover diverge");
+      app.add_option("--dead-ranks", arguments->dead_ranks, "The same for single ranks")
+          ->delimiter(',');
+      app.add_flag("--reset-lost", arguments->reset_lost,
+                   "Start ranges whose every holder is dead again, empty");
+      app.add_flag("--accept-old-values", arguments->accept_old_values,
+                   "Carry on even if the dead nodes could have taken writes without the others");
+      arguments->guest.declare(app);
+      return [arguments] { return recover(*arguments); };
+    });
+
+}  // namespace
+}  // namespace holdfast::cli
