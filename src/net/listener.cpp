@@ -23,6 +23,7 @@ Listener::Listener(Reactor& reactor, const Identity& identity, Descriptor socket
     throw StartError("cannot watch a socket (" + error_text(errno) +
                      "); raise fs.epoll.max_user_watches");
   }
+  reactor_.await_caller(socket_);
 }
 
 void Listener::set_paused(bool paused) {
@@ -40,6 +41,7 @@ size_t Listener::on_work() {
     if (!socket) {
       // Out of descriptors, the edge is spent though connections still wait.
       if (reactor_.socket_count() >= allowance_ || errno != EAGAIN) retry_.set_after(kRetryDelay);
+      reactor_.await_caller(socket_);
       return 0;
     }
     admit(std::move(socket));

@@ -1,8 +1,10 @@
 #include "net/loop.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "net/errands.h"
+#include "net/experiment.h"
 #include "net/rank.h"
 
 namespace holdfast::core {
@@ -10,9 +12,8 @@ namespace {
 
 // A caller gives up after this long even if the machine has not ended its call.
 constexpr Duration kBackstop = 1950ms;
-// After a caller that is expected back leaves, the sockets go unwatched for at most this long.
-constexpr Duration kLinger = 1ms;
-constexpr Duration kShortAbsence = 100us;
+// Callers that never have to wait still poll the sockets this often.
+constexpr Duration kPollInterval = 200us;
 // A clock that is this far past the machine's next timer shows that the process stood still.
 constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
@@ -27,7 +28,7 @@ class Loop::Visit {
   explicit Visit(Loop& loop) : loop_(loop) {
     ++loop.callers_;
     loop.mutex_.lock();
-    loop.returns_soon_ = loop.reactor_.tick() - loop.last_leave_ < kShortAbsence;
+    loop.streak_.enter(loop.reactor_.tick());
   }
   Visit(const Visit&) = delete;
   Visit& operator=(const Visit&) = delete;
@@ -67,7 +68,7 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
 
   const Visit visit(*this);
-  submit(calls, {std::shared_ptr<void>(), &done});
+  submit(calls, {std::shared_ptr<void>(), &done}, false);
   const Time deadline = after(reactor_.now(), longest) + kBackstop;
   if (!await({[&] { return batch.left == 0; }, deadline})) {
     machine_.calls.give_up(&done, Status::kUnavailable);
@@ -77,7 +78,7 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
 void Loop::start(std::span<Call> calls, PendingCalls::Done done) {
   const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
   const Visit visit(*this);
-  submit(calls, shared);
+  submit(calls, shared, true);
 }
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
@@ -96,8 +97,16 @@ void Loop::shutdown() {
   std::call_once(joined_, [&] { background_.join(); });
 }
 
-void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done) {
+void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+                  bool may_defer) {
   size_t next = 0;
+  if (experiment.background && !stopped_) {
+    if (handed_.empty()) reactor_.wake();
+    for (; next < calls.size(); ++next) {
+      handed_.emplace_back(machine_.calls.add(calls[next].op, done, next), Call{});
+      handed_.back().second = std::move(calls[next]);
+    }
+  }
   while (next < calls.size() && !stopped_) {
     guarded([&] {
       catch_up();
@@ -105,7 +114,10 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
         const CallId id = machine_.calls.add(calls[next].op, done, next);
         machine_.submit(id, std::move(calls[next++]));
       }
-      settle();
+      unflushed_ = experiment.defer && may_defer && next == calls.size() && parked_ &&
+                   callers_ == 1 && streak_.linger() >= 1ms;
+      if (!unflushed_) settle();
+      if (experiment.handoff && reactor_.has_work()) reactor_.wake();
     });
   }
   for (; next < calls.size(); ++next) (*done)(next, {.status = Status::kClosed});
@@ -117,7 +129,7 @@ bool Loop::await(Waiter waiter) {
   while (!waiter.ready()) {
     if (stopped_) return false;
     const bool expired = reactor_.now() >= waiter.deadline;
-    if (leader_ == nullptr) {
+    if (leader_ == nullptr && !experiment.background && !experiment.handoff) {
       leader_ = &waiter;
       turn(!expired);
     } else if (expired) {
@@ -143,14 +155,17 @@ void Loop::follow(Waiter& waiter) {
 void Loop::hand_over() {
   const bool last = --callers_ == 0;
   // Read after the count has dropped: if the watchdog went off and found a caller, this sees it.
-  last_leave_ = read_clock();
+  const Time now = read_clock();
+  streak_.leave(now);
+  const Duration linger = experiment.eager ? Duration{} : streak_.linger();
+  if (experiment.background || experiment.handoff) return;
   if (stopped_ || leader_ != nullptr) return;
   if (!followers_.empty()) {
     followers_.front()->woken->notify_one();
   } else if (!parked_) {
     if (reactor_.has_work()) reactor_.wake();
-  } else if (last && (!returns_soon_ || watchdog_at_ < last_leave_ + kLinger / 2)) {
-    watchdog_at_ = returns_soon_ ? last_leave_ + kLinger : last_leave_;
+  } else if (last && (watchdog_at_ > now + linger || watchdog_at_ <= now + linger / 2)) {
+    watchdog_at_ = now + linger;
     set_alarm(watchdog_, watchdog_at_);
   }
 }
@@ -158,9 +173,19 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
+  if (experiment.slice) {
+    struct {
+      uint32_t size = 48, policy = 0;
+      uint64_t flags = 0;
+      int32_t nice = 0;
+      uint32_t priority = 0;
+      uint64_t runtime = 300'000, deadline = 0, period = 0;
+    } attributes;
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
-    if (callers_ > 0) {
+    if (callers_ > 0 && !experiment.background && !experiment.handoff) {
       park();
     } else {
       turn(true);
@@ -192,11 +217,15 @@ void Loop::park() {
 
 void Loop::turn(bool block) {
   const bool leading = leader_ != nullptr;
-  block = block && !reactor_.has_work();
+  block = block && !reactor_.has_work() && !unflushed_;
+  const bool spins = leading && block && parked_ && experiment.spin_microseconds > 0 &&
+                     reactor_.now() >= spin_from_;
+  if (!leading && block) reactor_.postpone(due_);
   if (leading && block) reactor_.arm(leader_->deadline);
   Reactor::Events events;
   mutex_.unlock();
-  reactor_.wait(events, block);
+  if (spins) spin(events);
+  if (events.count == 0) reactor_.wait(events, block);
   mutex_.lock();
   if (leading) leader_ = nullptr;
   guarded([&] {
@@ -205,10 +234,21 @@ void Loop::turn(bool block) {
   });
 }
 
+void Loop::spin(Reactor::Events& events) {
+  Time now = read_clock();
+  for (const Time end = now + Duration(experiment.spin_microseconds); now < end;) {
+    reactor_.wait(events, false);
+    if (events.count > 0) return;
+    std::this_thread::yield();
+    const Time before = std::exchange(now, read_clock());
+    if (now - before > 1ms) spin_from_ = now + std::min<Duration>((now - before) * 50, 1s);
+  }
+}
+
 // Brings the machine up to the present for a caller that may not get to poll otherwise.
 void Loop::catch_up() {
   const Time now = reactor_.now();
-  const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kLinger / 2;
+  const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kPollInterval;
   if (now < due_ && !unwatched) return machine_.set_time(now);
   Reactor::Events events;
   reactor_.wait(events, false);
@@ -239,6 +279,8 @@ void Loop::flush() {
 
 // Small messages go out before any bulk work is done.
 void Loop::settle() {
+  unflushed_ = false;
+  for (auto& [id, call] : std::exchange(handed_, {})) machine_.submit(id, std::move(call));
   flush();
   if (reactor_.has_work()) {
     reactor_.work();

@@ -7,6 +7,7 @@
 
 #include "net/pending_calls.h"
 #include "net/reactor.h"
+#include "net/streak.h"
 
 namespace holdfast::core {
 
@@ -61,7 +62,8 @@ class Loop {
   };
   class Visit;
 
-  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done);
+  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+              bool may_defer);
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
@@ -69,6 +71,7 @@ class Loop {
   void park();
 
   void turn(bool block);
+  void spin(Reactor::Events& events);
   void catch_up();
   void absorb(const Reactor::Events& events);
   void flush();
@@ -86,9 +89,11 @@ class Loop {
   std::string failure_;
   Time due_;
   Time last_poll_;
-  Time last_leave_;
-  bool returns_soon_ = false;  // The last caller came straight back, so this one probably will.
-  Waiter* leader_ = nullptr;   // Set while it is in epoll.
+  Streak streak_;
+  Time spin_from_;
+  bool unflushed_ = false;
+  std::vector<std::pair<CallId, Call>> handed_;
+  Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
 
   bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
 #include <cerrno>
 
+#include "net/experiment.h"
 #include "net/rank.h"
 
 namespace holdfast::core {
@@ -12,6 +14,7 @@ namespace {
 
 // Deferred work in one turn. Small messages wait no longer than it takes to move this much.
 constexpr size_t kTurnBytes = size_t{256} << 10;
+constexpr Duration kPostponeInterval = 20ms;
 constexpr size_t kSliceOverheadBytes = size_t{8} << 10;
 
 }  // namespace
@@ -25,6 +28,15 @@ Reactor::Reactor()
     throw StartError(
         fmt::format("cannot make an event loop ({}); raise `ulimit -n`", error_text(errno)));
   }
+  if (experiment.asio) {
+    asio_ = std::make_unique<AsioPoller>();
+    asio_->watch(alarm_.get());
+    asio_->receive(alarm_.get(), scratch());
+  }
+}
+
+Reactor::~Reactor() {
+  if (asio_) asio_->forget(alarm_.get());
 }
 
 bool Reactor::add(const Descriptor& descriptor, uint32_t events) const {
@@ -33,7 +45,11 @@ bool Reactor::add(const Descriptor& descriptor, uint32_t events) const {
 }
 
 bool Reactor::watch(const Descriptor& socket, Watcher& watcher) {
-  if (!add(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP)) return false;
+  if (asio_) {
+    asio_->watch(socket.get());
+    asio_->await_room(socket.get());
+  } else if (!add(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP))
+    return false;
   const auto index = static_cast<size_t>(socket.get());
   if (watchers_.size() <= index) watchers_.resize(index + 1);
   watchers_[index] = &watcher;
@@ -45,13 +61,23 @@ void Reactor::forget(const Descriptor& socket) {
   if (watcher_of(socket.get()) == nullptr) return;
   watchers_[socket.get()] = nullptr;
   --socket_count_;
+  if (asio_) asio_->forget(socket.get());
 }
 
 Watcher* Reactor::watcher_of(int socket) const {
   return static_cast<size_t>(socket) < watchers_.size() ? watchers_[socket] : nullptr;
 }
 
+ssize_t Reactor::receive(const Descriptor& socket, std::span<char> buffer) {
+  if (asio_) return asio_->receive(socket.get(), buffer);
+  return recv(socket.get(), buffer.data(), buffer.size(), 0);
+}
+
 void Reactor::wait(Events& events, bool block) const {
+  if (asio_) {
+    events.count = asio_->wait(events.list, block);
+    return;
+  }
   const int count = epoll_wait(epoll_.get(), events.list.data(),
                                static_cast<int>(events.list.size()), block ? -1 : 0);
   events.count = std::max(count, 0);
@@ -60,6 +86,10 @@ void Reactor::wait(Events& events, bool block) const {
 void Reactor::dispatch(const Events& events) {
   retired_.clear();
   for (const epoll_event& event : std::span(events.list).first(events.count)) {
+    if (asio_ && event.data.fd == alarm_.get()) {
+      alarm_at_ = kNever;
+      asio_->receive(alarm_.get(), scratch());
+    }
     if (Watcher* watcher = watcher_of(event.data.fd)) watcher->on_events(event.events);
   }
 }
@@ -97,13 +127,24 @@ void Reactor::arm(Time when) {
   set_alarm(alarm_, when);
 }
 
+void Reactor::postpone(Time when) {
+  if (!timers_.empty()) when = std::min(when, timers_.begin()->first);
+  if (when <= alarm_at_ || when == kNever || now_ - postponed_ < kPostponeInterval) return;
+  postponed_ = now_;
+  alarm_at_ = when;
+  set_alarm(alarm_, when);
+}
+
 void Reactor::poll_all() {
   for (size_t socket = 0; socket < watchers_.size(); ++socket) {  // NOLINT: the list may grow.
     if (watchers_[socket] != nullptr) watchers_[socket]->on_events(EPOLLIN | EPOLLOUT);
   }
 }
 
-void Reactor::wake() const { eventfd_write(bell_.get(), 1); }
+void Reactor::wake() const {
+  if (asio_) return asio_->wake();
+  eventfd_write(bell_.get(), 1);
+}
 
 bool Reactor::run_until(absl::FunctionRef<bool()> ready, Time until) {
   Events events;

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "net/asio_poller.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
 
@@ -35,6 +36,7 @@ class Reactor {
   };
 
   Reactor();  // Throws StartError.
+  ~Reactor();
 
   // The time that tick() last read.
   [[nodiscard]] Time now() const { return now_; }
@@ -60,6 +62,17 @@ class Reactor {
   // Makes sure that a wait ends by `when`, and by the first timer.
   void arm(Time when);
 
+  // Moves an alarm that has become too early, so that an idle rank does not wake for nothing.
+  void postpone(Time when);
+
+  ssize_t receive(const Descriptor& socket, std::span<char> buffer);
+  void await_room(const Descriptor& socket) {
+    if (asio_) asio_->await_room(socket.get());
+  }
+  void await_caller(const Descriptor& socket) {
+    if (asio_) asio_->receive(socket.get(), {});
+  }
+
   // Has every watcher look at its socket, after events were dropped.
   void poll_all();
   // Ends one thread's wait.
@@ -82,7 +95,9 @@ class Reactor {
   Descriptor epoll_;
   Descriptor alarm_;
   Descriptor bell_;
+  std::unique_ptr<AsioPoller> asio_;
   Time now_ = read_clock();
+  Time postponed_;
   Time alarm_at_ = kNever;
   std::vector<Watcher*> watchers_;  // By descriptor.
   size_t socket_count_ = 0;
