@@ -1,0 +1,59 @@
+"""Drops packets between nodes, inside a network namespace that this process makes for itself."""
+
+from __future__ import annotations
+
+import ctypes
+import os
+import shutil
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+from job import address_of
+
+NEW_NETWORK = 0x40000000
+NEW_USERS = 0x10000000
+SEARCH_PATH = os.environ.get("PATH", "") + ":/usr/sbin:/sbin"
+
+
+class NoNamespace(Exception):
+    """This machine does not let us cut cables."""
+
+
+def _run(program: str, *arguments: str, text: str = "") -> None:
+    path = shutil.which(program, path=SEARCH_PATH)
+    if path is None:
+        raise NoNamespace(f"{program} is missing; install iproute2 and nftables")
+    subprocess.run([path, *arguments], input=text, text=True, check=True)
+
+
+class Cables:
+    """Making one moves this process, and the ranks that it starts later, to a new namespace."""
+
+    def __init__(self) -> None:
+        user, group = os.geteuid(), os.getegid()
+        if ctypes.CDLL(None, use_errno=True).unshare(NEW_NETWORK | (NEW_USERS if user else 0)):
+            raise NoNamespace(f"no network namespace: {os.strerror(ctypes.get_errno())}")
+        if user:
+            Path("/proc/self/setgroups").write_text("deny")
+            Path("/proc/self/uid_map").write_text(f"0 {user} 1")
+            Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+        _run("ip", "link", "set", "lo", "up")
+        self._nft("add table ip cuts")
+        self._nft("add chain ip cuts arriving { type filter hook input priority 0; }")
+
+    def _nft(self, *rules: str) -> None:
+        _run("nft", "-f", "-", text="\n".join(rules) + "\n")
+
+    def _rule(self, senders: Iterable[int], receivers: Iterable[int]) -> str:
+        sources, targets = (", ".join(map(address_of, nodes)) for nodes in (senders, receivers))
+        return f"add rule ip cuts arriving ip saddr {{ {sources} }} ip daddr {{ {targets} }} drop"
+
+    def cut_one_way(self, senders: list[int], receivers: list[int]) -> None:
+        self._nft(self._rule(senders, receivers))
+
+    def cut(self, one: list[int], other: list[int]) -> None:
+        self._nft(self._rule(one, other), self._rule(other, one))
+
+    def mend(self) -> None:
+        self._nft("flush chain ip cuts arriving")

@@ -1,0 +1,224 @@
+"""One check for each promise. Each yields the breaches that it finds in a record."""
+
+from __future__ import annotations
+
+import bisect
+import signal
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from functools import cached_property
+from itertools import accumulate
+
+from linear import Search
+from meaning import ANSWERED, UNDECIDED, by_key, settled, show, steps_of, value_of
+from record import NEVER, READS, WRITES, Call, Record
+
+CALL_SECONDS = 2.0
+RECOVERY_SECONDS = 30.0
+CLOSE_SECONDS = 45.0
+# No document gives this figure. It is for messages in flight and for the workload's own values.
+MEMORY_SLACK = 384 << 20
+UNTIMED = ("scan", "snapshot", "loaded", "close")
+Breaches = Iterator[str]
+
+
+class Checks:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.calls = record.calls
+        self._pauses = {process.name: process.pauses for process in record.processes}
+
+    @cached_property
+    def keys(self) -> dict[str, list[Call]]:
+        return by_key(self.calls)
+
+    def saved(self) -> Breaches:
+        """A key that had one write, which was acknowledged, has that value ever after."""
+        for calls in self.keys.values():
+            writes = [call for call in calls if call.op in WRITES]
+            if len(writes) == 1 and writes[0].op == "put" and writes[0].status == "ok":
+                for read in calls:
+                    is_later = read.op == "get" and read.begin > writes[0].end
+                    if is_later and read.status in ANSWERED and read.seen != writes[0].sent:
+                        yield f"{show(writes[0])} is lost: {show(read)}"
+
+    def audited(self) -> Breaches:
+        """Every key that anyone wrote is read at the end, so that no loss can go unseen."""
+        for key, calls in self.keys.items() if self.record.must_recover else ():
+            reads = [c for c in calls if c.op == "get" and c.phase == "audit"]
+            is_read = any(read.status in ANSWERED for read in reads)
+            if not is_read and any(call.op in WRITES for call in calls):
+                yield f"{key} could not be read at the end, in {len(reads)} tries"
+
+    def linearizable(self) -> Breaches:
+        for key, calls in self.keys.items():
+            search = Search(steps_of(calls))
+            if not (verdict := search.run()):
+                kind = "has no order" if verdict is False else "is undecided"
+                yield f"{key} {kind}: {search.obstacle()}"
+
+    def versions(self) -> Breaches:
+        """A version is above 0, names one value, and never falls."""
+        for key, calls in self.keys.items():
+            known = sorted((call for call in calls if value_of(call)), key=lambda call: call.end)
+            pairs = {(call.version, value_of(call)) for call in known}
+            if not len(pairs) == len(dict(pairs)) == len({value for _, value in pairs}):
+                yield f"{key}: a version has two values, or a value two versions"
+            ends = [call.end for call in known]
+            highest = [0, *accumulate((call.version for call in known), max)]
+            for call in known:
+                floor = highest[bisect.bisect_left(ends, call.begin)]
+                must_rise = call.op in WRITES
+                if call.version < floor + must_rise or call.version <= call.given:
+                    yield f"{show(call)} comes after version {max(floor, call.given)}"
+
+    def one_winner(self) -> Breaches:
+        for key, calls in self.keys.items():
+            erasable = any(call.op.startswith("erase") for call in calls)
+            races = defaultdict(list)
+            for call in calls:
+                if call.op in ("put_if", "erase_if") and (call.given or not erasable):
+                    races[call.given].append(call)
+            only_racers = all(call.op == "put_if" for call in calls if call.op in WRITES)
+            for given, racers in races.items():
+                statuses = Counter(call.status for call in racers)
+                may_have_won = statuses["ok"] + sum(statuses[name] for name in UNDECIDED)
+                if statuses["ok"] > 1 or (only_racers and statuses["conflict"] > 0 == may_have_won):
+                    yield f"{key} at version {given}: {statuses['ok']} winners of {len(racers)}"
+
+    def refusals(self) -> Breaches:
+        """A write that was refused, or settled as never, is never seen."""
+        for calls in self.keys.values():
+            refused = {c.sent: c for c in calls if c.sent and c.status not in ("ok", *UNDECIDED)}
+            for read in calls:
+                if read.seen in refused:
+                    yield f"{show(refused[read.seen])} happened: {show(read)}"
+
+    def intact(self) -> Breaches:
+        for key, calls in self.keys.items():
+            written = {call.sent for call in calls}
+            if all(call.op != "add" for call in calls):
+                for read in calls:
+                    if read.seen is not None and read.seen not in written:
+                        yield f"nobody wrote to {key} what {show(read)} found"
+
+    def settles(self) -> Breaches:
+        """Once the job is well again, a rank that still lives learns what became of its writes."""
+        killed = {process.name for process in self.record.processes if process.killed_at < NEVER}
+        for call in settled(self.calls) if self.record.must_recover else ():
+            if call.op in WRITES and call.status == "unknown" and call.process not in killed:
+                yield f"{show(call)} was never settled"
+
+    def scans(self) -> Breaches:
+        """Which keys a scan lists is part of `linearizable`."""
+        for scan in (call for call in self.calls if call.op == "scan"):
+            for key, times in Counter(scan.keys).items():
+                if times > 1 or not key.startswith(scan.key):
+                    yield f"{show(scan)} lists {key} {times} times"
+
+    def running_time(self, call: Call, end: float) -> float:
+        """The call's length, less the time for which its own process was stopped."""
+        pauses = self._pauses.get(call.process, [])
+        stopped = sum(max(0, min(end, until) - max(call.begin, since)) for since, until in pauses)
+        return end - call.begin - stopped
+
+    def prompt(self) -> Breaches:
+        killed = {process.name: process.killed_at for process in self.record.processes}
+        for call in self.calls:
+            if call.op not in UNTIMED:
+                end = min(call.end, killed.get(call.process, NEVER))
+                if (took := self.running_time(call, end)) > CALL_SECONDS:
+                    yield f"{show(call)} took {took:.3f} s"
+
+    def explicit(self) -> Breaches:
+        """Calls end only in the ways that the header allows for good arguments."""
+        for call in self.calls:
+            allowed = {"open", "ok", "none", "unavailable"}
+            if call.op in WRITES or call.op == "settle":
+                allowed |= {"unknown", "full"}
+            if call.op in ("put_if", "erase_if", "settle"):
+                allowed |= {"conflict", "cancelled"}
+            is_early = call.op == "wait" and call.end - call.begin < call.timeout - 0.002
+            if call.status not in allowed or (is_early and call.status == "none"):
+                yield show(call)
+
+    def recovery_times(self) -> list[float]:
+        """For each blow, how long it took until every probe key had been written and read."""
+        probes = [calls for key, calls in self.keys.items() if key.startswith("probe/")]
+
+        def first(calls: list[Call], op: str, blow: float) -> float:
+            good = (c.end for c in calls if c.op == op and c.status == "ok" and c.begin >= blow)
+            return min(good, default=NEVER) - blow
+
+        return [
+            max(
+                (first(calls, op, blow) for calls in probes for op in ("put", "get")), default=NEVER
+            )
+            for blow in self.record.blows
+        ]
+
+    def recovers(self) -> Breaches:
+        for blow, took in zip(self.record.blows, self.recovery_times()):
+            if took > RECOVERY_SECONDS:
+                yield f"after the fault at {blow:.3f}, some key was unusable for {took:.1f} s"
+
+    def down_ranks(self) -> Breaches:
+        latest = {process.rank: process for process in self.record.processes}
+        for call in self.calls if self.record.must_recover else ():
+            if call.op == "down_ranks":
+                dead = sorted(rank for rank, life in latest.items() if life.killed_at < call.begin)
+                if missing := [rank for rank in dead if rank not in call.ranks]:
+                    yield f"{show(call)} does not list the dead ranks {missing}"
+
+    def closes(self) -> Breaches:
+        """Close waits for every rank that is up, and then ends well."""
+        closes = [call for call in self.calls if call.op == "close"]
+        hurt = {p.name for p in self.record.processes if p.killed_at < NEVER or p.pauses}
+        closes = [call for call in closes if call.process not in hurt]
+        last = max((call.begin for call in closes), default=0)
+        for call in closes:
+            if call.status != "ok" or not last < call.end < last + CLOSE_SECONDS:
+                yield f"{show(call)}, and the last rank began to close at {last:.4f}"
+
+    def good_guest(self) -> Breaches:
+        for process in self.record.processes:
+            expected = -signal.SIGKILL if process.killed_at < NEVER else 0
+            if process.exit_code != expected or process.stdout_bytes:
+                yield f"{process.name}: code {process.exit_code}, {process.stdout_bytes} B of stdout"
+
+    def bounded(self) -> Breaches:
+        budget = self.record.memory_budget
+        for process in self.record.processes:
+            grown = process.memory_peak - process.memory_at_open
+            if grown > budget + MEMORY_SLACK:
+                yield f"{process.name} grew by {grown >> 20} MiB on a budget of {budget >> 20} MiB"
+
+    def progress(self) -> Breaches:
+        """A store that refuses everything must not pass."""
+        done = {call.op in WRITES for call in self.calls if call.status == "ok" and call.key}
+        if len(done) < 2 or not any(call.op in READS and call.seen for call in self.calls):
+            yield "no write or no read succeeded"
+
+
+ALL: dict[str, Callable[[Checks], Breaches]] = {
+    check.__name__: check
+    for check in (
+        Checks.saved,
+        Checks.audited,
+        Checks.linearizable,
+        Checks.versions,
+        Checks.one_winner,
+        Checks.refusals,
+        Checks.intact,
+        Checks.settles,
+        Checks.scans,
+        Checks.prompt,
+        Checks.explicit,
+        Checks.recovers,
+        Checks.down_ranks,
+        Checks.closes,
+        Checks.good_guest,
+        Checks.bounded,
+        Checks.progress,
+    )
+}

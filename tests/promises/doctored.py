@@ -1,0 +1,186 @@
+"""Shows that each check can fail, and compares the search with one that tries every order."""
+
+from __future__ import annotations
+
+import itertools
+import random
+import unittest
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import checks
+from linear import Search, State, Step
+from record import MIB, NEVER, Call, Process, Record
+
+
+def honest() -> Record:
+    """A small job that kept every promise. A call's id is the second in which it began."""
+    rows: list[tuple[str, str, str, dict[str, Any]]] = [
+        ("put", "cold", "ok", dict(sent="c", version=1)),
+        ("put", "hot", "ok", dict(sent="a", version=1)),
+        ("put_if", "hot", "ok", dict(sent="b", given=1, expected="a", version=2)),
+        ("put_if", "hot", "conflict", dict(sent="x", given=1, expected="a", version=2)),
+        ("get", "hot", "ok", dict(seen="b", version=2)),
+        ("put", "hot", "unavailable", dict(sent="y")),
+        ("put", "hot", "unknown", dict(sent="z")),
+        ("settle", "", "cancelled", dict(about=6)),
+        ("wait", "hot", "none", dict(given=2, expected="b", timeout=0.4)),
+        ("add", "count", "ok", dict(amount=5, number=5)),
+        ("add", "count", "ok", dict(amount=2, number=7)),
+        ("put_if", "race", "ok", dict(sent="r", version=1)),
+        ("put_if", "race", "conflict", dict(sent="s", version=1)),
+        ("put", "gone", "ok", dict(sent="g", version=1)),
+        ("erase", "gone", "ok", {}),
+        ("put", "probe/0", "ok", dict(sent="p", version=1)),
+        ("get", "probe/0", "ok", dict(seen="p", version=1, phase="audit")),
+        ("get", "cold", "ok", dict(seen="c", version=1, phase="audit")),
+        ("get", "hot", "ok", dict(seen="b", version=2, phase="audit")),
+        ("get", "count", "ok", dict(seen="7", version=2, phase="audit")),
+        ("get", "race", "ok", dict(seen="r", version=1, phase="audit")),
+        ("get", "gone", "none", dict(phase="audit")),
+        ("scan", "", "ok", dict(keys=["cold", "hot", "count", "race", "probe/0"])),
+        ("down_ranks", "", "ok", dict(ranks=[1])),
+        ("loaded", "cold", "ok", dict(seen="c", version=1)),
+        ("close", "", "ok", {}),
+    ]
+    calls = [
+        Call(op, key, second, second + 0.5, status, "lives", second, **rest)
+        for second, (op, key, status, rest) in enumerate(rows)
+    ]
+    processes = [Process("lives", 0, exit_code=0), Process("dies", 1, killed_at=14, exit_code=-9)]
+    return Record(calls, processes, blows=[14], memory_budget=64 * MIB)
+
+
+Forgery = Callable[[Record], object]
+
+
+def call(id: int, **fields: Any) -> Forgery:
+    return lambda record: vars(record.calls[id]).update(fields)
+
+
+def process(**fields: Any) -> Forgery:
+    return lambda record: vars(record.processes[0]).update(fields)
+
+
+def everything_refused(record: Record) -> None:
+    for each in record.calls:
+        each.status = "unavailable"
+
+
+FORGERIES: dict[str, tuple[str, Forgery]] = {
+    "an acknowledged put is gone": ("saved", call(17, status="none", seen=None, version=0)),
+    "a key stays unreadable": ("audited", call(17, status="unavailable", seen=None)),
+    "an old value": ("linearizable", call(4, seen="a", version=1)),
+    "an old value under the new version": ("linearizable", call(4, seen="a")),
+    "a false not-found": ("linearizable", call(4, status="none", seen=None, version=0)),
+    "an erased key returns": ("linearizable", call(21, status="ok", seen="g", version=1)),
+    "an erase misses its key": ("linearizable", call(14, status="none")),
+    "an add counts twice": ("linearizable", call(10, number=9)),
+    "an add is lost": ("linearizable", call(10, number=2)),
+    "a false conflict": ("linearizable", call(3, given=2, expected="b")),
+    "a conflict with an old version": ("linearizable", call(3, version=1)),
+    "a wait misses a newer value": ("linearizable", call(8, given=1, expected="a")),
+    "a wait returns too old a value": ("linearizable", call(8, status="ok", seen="b", version=2)),
+    "a scan misses a key": ("linearizable", lambda record: record.calls[22].keys.remove("hot")),
+    "a scan lists an erased key": ("linearizable", lambda r: r.calls[22].keys.append("gone")),
+    "a scan invents a key": ("linearizable", lambda record: record.calls[22].keys.append("new")),
+    "a snapshot lacks a put": ("linearizable", call(24, status="none", seen=None, version=0)),
+    "a version repeats": ("versions", call(2, version=1)),
+    "a version is 0": ("versions", call(13, version=0)),
+    "a version falls": ("versions", call(1, version=3)),
+    "two winners": ("one_winner", call(3, status="ok", version=3)),
+    "two creators": ("one_winner", call(12, status="ok", version=2)),
+    "no winner": ("one_winner", call(11, status="conflict")),
+    "an unavailable write happens": ("refusals", call(18, seen="y", version=3)),
+    "a cancelled write happens": ("refusals", call(18, seen="z", version=3)),
+    "a damaged value": ("intact", call(17, seen="c!")),
+    "unknown for ever": ("settles", call(7, status="unknown")),
+    "a scan repeats a key": ("scans", lambda record: record.calls[22].keys.append("hot")),
+    "a scan ignores its prefix": ("scans", call(22, key="co")),
+    "a slow call": ("prompt", call(5, end=7.001)),
+    "a call that never returns": ("prompt", call(5, status="open", end=NEVER)),
+    "an error out of place": ("explicit", call(4, status="closed")),
+    "a wait gives up early": ("explicit", call(8, timeout=1.0)),
+    "writable too late": ("recovers", call(15, begin=44, end=44.1)),
+    "never readable": ("recovers", call(16, status="unavailable")),
+    "a dead rank is not listed": ("down_ranks", call(23, ranks=[])),
+    "close fails": ("closes", call(25, status="timeout")),
+    "close does not wait": ("closes", call(23, op="close")),
+    "an abort": ("good_guest", process(exit_code=-6)),
+    "output": ("good_guest", process(stdout_bytes=1)),
+    "memory runs away": ("bounded", process(memory_peak=449 * MIB)),
+    "nothing works": ("progress", everything_refused),
+}
+
+
+def failed_checks(record: Record) -> set[str]:
+    checker = checks.Checks(record)
+    return {name for name, check in checks.ALL.items() if list(check(checker))}
+
+
+def by_every_order(steps: Sequence[Step]) -> bool:
+    def works(order: Sequence[Step]) -> bool:
+        state: State = None
+        for place, step in enumerate(order):
+            if not step.allows(state) or any(later.end < step.begin for later in order[place:]):
+                return False
+            state = step.after(state)
+        return True
+
+    answered = sum(step.end < NEVER for step in steps)
+    return any(
+        sum(step.end < NEVER for step in order) == answered and works(order)
+        for size in range(answered, len(steps) + 1)
+        for order in itertools.permutations(steps, size)
+    )
+
+
+def random_steps(dice: random.Random) -> list[Step]:
+    steps = []
+    states: list[State] = [None]
+    for index in range(dice.randint(2, 6)):
+        begin = index + dice.uniform(-1, 1)
+        end = NEVER if dice.random() < 0.15 else begin + dice.uniform(0, 3)
+        one, other = dice.choice(states), dice.choice(states)
+        among = dice.choice([None, None, (one,), (one,), (one, other)])
+        outside = (other,) if dice.random() < 0.15 else ()
+        writes = dice.random() < 0.6
+        value = f"v{index}" if writes and dice.random() < 0.8 else None
+        states.append(value)
+        steps.append(Step(begin, end, among, outside, writes, value, hint=dice.random()))
+    return steps
+
+
+class DoctoredRecords(unittest.TestCase):
+    def test_the_honest_record_passes(self) -> None:
+        self.assertEqual(failed_checks(honest()), set())
+
+    def test_each_forgery_is_caught(self) -> None:
+        for name, (check, forge) in FORGERIES.items():
+            with self.subTest(name):
+                record = honest()
+                forge(record)
+                self.assertIn(check, failed_checks(record))
+
+    def test_each_check_has_a_forgery(self) -> None:
+        self.assertEqual({check for check, _ in FORGERIES.values()}, set(checks.ALL))
+
+    def test_a_pause_excuses_only_its_own_length(self) -> None:
+        for stopped, excused in ((1.5, True), (0.5, False)):
+            record = honest()
+            record.calls[5].end = 8
+            record.processes[0].pauses = [(5.5, 5.5 + stopped)]
+            self.assertEqual("prompt" not in failed_checks(record), excused)
+
+    def test_the_search_agrees_with_trying_every_order(self) -> None:
+        dice = random.Random(1)
+        verdicts = []
+        for _ in range(2000):
+            steps = random_steps(dice)
+            verdicts.append(by_every_order(steps))
+            self.assertEqual(Search(steps).run(), verdicts[-1], steps)
+        self.assertGreater(min(verdicts.count(True), verdicts.count(False)), 400)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,186 @@
+"""Launches ranks as any launcher would, with the HOLDFAST_* variables, and does them harm."""
+
+from __future__ import annotations
+
+import json
+import os
+import re
+import select
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from record import NEVER, Call, Process, Record, load_calls
+
+
+class Stuck(Exception):
+    """A rank ended by itself, or did not carry out an order in time."""
+
+
+@dataclass
+class Shape:
+    nodes: int
+    nodes_per_domain: int
+    ranks_per_node: int = 1
+    memory_mib: int = 1024
+    # Further HOLDFAST_* variables, without the prefix.
+    settings: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass
+class Life:
+    facts: Process
+    child: subprocess.Popen[bytes]
+    answers: int
+    owed: int = 1
+
+    def memory(self, kind: str) -> int:
+        status = Path(f"/proc/{self.child.pid}/status").read_text()
+        found = re.search(kind + r":\s*(\d+) kB", status)
+        return int(found[1]) << 10 if found else 0
+
+
+def address_of(node: int) -> str:
+    return f"127.77.{node // 200}.{node % 200 + 1}"
+
+
+class Job:
+    def __init__(self, shape: Shape, folder: Path) -> None:
+        self.shape = shape
+        self.folder = folder
+        self.size = shape.nodes * shape.ranks_per_node
+        self.record = Record(memory_budget=shape.memory_mib << 20)
+        self.alive: dict[int, Life] = {}
+        self._lives: list[Life] = []
+        (folder / "meeting").mkdir(parents=True)
+
+    def ranks_on(self, nodes: Iterable[int]) -> list[int]:
+        each = self.shape.ranks_per_node
+        return [node * each + place for node in nodes for place in range(each)]
+
+    def nodes_in(self, domain: int) -> list[int]:
+        return [n for n in range(self.shape.nodes) if n // self.shape.nodes_per_domain == domain]
+
+    def start(self, ranks: Iterable[int]) -> None:
+        for rank in ranks:
+            node = rank // self.shape.ranks_per_node
+            name = f"{self.folder.name[0]}{rank}-{len(self._lives)}"
+            settings = {
+                "DIR": self.folder / "meeting",
+                "RANK": rank,
+                "SIZE": self.size,
+                "NODE": f"node{node}",
+                "DOMAIN": f"chassis{node // self.shape.nodes_per_domain}",
+                "ADDRESS": address_of(node),
+                "MEMORY": f"{self.shape.memory_mib}MiB",
+                **self.shape.settings,
+            }
+            environment = {k: v for k, v in os.environ.items() if not k.startswith("HOLDFAST_")}
+            environment.update({f"HOLDFAST_{k}": str(v) for k, v in settings.items()})
+            ours, theirs = os.pipe()
+            base = self.folder / name
+            program = [sys.executable, "-B", str(Path(__file__).with_name("rank.py"))]
+            with open(f"{base}.out", "wb") as out, open(f"{base}.err", "wb") as err:
+                child = subprocess.Popen(
+                    [*program, f"{base}.calls", name, str(theirs)],
+                    stdin=subprocess.PIPE,
+                    stdout=out,
+                    stderr=err,
+                    env=environment,
+                    pass_fds=[theirs],
+                )
+            os.close(theirs)
+            self.alive[rank] = Life(Process(name, rank), child, ours)
+            self._lives.append(self.alive[rank])
+            self.record.processes.append(self.alive[rank].facts)
+
+    def tell(self, ranks: Iterable[int], order: str, **arguments: Any) -> None:
+        for rank in ranks:
+            life = self.alive[rank]
+            assert life.child.stdin is not None
+            try:
+                life.child.stdin.write(json.dumps([order, arguments]).encode() + b"\n")
+                life.child.stdin.flush()
+            except BrokenPipeError:
+                raise Stuck(self._last_words(life)) from None
+            life.owed += 1
+
+    def await_answers(self, ranks: Iterable[int], seconds: float = 70) -> None:
+        deadline = time.monotonic() + seconds
+        for life in [self.alive[rank] for rank in ranks]:
+            poll = select.poll()
+            poll.register(life.answers, select.POLLIN)
+            while life.owed:
+                if not poll.poll(max(0.0, deadline - time.monotonic()) * 1000):
+                    raise Stuck(f"{life.facts.name} has not finished an order after {seconds} s")
+                if not os.read(life.answers, 1):
+                    raise Stuck(self._last_words(life))
+                life.owed -= 1
+            life.facts.memory_at_open = life.facts.memory_at_open or life.memory("VmRSS")
+
+    def ask(self, ranks: Iterable[int], order: str, **arguments: Any) -> None:
+        ranks = list(ranks)
+        self.tell(ranks, order, **arguments)
+        self.await_answers(ranks)
+
+    def drop_unanswered(self, ranks: list[int]) -> list[int]:
+        """Kills those that are still in `open`, and returns the others."""
+        ready = select.select([self.alive[rank].answers for rank in ranks], [], [], 0)[0]
+        self.kill([rank for rank in ranks if self.alive[rank].answers not in ready])
+        return [rank for rank in ranks if rank in self.alive]
+
+    def _last_words(self, life: Life) -> str:
+        errors = (self.folder / f"{life.facts.name}.err").read_text(errors="replace")
+        return f"{life.facts.name} ended with code {life.child.wait()}: {errors[-400:]}"
+
+    def kill(self, ranks: Iterable[int]) -> None:
+        victims = [self.alive.pop(rank) for rank in ranks]
+        for life in victims:
+            life.facts.memory_peak = life.memory("VmHWM")
+        for life in victims:
+            life.facts.killed_at = time.monotonic()
+            life.child.kill()
+        for life in victims:
+            life.facts.exit_code = life.child.wait()
+
+    def pause(self, ranks: Iterable[int]) -> None:
+        for rank in ranks:
+            self.alive[rank].facts.pauses.append((time.monotonic(), NEVER))
+            self.alive[rank].child.send_signal(signal.SIGSTOP)
+
+    def resume(self, ranks: Iterable[int]) -> None:
+        for rank in ranks:
+            self.alive[rank].child.send_signal(signal.SIGCONT)
+            pauses = self.alive[rank].facts.pauses
+            pauses[-1] = (pauses[-1][0], time.monotonic())
+
+    def calls(self) -> list[Call]:
+        return [call for path in sorted(self.folder.glob("*.calls")) for call in load_calls(path)]
+
+    def dismiss(self) -> None:
+        """Lets the ranks end by themselves."""
+        for life in self.alive.values():
+            life.facts.memory_peak = life.memory("VmHWM")
+        for life in self.alive.values():
+            assert life.child.stdin is not None
+            life.child.stdin.close()
+        for rank, life in list(self.alive.items()):
+            try:
+                life.facts.exit_code = life.child.wait(20)
+            except subprocess.TimeoutExpired:
+                raise Stuck(f"{life.facts.name} does not exit") from None
+            del self.alive[rank]
+
+    def finish(self) -> Record:
+        self.kill([rank for rank, life in self.alive.items() if life.child.poll() is None])
+        for life in self._lives:
+            os.close(life.answers)
+            life.facts.exit_code = life.child.wait()
+            life.facts.stdout_bytes = (self.folder / f"{life.facts.name}.out").stat().st_size
+        self.record.calls += self.calls()
+        return self.record

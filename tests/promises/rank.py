@@ -1,0 +1,118 @@
+"""One rank. It takes orders as JSON lines on stdin, and answers each on a pipe of its own."""
+
+from __future__ import annotations
+
+import json
+import os
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from client import Client, Fields
+from workload import Workload
+
+import holdfast
+
+
+def insist(
+    keys: Sequence[str], seconds: float, run: Callable[[Sequence[str]], list[Fields]]
+) -> None:
+    """Repeats `run` on the keys for which it failed, until none is left or the time is up."""
+    deadline = time.monotonic() + seconds
+    while keys and time.monotonic() < deadline:
+        left: list[str] = []
+        for start in range(0, len(keys), 2000):
+            part = keys[start : start + 2000]
+            answers = run(part)
+            left += [k for k, a in zip(part, answers) if a["status"] not in ("ok", "none")]
+        keys = left
+        time.sleep(0.02 if keys else 0)
+
+
+class Rank:
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self._stop = threading.Event()
+        self._threads: list[threading.Thread] = []
+        self._loads = 0
+
+    def _spawn(self, target: Callable[..., None], *arguments: object) -> None:
+        self._threads.append(threading.Thread(target=target, args=arguments, daemon=True))
+        self._threads[-1].start()
+
+    def _keep_settling(self) -> None:
+        while not self._stop.is_set():
+            self.client.settle_one(0.1)
+
+    def load(self, mix: dict[str, float], threads: int, rest: float) -> None:
+        self._stop.clear()
+        self._spawn(self._keep_settling)
+        for _ in range(threads):
+            self._loads += 1
+            workload = Workload(self.client, f"{self.client.label}.{self._loads}")
+            self._spawn(workload.run, mix, rest, self._stop)
+
+    def rest(self, seconds: float) -> None:
+        """Stops the load, and settles what can be settled in that time."""
+        self._stop.set()
+        while self._threads:
+            self._threads.pop().join()
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline and self.client.settle_one(0):
+            pass
+
+    def write(self, keys: list[str], size: int, seconds: float) -> None:
+        insist(keys, seconds, lambda part: self.client.put_many(part, size))
+
+    def read(self, keys: list[str], seconds: float) -> None:
+        insist(keys, seconds, self.client.get_many)
+
+    def erase(self, keys: list[str]) -> None:
+        for key in keys:
+            self.client.call("erase", key)
+
+    def burst(self, keys: list[str], size: int) -> None:
+        self.client.put_many(keys, size)
+        self.client.get_many(keys)
+
+    def wait_in_vain(self) -> None:
+        """A wait with the default timeout, so the caller has not asked for more than 2 s."""
+        self.client.call("wait", "never/written")
+
+    def phase(self, name: str) -> None:
+        self.client.phase = name
+
+    def survey(self) -> None:
+        self.client.scan("")
+        store = self.client.store
+        self.client.record([{"op": "down_ranks"}], lambda: [{"ranks": store.down_ranks()}])
+
+    def snapshot(self, path: str) -> None:
+        store = self.client.store
+        self.client.record([{"op": "snapshot"}], lambda: [store.snapshot(path).wait(60)])
+
+    def close(self) -> None:
+        def run() -> list[bool]:
+            self.client.store.close(50)
+            return [True]
+
+        self.client.record([{"op": "close"}], run)
+
+
+def main() -> None:
+    path, label, answers = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
+    # An error in a load thread must not pass for a quiet rank.
+    threading.excepthook = lambda error: (threading.__excepthook__(error), os._exit(70))
+    rank = Rank(Client(holdfast.open(timeout=60), path, label))
+    os.write(answers, b".")
+    for line in sys.stdin:
+        order, arguments = json.loads(line)
+        getattr(rank, order)(**arguments)
+        os.write(answers, b".")
+    rank.client.store.leave()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,323 @@
+"""The faults. Each scenario is one job's life, and all checks are applied to each."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from cables import Cables
+from job import Shape
+from record import MIB, Call
+from trial import EVERYTHING, Trial
+
+ALL: dict[str, Callable[[Trial], None]] = {}
+# So few links that even a small job forwards its calls.
+FORWARDING = {"LINKS": "12"}
+
+
+def scenario(function: Callable[[Trial], None]) -> Callable[[Trial], None]:
+    ALL[function.__name__] = function
+    return function
+
+
+@scenario
+def quick(trial: Trial) -> None:
+    """A pause, two nodes killed, rank 0 restarted, a domain killed."""
+    job = trial.launch(Shape(nodes=10, nodes_per_domain=2, settings=FORWARDING))
+    trial.load(threads=2, steps_a_second=300)
+    trial.nap(1)
+    job.pause([7])
+    trial.demand_recovery(hurt=[7])
+    trial.nap(1)
+    job.resume([7])
+    trial.nap(2)
+    job.kill([0, 5])
+    trial.demand_recovery()
+    trial.restart([0, 5])
+    trial.nap(4)
+    job.kill(job.nodes_in(1))
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def any_two_nodes(trial: Trial) -> None:
+    """The smallest job that promises to carry on. Each pair of its nodes dies in turn."""
+    job = trial.launch(Shape(nodes=5, nodes_per_domain=1, ranks_per_node=2))
+    trial.load(steps_a_second=600)
+    pairs = [(one, other) for one in range(5) for other in range(one)]
+    for pair in trial.dice.sample(pairs, len(pairs)):
+        trial.nap(2.5)
+        job.kill(job.ranks_on(pair))
+        trial.demand_recovery()
+        trial.restart(job.ranks_on(pair))
+    trial.end()
+
+
+@scenario
+def each_domain(trial: Trial) -> None:
+    """Three domains, the fewest that carry on. Each loses power in silence, and comes back empty."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=12, nodes_per_domain=4, ranks_per_node=2, settings=FORWARDING))
+    trial.stock(400, MIB // 8)
+    trial.load()
+    for domain in range(3):
+        trial.nap(1 if domain == 0 else 4)
+        nodes = job.nodes_in(domain)
+        cables.cut(nodes, trial.others(nodes))
+        job.kill(job.ranks_on(nodes))
+        trial.demand_recovery()
+        cables.mend()
+        trial.restart(job.ranks_on(nodes))
+    trial.end()
+
+
+@scenario
+def five_percent(trial: Trial) -> None:
+    """6 of 120 nodes lose power at once. Later a whole domain is killed."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=120, nodes_per_domain=12, settings={"LINKS": "48"}))
+    trial.stock(1200, MIB // 16)
+    trial.load(threads=1, steps_a_second=800)
+    trial.nap(2)
+    nodes = trial.dice.sample(range(120), 6)
+    cables.cut(nodes, trial.others(nodes))
+    job.kill(nodes)
+    trial.demand_recovery()
+    cables.mend()
+    trial.nap(5)
+    job.kill([rank for rank in job.nodes_in(trial.dice.randrange(10)) if rank in job.alive])
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def long_pause(trial: Trial) -> None:
+    """A node stops for 20 s with calls queued, and reads the moment that it wakes."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, ranks_per_node=2))
+    trial.load(steps_a_second=600)
+    trial.demand_recovery()
+    sleepers = job.ranks_on([trial.dice.randrange(8)])
+    job.pause(sleepers)
+    trial.demand_recovery(hurt=sleepers)
+    job.tell(sleepers, "read", keys=trial.probes, seconds=10)
+    trial.nap(20)
+    job.resume(sleepers)
+    trial.nap(2)
+    trial.end()
+
+
+def _flicker(trial: Trial, settings: dict[str, str]) -> None:
+    job = trial.launch(Shape(nodes=9, nodes_per_domain=3, settings=settings))
+    trial.load(threads=4, steps_a_second=2000)
+    for _ in range(16):
+        sleepers = trial.dice.sample(range(9), trial.dice.choice([1, 1, 2, 3, 5, 9]))
+        job.pause(sleepers)
+        trial.nap(0.1, trial.dice.choice([0.5, 0.5, 2.2]))
+        for rank in sleepers:
+            job.resume([rank])
+            trial.nap(0, 0.05)
+        trial.nap(0, 0.5)
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def short_pauses(trial: Trial) -> None:
+    """Pauses of about the time that it takes to be suspended, of one rank or of all."""
+    _flicker(trial, FORWARDING)
+
+
+@scenario
+def short_pauses_leased(trial: Trial) -> None:
+    """The same, with reads that trust the clocks."""
+    _flicker(trial, {"READS": "leased"})
+
+
+@scenario
+def partitions(trial: Trial) -> None:
+    """A domain cut off, a node cut off, two equal halves, and three parts with no majority."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=12, nodes_per_domain=3, settings=FORWARDING))
+    trial.load()
+    for nodes in (job.nodes_in(trial.dice.randrange(4)), [trial.dice.randrange(12)]):
+        trial.nap(1.5)
+        cables.cut(nodes, trial.others(nodes))
+        trial.demand_recovery(hurt=nodes)
+        trial.nap(2.2)
+        cables.mend()
+    for parts in (2, 3):
+        trial.nap(1.5)
+        nodes = trial.dice.sample(range(12), 12)
+        for part in range(parts - 1):
+            cables.cut(nodes[part::parts], trial.others(nodes[part::parts]))
+        trial.nap(2.5)
+        cables.mend()
+        trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def one_way_cuts(trial: Trial) -> None:
+    """A node that is deaf, one that is mute, and single links that fail in one direction."""
+    cables = Cables()
+    trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.load()
+    for kind in ("deaf", "mute", "link", "link"):
+        trial.nap(1.5)
+        one, other = trial.dice.sample(range(8), 2)
+        rest = trial.others([one])
+        cuts = {"deaf": (rest, [one]), "mute": ([one], rest), "link": ([one], [other])}
+        cables.cut_one_way(*cuts[kind])
+        trial.demand_recovery(hurt=[one, other])
+        trial.nap(2)
+        cables.mend()
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def during_repair(trial: Trial) -> None:
+    """While one node's data is being copied, others pause and a second dies and restarts."""
+    job = trial.launch(Shape(nodes=10, nodes_per_domain=2))
+    trial.stock(600, MIB // 2)
+    trial.load()
+    first, second, *rest = trial.dice.sample(range(10), 10)
+    job.kill([first])
+    for sleeper in rest[:3]:
+        trial.nap(0.1, 0.8)
+        job.pause([sleeper])
+        trial.nap(0.5)
+        job.kill([second])
+        job.resume([sleeper])
+        trial.demand_recovery()
+        trial.restart([second])
+    trial.restart([first])
+    trial.nap(1)
+    for victim in (first, second):
+        job.kill([victim])
+        job.start([victim])
+        trial.nap(0.05, 0.3)
+        job.kill([victim])
+        trial.restart([victim])
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def during_close(trial: Trial) -> None:
+    """Most ranks are in close and must still serve. Then one dies and one pauses."""
+    job = trial.launch(Shape(nodes=9, nodes_per_domain=3))
+    trial.load()
+    trial.nap(1)
+    late, victim, sleeper, last_victim, *_ = early = trial.dice.sample(range(9), 9)
+    early = early[1:]
+    job.ask(early, "rest", seconds=5)
+    job.tell(early, "close")
+    trial.nap(0.5)
+    job.kill([victim])
+    job.pause([sleeper])
+    trial.nap(1)
+    job.resume([sleeper])
+    trial.demand_recovery(hurt=early)
+    trial.audit(readers=[late])
+    job.tell([late], "close")
+    trial.nap(0, 0.005)
+    job.kill([last_victim])
+    job.await_answers(job.alive)
+    job.dismiss()
+
+
+@scenario
+def too_much(trial: Trial) -> None:
+    """More than is promised: most nodes restart empty. Errors are fine, wrong answers are not."""
+    job = trial.launch(Shape(nodes=24, nodes_per_domain=6))
+    job.record.must_recover = False
+    trial.load()
+    for count in (4, 8, 18):
+        trial.nap(2)
+        victims = trial.dice.sample(sorted(job.alive), min(count, len(job.alive) - 3))
+        job.kill(victims)
+        job.start(victims)
+        trial.nap(2.5)
+        trial.carry_on(job.drop_unanswered(victims))
+    trial.nap(2)
+    trial.end()
+
+
+@scenario
+def full_memory(trial: Trial) -> None:
+    """The store is filled until it refuses. Then two nodes die, and the rest must carry on."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, memory_mib=64))
+    job.ask([0], "write", keys=trial.probes, size=0, seconds=10)
+    trial.load({**EVERYTHING, "hoard": 40, "block": 0})
+    trial.nap(5)
+    job.kill(trial.dice.choice([[0, 2], [1, 7], [3, 5]]))
+    trial.demand_recovery()
+    trial.nap(2)
+    trial.end()
+    if not any(call.status == "full" for call in job.calls()):
+        trial.breaches.append("the store never said Full")
+
+
+@scenario
+def refused_bytes(trial: Trial) -> None:
+    """Large writes that lose their race, or find the store full, must not pile up in memory."""
+    trial.launch(Shape(nodes=5, nodes_per_domain=1, memory_mib=128))
+    trial.load({"lose": 1, "hoard": 1, "cold": 1}, threads=2, steps_a_second=200)
+    trial.nap(10)
+    trial.end()
+
+
+@scenario
+def extremes(trial: Trial) -> None:
+    """The largest value, a huge batch with and without a majority, and a wait by default."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
+    job.ask([0], "burst", keys=["x" * 1024], size=64 * MIB - 24)
+    job.ask([1], "burst", keys=[f"many/{index}" for index in range(60_000)], size=0)
+    job.pause([0, 1, 2, 3])
+    job.ask([4], "burst", keys=[f"more/{index}" for index in range(20_000)], size=0)
+    job.resume([0, 1, 2, 3])
+    trial.demand_recovery()
+    job.ask([2], "wait_in_vain")
+    trial.end()
+
+
+@scenario
+def snapshot_and_restore(trial: Trial) -> None:
+    """A snapshot is taken under load while a node dies, and starts a job of another size."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.stock(300, MIB // 4)
+    trial.load()
+    trial.nap(2)
+    path = str(trial.folder / "snapshot")
+    job.tell([1], "snapshot", path=path)
+    trial.nap(0, 0.05)
+    job.kill([trial.dice.choice([0, 2, 5])])
+    job.await_answers([1])
+    trial.end()
+    calls = job.calls()
+    snapshot = next(call for call in calls if call.op == "snapshot")
+    if snapshot.status != "ok":
+        trial.breaches.append(f"the snapshot failed: {snapshot.message}")
+        return
+
+    second = trial.launch(Shape(nodes=6, nodes_per_domain=2, settings={"RESTORE": path}))
+    second.kill([3])
+    keys = sorted({call.key for call in calls if call.phase == "audit" and call.op == "get"})
+    second.ask([0], "read", keys=keys, seconds=30)
+    # What was restored must be what a read during the snapshot could have found.
+    for read in (call for call in second.calls() if call.status in ("ok", "none")):
+        job.record.calls.append(replace(read, begin=snapshot.begin, end=snapshot.end, op="loaded"))
+        if read.seen is not None:
+            second.record.calls.append(_as_written(read))
+    trial.load()
+    trial.nap(2)
+    trial.end(also=keys)
+
+
+def _as_written(read: Call) -> Call:
+    if read.key.startswith("count/"):
+        count = int(read.seen or 0)
+        return Call("add", read.key, 0, 0, "ok", amount=count, number=count)
+    return Call("put", read.key, 0, 0, "ok", sent=read.seen, version=read.version)

@@ -1,0 +1,117 @@
+"""What the ranks do. Each activity is one small step, and a mix gives each its weight."""
+
+from __future__ import annotations
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+
+from client import Client
+from record import MIB
+
+HOT_KEYS = 3
+WARM_KEYS = 200
+COUNTERS = 4
+BLOCKS = 24
+
+
+class Workload:
+    def __init__(self, client: Client, seed: str) -> None:
+        self.client = client
+        self.seed = seed
+        self.dice = random.Random(seed)
+        self._fresh = itertools.count()
+        self._buffer = bytearray()
+
+    def run(self, mix: dict[str, float], rest: float, stop: threading.Event) -> None:
+        activities: list[Callable[[], None]] = [getattr(self, name) for name in mix]
+        while not stop.wait(self.dice.uniform(0, 2 * rest)):
+            self.dice.choices(activities, list(mix.values()))[0]()
+
+    def _small(self) -> int:
+        # Around 32 KiB a value starts to travel another way.
+        return self.dice.choices([0, 100, 3000, 32700, 32800], [30, 30, 5, 1, 1])[0]
+
+    def _new_key(self, prefix: str) -> str:
+        return f"{prefix}/{self.seed}/{next(self._fresh)}"
+
+    def _read_and_change(self, key: str, size: int) -> None:
+        read = self.client.call("get", key)
+        if read["status"] == "ok" and self.dice.random() < 0.15:
+            self.client.after("erase_if", key, read)
+        elif read["status"] in ("ok", "none") and self.dice.random() < 0.7:
+            self.client.after("put_if", key, read, size)
+
+    def hot(self) -> None:
+        key = f"hot/{self.dice.randrange(HOT_KEYS)}"
+        if self.dice.random() < 0.2:
+            self.client.put(key, self._small())
+        else:
+            self._read_and_change(key, self._small())
+
+    def warm(self) -> None:
+        key = f"warm/{self.dice.randrange(WARM_KEYS)}"
+        draw = self.dice.random()
+        if draw < 0.3:
+            self.client.put(key, self._small())
+        elif draw < 0.45:
+            self.client.call("erase", key)
+        else:
+            self._read_and_change(key, self._small())
+
+    def cold(self) -> None:
+        """Written once, so that no later write can hide its loss."""
+        self.client.put(self._new_key("cold"), self._small())
+
+    def race(self) -> None:
+        """All ranks claim the task that the clock names."""
+        self.client.after("put_if", f"race/{int(time.monotonic() * 20)}", {}, self._small())
+
+    def count(self) -> None:
+        key = f"count/{self.dice.randrange(COUNTERS)}"
+        if self.dice.random() < 0.3:
+            self.client.call("get", key)
+        else:
+            # Distinct amounts make it plain which of the unanswered adds took effect.
+            amount = self.dice.randrange(1, 1 << 40)
+            self.client.call("add", key, amount, amount=amount)
+
+    def watch(self) -> None:
+        key = self.dice.choice([f"hot/{self.dice.randrange(HOT_KEYS)}", "warm/0", "warm/1"])
+        read = self.client.call("get", key)
+        if read["status"] in ("ok", "none"):
+            self.client.after("wait", key, read, timeout=self.dice.choice([0, 0.02, 0.1, 1.0]))
+
+    def batch(self) -> None:
+        keys = [f"warm/{index}" for index in self.dice.sample(range(WARM_KEYS), 12)]
+        if self.dice.random() < 0.6:
+            self.client.get_many(keys + ["hot/0"])
+        else:
+            keys = keys[:4] + [self._new_key("cold") for _ in range(12)]
+            self.client.put_many(keys, 50, queued=self.dice.random() < 0.5)
+
+    def scan(self) -> None:
+        self.client.scan(self.dice.choice(["warm/1", "race/"]))
+
+    def block(self) -> None:
+        key = f"block/{self.dice.randrange(BLOCKS)}"
+        size = self.dice.choices([MIB // 16, MIB, 3 * MIB, 8 * MIB], [4, 4, 2, 1])[0]
+        draw = self.dice.random()
+        if draw < 0.4:
+            self.client.put(key, size)
+        elif draw < 0.7:
+            self._read_and_change(key, size)
+        else:
+            self._buffer = self._buffer or bytearray(9 * MIB)
+            self.client.get_into(key, self._buffer)
+
+    def hoard(self) -> None:
+        """Only ever takes more memory."""
+        self.client.put(self._new_key("hoard"), self.dice.choice([20_000, MIB // 4, MIB]))
+
+    def lose(self) -> None:
+        """A large put_if that is bound to fail, so its bytes are of no use to anyone."""
+        key = f"taken/{self.dice.randrange(BLOCKS)}"
+        self.client.after("put_if", key, {}, 4 * MIB)
