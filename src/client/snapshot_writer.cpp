@@ -1,13 +1,12 @@
 #include "client/snapshot_writer.h"
 
 #include <fmt/format.h>
-#include <pthread.h>
 
 #include <algorithm>
-#include <csignal>
 #include <random>
 
 #include "client/snapshot_patience.h"
+#include "net/signals_blocked.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -64,10 +63,7 @@ void SnapshotWriter::wake() {
   if (working_ || stopped_ || endpoint_ == nullptr) return;
   if (thread_.joinable()) thread_.join();
   // The thread takes none of the application's signals, and no SIGXFSZ from a limit on file size.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const SignalsBlocked blocked;
   try {
     thread_ = std::thread([this] { work(); });
     working_ = true;
@@ -78,7 +74,6 @@ void SnapshotWriter::wake() {
                      .error = fmt::format("cannot start a thread: {}", error.what())};
     }
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 void SnapshotWriter::work() {
