@@ -52,12 +52,21 @@ Each rank adds one to the empty key, which users cannot name, the last erases it
 - A bad manifest is reported only after the ranks have met. A rank does not know earlier whether it is
   rejoining, and a job that keeps only its latest snapshot has deleted the one it started from.
 
+## Where the time goes
+
+docs/snapshots.md has the timings. Saving blocks is bound by the pacing. Restoring small keys is about ten times slower than
+saving them, because each is an ordinary replicated write to four copies. Its profile is flat, the largest
+entry being the table's search at 7%. A bulk load path would be faster, but would need its own safety argument.
+
+A real full disk (a 4 MiB tmpfs) and a read-only one each gave an error naming the cause, and left nothing behind.
+
 ## Still weak
 
 - A rank that dies before it has loaded its share fails the restore, and only by timeout. Others could
   take its files over, but would have to fence its writes in case it was only paused.
 - A rank that dies and rejoins before *any* rank has created the counter would see no restore under way.
   Creating it is each rank's first call, so the restart would have to beat all of them.
+- While the counter's range is lost, a restarted rank of a restored job cannot open, as it cannot see that the restore ended.
 - A failed primary's file is written again from the start.
 - The rate of 128 MiB/s a rank is fixed, and there is no limit on how many ranks write at once.
 - Only a local file system has been tested, not Lustre, GPFS or NFS.
