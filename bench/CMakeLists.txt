@@ -9,3 +9,6 @@ if(benchmark_FOUND)
   add_executable(table_bench table_bench.cpp)
   target_link_libraries(table_bench PRIVATE holdfast_core benchmark::benchmark)
 endif()
+
+add_executable(startup_bench startup_bench.cpp)
+target_link_libraries(startup_bench PRIVATE holdfast_tools)

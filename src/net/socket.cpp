@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "net/address.h"
+#include "net/experiment.h"
 
 namespace holdfast::core {
 namespace {
@@ -22,6 +23,17 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+// BBR paces every packet with a timer, which suits the internet and not a cluster. Reno is the one
+// other algorithm that any user may choose.
+void avoid_pacing(const Descriptor& socket) {
+  constexpr std::string_view kReno = "reno";
+  std::array<char, 16> name{};
+  socklen_t length = name.size() - 1;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &length);
+  if (!std::string_view(name.data()).starts_with("bbr")) return;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+}
+
 // Accepted sockets inherit these options from their listener.
 Descriptor tcp_socket(const Address& address) {
   const int family = is_ipv4(address) ? AF_INET : AF_INET6;
@@ -30,6 +42,7 @@ Descriptor tcp_socket(const Address& address) {
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMilliseconds);
+  if (!experiment.has("bbr")) avoid_pacing(made);
   return made;
 }
 
