@@ -76,11 +76,20 @@ void read_place(const holdfast_options& options, const Sources& sources, const L
   }
 }
 
+// srun may set PMI's variables too, but then they agree with its own.
+bool started_by_srun(const Sources& sources, const Launcher& launcher) {
+  const auto same = [&](const char* a, const char* b) {
+    return sources.variable(a).text == sources.variable(b).text;
+  };
+  return std::string_view(launcher.rank) == "SLURM_PROCID" ||
+         (same(launcher.rank, "SLURM_PROCID") && same(launcher.size, "SLURM_STEP_NUM_TASKS"));
+}
+
 // srun sets the address for each task, but mpiexec may copy the batch script's to every node.
 std::string slurm_domain(const Sources& sources, const Launcher* launcher,
                          const std::string& node) {
   const std::string address = sources.variable("SLURM_TOPOLOGY_ADDR").text;
-  const bool may_be_copied = launcher != nullptr && launcher->rank != std::string("SLURM_PROCID");
+  const bool may_be_copied = launcher != nullptr && !started_by_srun(sources, *launcher);
   if (may_be_copied && !address.ends_with('.' + short_name(node))) return "";
   return domain_from_slurm(address, sources.variable("SLURM_TOPOLOGY_ADDR_PATTERN").text);
 }

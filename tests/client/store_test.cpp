@@ -1,0 +1,199 @@
+#include "holdfast/store.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "job.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::map<std::string, std::string> numbered(const std::string& prefix, int count) {
+  std::map<std::string, std::string> pairs;
+  for (int i = 0; i < count; ++i) pairs[prefix + std::to_string(i)] = std::to_string(i);
+  return pairs;
+}
+
+bool all_ok(const std::vector<Result>& results) {
+  return std::ranges::all_of(results, &Result::ok);
+}
+
+TEST_F(Job, OneRankReadsWhatAnotherWrote) {
+  const std::vector<double> block(100'000, 1.5);
+  const Result put = store().put("block", block);
+  std::vector<double> copy(block.size());
+  EXPECT_EQ(other().get_into("block", copy).version(), put.version());
+  EXPECT_EQ(copy, block);
+  const Result item = other().get("block");
+  close_all();
+  EXPECT_EQ(item.value(), std::string_view(reinterpret_cast<const char*>(block.data()), 800'000));
+}
+
+TEST_F(Job, ConditionalWritesAndCounters) {
+  const uint64_t version = store().put_if("task", "mine", 0).check().version();
+  const Result lost = other().put_if("task", "yours", 0);
+  EXPECT_EQ(lost.status(), Status::kConflict);
+  EXPECT_EQ(lost.version(), version);
+  EXPECT_THROW(lost.check(), Error);
+  EXPECT_EQ(store().add("task").status(), Status::kInvalidArgument);
+  EXPECT_EQ(other().erase_if("task", version + 1).status(), Status::kConflict);
+  EXPECT_TRUE(other().erase_if("task", version));
+  EXPECT_EQ(store().erase("task").status(), Status::kNotFound);
+  EXPECT_EQ(store().add("task", -3).number(), -3);
+}
+
+TEST_F(Job, TheCFunctionsPassTheirArguments) {
+  holdfast_store* c = store().raw();
+  const uint64_t version = holdfast_put(c, "k", 1, "one", 3).version;
+  EXPECT_EQ(holdfast_put_if(c, "k", 1, "two", 3, version).status, HOLDFAST_OK);
+  EXPECT_EQ(Result(holdfast_get(c, "k", 1)).value(), "two");
+  EXPECT_EQ(Result(holdfast_wait(c, "k", 1, version, 5)).value(), "two");
+  std::string buffer = "..";
+  const holdfast_result too_small = holdfast_get_into(c, "k", 1, buffer.data(), buffer.size());
+  EXPECT_EQ(too_small.status, HOLDFAST_INVALID_ARGUMENT);
+  EXPECT_EQ(too_small.size, 3);
+  EXPECT_EQ(buffer, "..");
+  EXPECT_EQ(holdfast_erase_if(c, "k", 1, version).status, HOLDFAST_CONFLICT);
+  EXPECT_EQ(holdfast_erase(c, "k", 1).status, HOLDFAST_OK);
+  EXPECT_EQ(holdfast_add(c, "k", 1, 7).number, 7);
+
+  const std::array<holdfast_bytes, 2> keys{{{"a", 1}, {"", 0}}};
+  std::array<holdfast_result, 2> results{};
+  EXPECT_EQ(holdfast_put_many(c, keys.data(), keys.data(), 2, results.data()),
+            HOLDFAST_INVALID_ARGUMENT);
+  EXPECT_EQ(results[0].status, HOLDFAST_OK);
+  EXPECT_EQ(holdfast_get_many(c, keys.data(), 1, results.data()), HOLDFAST_OK);
+  EXPECT_EQ(Result(results[0]).value(), "a");
+}
+
+TEST_F(Job, NullPointersAreErrors) {
+  holdfast_store* c = store().raw();
+  EXPECT_EQ(holdfast_get(nullptr, "k", 1).status, HOLDFAST_CLOSED);
+  for (const holdfast_result& result :
+       {holdfast_get(c, nullptr, 1), holdfast_put(c, "k", 1, nullptr, 1),
+        holdfast_get_into(c, "k", 1, nullptr, 1), holdfast_run(c, nullptr),
+        holdfast_open(nullptr, nullptr), holdfast_scan(c, "", 0, nullptr),
+        holdfast_task_wait(nullptr, 0), holdfast_submit(nullptr, nullptr, 0),
+        holdfast_down_ranks(c, nullptr, 1)}) {
+    EXPECT_EQ(result.status, HOLDFAST_INVALID_ARGUMENT);
+  }
+  holdfast_free(nullptr);
+}
+
+TEST_F(Job, AQueueHandsOverEachCallOnce) {
+  Queue queue = store().queue().value();
+  const auto pairs = numbered("queued/", 500);
+  std::vector<Call> calls{Call::get("").tagged(0)};
+  for (const auto& [key, value] : pairs)
+    calls.push_back(Call::put(key, value).tagged(calls.size()));
+  queue.submit(calls).check();
+  std::multiset<uint64_t> tags;
+  for (std::vector<Result> results; queue.collect(results) && !results.empty();) {
+    for (const Result& result : results) {
+      tags.insert(result.tag());
+      EXPECT_EQ(result.ok(), result.tag() != 0) << result.message();
+    }
+  }
+  EXPECT_EQ(tags.size(), calls.size());
+  EXPECT_EQ(std::set(tags.begin(), tags.end()).size(), calls.size());
+
+  std::vector<Result> results;
+  queue.submit(Call::wait("go", 0, kForever)).check();
+  EXPECT_EQ(queue.collect(results, 10ms).status(), Status::kTimeout);
+  other().put("go", "now").check();
+  queue.collect(results).check();
+  EXPECT_EQ(results.at(0).value(), "now");
+}
+
+TEST_F(Job, AStartedBatchKeepsItsOrder) {
+  ASSERT_TRUE(all_ok(store().put_many({{"a", "1"}, {"b", "2"}})));
+  const std::array calls{Call::wait("c", 0, kForever), Call::get("b"), Call::get("a").tagged(9)};
+  Task task = store().start(calls).value();
+  EXPECT_FALSE(task.done());
+  other().put("c", "3").check();
+  const std::vector<Result> results = task.results().value();
+  EXPECT_EQ(std::string(results[0].value()).append(results[1].value()).append(results[2].value()),
+            "321");
+  EXPECT_EQ(results[2].tag(), 9);
+  EXPECT_TRUE(task.done());
+  EXPECT_THAT(task.results().message(), HasSubstr("already"));
+}
+
+TEST_F(Job, ScansAndErasesAPrefix) {
+  const auto pairs = numbered("old/", 2000);
+  ASSERT_TRUE(all_ok(store().put_many(pairs)));
+  store().put("new", "").check();
+  std::multiset<std::string> keys;
+  for (const std::string_view key : other().scan("old/").value()) keys.emplace(key);
+  EXPECT_TRUE(std::ranges::equal(keys, std::views::keys(pairs)));
+
+  EXPECT_EQ(other().erase_prefix("old/")->wait().number(), 2000);
+  keys.clear();
+  for (const std::string_view key : other().scan().value()) keys.emplace(key);
+  EXPECT_THAT(keys, ElementsAre("new"));
+}
+
+TEST_F(Job, CloseFinishesWorkWhoseHandleWasDropped) {
+  store().put("kept", "1").check();
+  ASSERT_TRUE(store().snapshot(scratch.path() / "saved"));
+  close_all();
+  EXPECT_TRUE(exists(scratch.path() / "saved"));
+}
+
+TEST_F(Job, CloseRacesWithCallsOnOtherThreads) {
+  std::atomic<int64_t> added = 0;
+  std::vector<std::jthread> threads;
+  for (int i = 0; i < 3; ++i) {
+    threads.emplace_back([&] {
+      Result result;
+      while ((result = store().add("count"))) ++added;
+      EXPECT_EQ(result.status(), Status::kClosed);
+    });
+  }
+  threads.emplace_back(
+      [&] { EXPECT_EQ(store().wait("never", 0, kForever).status(), Status::kClosed); });
+  while (added < 100) std::this_thread::sleep_for(1ms);
+  auto closing = std::async(std::launch::async, [&] { return store().close(); });
+  threads.clear();
+  // Rank 0 still serves, and every add that it did not acknowledge did not happen.
+  EXPECT_EQ(other().add("count", 0).number(), added);
+  close_all();
+  EXPECT_TRUE(closing.get());
+}
+
+TEST_F(Job, HandlesOutliveTheirStore) {
+  Queue queue = store().queue().value();
+  Cursor cursor = store().scan().value();
+  Task task = store().start(Call::wait("never", 0, kForever)).value();
+  for (Store& rank : ranks) rank.leave();
+  ranks.clear();
+  EXPECT_EQ(queue.submit(Call::get("k")).status(), Status::kClosed);
+  EXPECT_EQ(cursor.next().status(), Status::kClosed);
+  EXPECT_EQ(task.results()->at(0).status(), Status::kClosed);
+}
+
+TEST_F(Job, CloseTimesOutIfTheOthersCarryOn) {
+  EXPECT_EQ(store().close(50ms).status(), Status::kTimeout);
+  EXPECT_EQ(store().get("k").status(), Status::kClosed);
+  while (other().down_ranks()->empty()) std::this_thread::sleep_for(10ms);
+  EXPECT_THAT(other().down_ranks().value(), ElementsAre(0));
+}
+
+TEST_F(Job, AGuestMakesCallsButIsNoRank) {
+  Store guest = Store::attach({.dir = scratch.path()}).value();
+  EXPECT_EQ(guest.rank(), -1);
+  EXPECT_EQ(guest.size(), kRanks);
+  EXPECT_TRUE(guest.down_ranks()->empty());
+  guest.put("from", "guest").check();
+  EXPECT_TRUE(guest.close());
+  EXPECT_EQ(store().get("from").value(), "guest");
+}
+
+}  // namespace
+}  // namespace holdfast

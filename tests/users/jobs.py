@@ -1,0 +1,146 @@
+"""Starts the jobs that the tests use."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+import holdfast
+
+SOURCE = Path(__file__).resolve().parents[2]
+BUILD = Path(holdfast.__file__).resolve().parents[2]
+HOLDFAST = BUILD / "bin/holdfast"
+SERVE = "import holdfast; holdfast.open().close()"
+MPI_ON_LOOPBACK = {
+    "HOLDFAST_ADDRESS": "127.0.0.1",
+    "HYDRA_IFACE": "lo",
+    "UCX_TLS": "self,sm",
+    "OMPI_MCA_oob_tcp_if_include": "lo",
+    "OMPI_MCA_btl": "self,vader",
+    "OMPI_ALLOW_RUN_AS_ROOT": "1",
+    "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+}
+
+
+def shell(*command, code=0, timeout=120, env=None, **options):
+    """Runs a command to its end, and returns its output. `env` adds to the environment."""
+    words = [str(word) for word in command]
+    process = subprocess.Popen(
+        words,
+        env={**os.environ, **{name: str(value) for name, value in (env or {}).items()}},
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        start_new_session=True,
+        **options,
+    )
+    try:
+        output = process.communicate(timeout=timeout)[0]
+    except subprocess.TimeoutExpired:
+        os.killpg(process.pid, signal.SIGKILL)
+        raise AssertionError(f"{words} hung:\n{process.communicate()[0]}") from None
+    if code is not None and process.returncode != code:
+        raise AssertionError(f"{words} exited with {process.returncode}:\n{output}")
+    return output
+
+
+def run_job(*command, nodes=6, launcher=HOLDFAST, **options):
+    return shell(launcher, "run", "--nodes", nodes, "--", *command, **options)
+
+
+def eventually(truth, seconds=60):
+    """Returns the first true result. The store may be unavailable meanwhile."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        try:
+            if result := truth():
+                return result
+        except (holdfast.Unavailable, holdfast.Unknown):
+            pass
+        time.sleep(0.02)
+    raise AssertionError(f"still false after {seconds} s")
+
+
+class Test(unittest.TestCase):
+    def setUp(self):
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        self.scratch = Path(scratch.name)
+
+    def assert_ring(self, output, ranks=6, jobs=1):
+        for rank in range(ranks):
+            line = f"rank {rank} read 8000 bytes from rank {(rank + 1) % ranks}"
+            self.assertEqual(output.count(line), jobs, output)
+
+
+def blocks(page, language):
+    text = (SOURCE / "docs" / page).read_text()
+    return re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
+
+
+class PageTest(Test):
+    def follow(self, page):
+        """Saves a page's programs and runs its commands, in a copy of the checkout."""
+        (self.scratch / "build").symlink_to(BUILD)
+        for name in ("examples", "include", "bindings", "packaging"):
+            shutil.copytree(SOURCE / name, self.scratch / name)
+        for name in ("pyproject.toml", "CMakeLists.txt", "LICENSE"):
+            shutil.copy(SOURCE / name, self.scratch)
+        names = re.findall(r"Save this as `(.*?)`", (SOURCE / "docs" / page).read_text())
+        for name, program in zip(names, blocks(page, "python")):
+            (self.scratch / name).write_text(program)
+        path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+        env = {**MPI_ON_LOOPBACK, "HOME": self.scratch, "PYTHONPATH": "", "PATH": path}
+        script = "".join(blocks(page, "sh"))
+        return shell("bash", "-ec", script, cwd=self.scratch, env=env, timeout=600)
+
+
+class JobTest(Test):
+    """A job whose rank 0 is the test itself."""
+
+    size = 6
+
+    def start_rank(self, rank, program=SERVE, **variables):
+        place = {"DIR": self.scratch, "RANK": rank, "SIZE": self.size, "NODE": f"node{rank}"}
+        settings = {"ADDRESS": "127.0.0.1", "LOG": "off", **place, **variables}
+        process = subprocess.Popen(
+            [sys.executable, "-uc", program],
+            env={**os.environ, **{f"HOLDFAST_{k}": str(v) for k, v in settings.items()}},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            # A test runner in the background passes on an ignored SIGINT.
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        )
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def open(self, programs=None, memory="2GiB"):
+        """`programs` maps a rank to its script; the others only serve."""
+        self.ranks = {
+            rank: self.start_rank(rank, (programs or {}).get(rank, SERVE), MEMORY=memory)
+            for rank in range(1, self.size)
+        }
+        self.store = holdfast.open(
+            self.scratch,
+            rank=0,
+            size=self.size,
+            node="node0",
+            address="127.0.0.1",
+            memory=memory,
+            log="off",
+        )
+        self.addCleanup(self.store.leave)
+        return self.store
+
+    def signal(self, number, *ranks):
+        for rank in ranks:
+            self.ranks[rank].send_signal(number)

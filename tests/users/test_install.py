@@ -1,0 +1,49 @@
+"""Each installed form runs a job, away from the checkout and its build."""
+
+import os
+import re
+import sys
+import unittest
+
+from jobs import BUILD, SOURCE, PageTest, run_job, shell
+
+RING = SOURCE / "examples/python/ring.py"
+RUNTIME = r"linux-vdso|ld-linux|lib(c|m|gcc_s|stdc\+\+|atomic)\.so"
+
+
+class Install(PageTest):
+    def assert_self_contained(self, folder):
+        programs = [*folder.rglob("bin/holdfast"), *folder.rglob("_native*.so")]
+        self.assertGreaterEqual(len(programs), 2)
+        for line in shell("ldd", *programs).splitlines():
+            self.assertTrue(str(folder) in line or re.search(RUNTIME, line), line)
+
+    def test_the_page(self):
+        # A Python job from the prefix, three through CMake, two through pkg-config, one by pip.
+        self.assert_ring(self.follow("install.md"), jobs=7)
+        self.assert_self_contained(self.scratch / "holdfast")
+        self.assert_self_contained(next(self.scratch.glob("venv/lib/*/site-packages/holdfast")))
+
+        unpacked = self.scratch / "unpacked"
+        shell("dpkg", "--extract", *self.scratch.glob("dist/*.deb"), unpacked)
+        env = {"PYTHONPATH": unpacked / "usr/lib/python3/dist-packages"}
+        launcher = unpacked / "usr/bin/holdfast"
+        self.assert_ring(run_job(sys.executable, RING, launcher=launcher, env=env))
+        self.assert_self_contained(unpacked)
+
+    def test_only_the_c_api_is_exported(self):
+        symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")
+        header = (SOURCE / "include/holdfast/holdfast.h").read_text()
+        self.assertEqual(
+            set(symbols.split()), set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))
+        )
+
+    @unittest.skipUnless(os.environ.get("HOLDFAST_TEST_FROM_GIT"), "it compiles everything again")
+    def test_pip_builds_from_a_git_url(self):
+        venv, env = self.scratch / "venv", {"PYTHONPATH": ""}
+        shell(sys.executable, "-m", "venv", venv)
+        url = f"git+file://{SOURCE}"
+        shell(venv / "bin/pip", "install", "--no-index", url, env=env, timeout=1500)
+        self.assert_ring(
+            run_job(venv / "bin/python", RING, launcher=venv / "bin/holdfast", env=env)
+        )

@@ -1,0 +1,58 @@
+"""Jobs under both MPIs that lose a rank, beyond those that docs/launchers.md shows."""
+
+import sys
+
+from jobs import BUILD, MPI_ON_LOOPBACK, SOURCE, Test, shell
+
+LIBRARY = [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"]
+LAUNCH = {
+    "openmpi": ["mpirun.openmpi", "--enable-recovery", "--oversubscribe", "-n", 6],
+    "mpich": ["mpiexec.mpich", "-disable-auto-cleanup", "-n", 6]
+    + ["sh", "-c", 'trap "" USR1; "$@"; exit $?', "-"],
+}
+BAD_SETTING = r"""
+#include <holdfast/mpi.h>
+#include <cstdio>
+int main() {
+  int rank = 0;
+  MPI_Init(nullptr, nullptr);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  std::puts(holdfast::open_mpi(MPI_COMM_WORLD, {.copies = rank == 4 ? 1 : 3}).message().c_str());
+  MPI_Finalize();
+}
+"""
+
+
+class Mpi(Test):
+    def launch(self, mpi, *command, **variables):
+        env = {**MPI_ON_LOOPBACK, **variables}
+        return shell(*LAUNCH[mpi], *command, code=None, env=env, cwd=self.scratch)
+
+    def build_and_launch(self, compiler, mpi, *sources):
+        includes = [f"-I{SOURCE}/include", f"-I{BUILD}/fortran"]
+        shell(f"{compiler}.{mpi}", *includes, *sources, *LIBRARY, cwd=self.scratch)
+        return self.launch(mpi, "./a.out")
+
+    def test_c_under_open_mpi(self):
+        output = self.build_and_launch("mpicc", "openmpi", SOURCE / "examples/mpi/survive.c")
+        self.assertEqual(output.count("has every block: sum 15"), 5, output)
+
+    def test_fortran_under_mpich(self):
+        sources = [
+            SOURCE / "bindings/fortran/holdfast_mpi.f90",
+            SOURCE / "examples/mpi/survive.f90",
+        ]
+        output = self.build_and_launch("mpif90", "mpich", *sources, "-lholdfast_fortran")
+        self.assertEqual(output.count("has every block: sum 15"), 5, output)
+
+    def test_one_bad_setting_fails_every_rank(self):
+        (self.scratch / "bad.cpp").write_text(BAD_SETTING)
+        output = self.build_and_launch("mpicxx", "mpich", "-std=c++20", "bad.cpp")
+        self.assertEqual(output.count("rank 4 has an invalid setting"), 5, output)
+        self.assertIn("the option copies is", output)
+
+    def test_python_takes_its_rank_from_mpirun_inside_an_allocation(self):
+        for mpi in LAUNCH:
+            slurm = {"SLURM_PROCID": 0, "SLURM_NTASKS": 2, "HOLDFAST_DIR": self.scratch / mpi}
+            ring = SOURCE / "examples/python/ring.py"
+            self.assert_ring(self.launch(mpi, sys.executable, ring, **slurm))
