@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <thread>
 
 #include "client/failure.h"
+#include "net/signals_blocked.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -16,21 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSlice = 100ms;
 constexpr size_t kMaxJobs = 64;
-
-// A thread made while one of these exists takes none of the application's signals.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  SignalsBlocked(const SignalsBlocked&) = delete;
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
 
 ViewImage view_from(Endpoint& endpoint) {
   const Outcome outcome = endpoint.run({.op = Op::kView});
