@@ -145,6 +145,8 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   const Launcher* launcher = find_launcher(environment);
   RankConfig config;
   config.dir = directory(options, sources);
+  config.rendezvous = sources.text("rendezvous", nullptr).text;
+  config.secret = sources.text("secret", nullptr).text;
   config.all_gather = all_gather_of(options);
   config.interrupted = interrupted_of(options);
   read_place(options, sources, launcher, config);

@@ -131,7 +131,7 @@ TEST_F(Job, ScansAndErasesAPrefix) {
   store().put("new", "").check();
   std::multiset<std::string> keys;
   for (const std::string_view key : other().scan("old/").value()) keys.emplace(key);
-  EXPECT_TRUE(std::ranges::equal(keys, std::views::keys(pairs)));
+  EXPECT_TRUE(std::ranges::equal(keys, pairs, {}, {}, [](const auto& pair) { return pair.first; }));
 
   EXPECT_EQ(other().erase_prefix("old/")->wait().number(), 2000);
   keys.clear();
