@@ -34,6 +34,8 @@ def ratio(figure: float, base: float) -> float:
 FIGURES: dict[str, Callable[[Report], float]] = {
     "Violations": lambda r: sum(r["violations"].values()) + len(r["troubles"]),
     "Stall ms": lambda r: r["stall_ms"],
+    "Small ms": lambda r: r["small_stall_ms"],
+    "Calm ms": lambda r: r["calm_stall_ms"],
     "Errors": lambda r: r["healthy_errors"],
     "Slowest ms": lambda r: r["slowest_call_ms"],
     "Repair x": lambda r: ratio(r["repair_bytes"], r["lost_bytes"] + r["missed_bytes"]),

@@ -68,6 +68,8 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
   app.add_option("--skew", plan.skew, "Zipf exponent of the ledger calls; 0 is uniform");
   app.add_option("--blocks", plan.block_bytes, "Bytes in blocks of 64 KiB to 8 MiB, such as 8GiB")
       ->transform(CLI::AsSizeValue(true));
+  app.add_option("--storing-rate", plan.storing_rate, "Bytes of them a second that the job stores")
+      ->transform(CLI::AsSizeValue(true));
   app.add_option("--block-rate", plan.block_rate, "Block gets and puts a second from each rank");
   app.add_option("--probe-rate", plan.probe_rate, "Calls a second on every range, to time stalls");
 }

@@ -170,6 +170,7 @@ void Caller::measure(const Flight& flight, const Response& response) {
   tick.slowest = std::max(tick.slowest, response.end - flight.request.begin);
   tick.stall = std::max(tick.stall, response.end - flight.first_begin);
   if (std::max<size_t>(call.value.size(), response.value.size) < core::kLargeValueBytes) {
+    tick.small_stall = std::max(tick.small_stall, response.end - flight.first_begin);
     tick.latencies.add(response.end - flight.errand.due);
   }
 }

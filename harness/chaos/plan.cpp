@@ -15,7 +15,8 @@ namespace holdfast::harness {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, shape, copies, links, faults, outside_faults,
                                    beyond_promises, seconds, seed, ledger_per_rank, rate, skew,
-                                   block_bytes, block_rate, probe_rate, sample, start_at)
+                                   block_bytes, block_rate, storing_rate, probe_rate, sample,
+                                   start_at)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -53,6 +54,8 @@ void Plan::validate() const {
   require(skew >= 0 && skew <= 10, "the skew is from 0 to 10");
   require(ledger_per_rank >= 1 && ledger_per_rank <= 1'000'000'000,
           "a rank has from 1 to 1,000,000,000 ledger entries");
+  require(storing_rate > 0 && block_bytes / storing_rate < 3000,
+          "storing the blocks would take an hour; raise --storing-rate");
   require(sample >= 1, "the sample is one key in 1 or more");
   require(start_at >= 0 && start_at < 1e11, "the start is a Unix time in seconds");
   for (const auto* list : {&faults, &outside_faults}) {
@@ -86,6 +89,11 @@ WorkloadOptions Plan::blocks() const {
           .mix = {.get = 50, .put = 50},
           .min_value_bytes = kSmallestBlock,
           .max_value_bytes = kLargestBlock};
+}
+
+Duration Plan::storing_time() const {
+  return Duration(
+      std::llround(1e6 * static_cast<double>(block_bytes) / static_cast<double>(storing_rate)));
 }
 
 WorkloadOptions Plan::hot() const {

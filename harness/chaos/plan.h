@@ -27,8 +27,10 @@ struct Plan {
   double skew = 0.99;
   uint64_t block_bytes = uint64_t{64} << 20;  // In the whole job, one copy.
   double block_rate = 0.05;
+  // Bytes of blocks a second that the whole job stores before the load. The default suits one host.
+  uint64_t storing_rate = uint64_t{512} << 20;
 
-  double probe_rate = 50;  // Calls a second on each range.
+  double probe_rate = 20;  // Calls a second on each range.
   uint64_t sample = 1;     // The history holds one key in this many.
   double start_at = 0;     // Unix time. If 0, the load starts once every rank has its data stored.
 
@@ -41,6 +43,7 @@ struct Plan {
   [[nodiscard]] WorkloadOptions ledger() const;
   [[nodiscard]] WorkloadOptions blocks() const;
   [[nodiscard]] WorkloadOptions hot() const;
+  [[nodiscard]] Duration storing_time() const;
   [[nodiscard]] bool has_blocks() const { return block_bytes > 0; }
   [[nodiscard]] double hot_rate() const;  // Of one rank.
   [[nodiscard]] bool records(std::string_view key) const;

@@ -63,8 +63,9 @@ std::string to_text(const Report& report) {
                              : stopped_instead ? ", with no packets dropped"
                                                : ""));
   }
-  row("Stall",
-      fmt::format("{}; {} while calm", to_text(report.verdict.stall), to_text(report.calm.stall)));
+  row("Stall", fmt::format("{}, or {} without blocks; while calm {} and {}",
+                           to_text(report.verdict.stall), to_text(report.whole.small_stall),
+                           to_text(report.calm.stall), to_text(report.calm.small_stall)));
   row("Requests",
       fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,
                   report.calm_requests_per_second,
@@ -104,6 +105,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["keys_to_audit"] = report.plan.audited_keys();
   json["unrecorded_writes"] = timeline.findings.unrecorded_writes;
   json["unrecorded_writes_audited"] = timeline.findings.audited_writes;
+  json["small_stall_ms"] = milliseconds(report.whole.small_stall);
   json["calm_stall_ms"] = milliseconds(report.calm.stall);
   json["calm_p50_ms"] = milliseconds(report.calm.latencies.quantile(0.5));
   json["calm_p99_ms"] = milliseconds(p99(report.calm));
@@ -134,6 +136,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
     json["ticks"].push_back({{"calls", tick.calls},
                              {"errors", tick.errors},
                              {"stall_ms", milliseconds(tick.stall)},
+                             {"small_stall_ms", milliseconds(tick.small_stall)},
                              {"p99_ms", milliseconds(p99(tick))},
                              {"requests", tick.requests_sent},
                              {"repair_bytes", tick.repair_bytes}});

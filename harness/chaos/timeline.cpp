@@ -52,6 +52,7 @@ void Tick::merge(const Tick& other) {
   errors += other.errors;
   slowest = std::max(slowest, other.slowest);
   stall = std::max(stall, other.stall);
+  small_stall = std::max(small_stall, other.small_stall);
   latencies.merge(other.latencies);
 }
 

@@ -30,12 +30,13 @@ struct Tick {
   // On healthy ranks only.
   uint64_t errors = 0;
   Duration slowest{};
-  Duration stall{};     // The longest from a call's first try to an answer.
-  Latencies latencies;  // Of small calls, from when they were due.
+  Duration stall{};        // The longest from a call's first try to an answer.
+  Duration small_stall{};  // The same, without the calls that move blocks.
+  Latencies latencies;     // Of small calls, from when they were due.
 
   void merge(const Tick& other);
   HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest, stall,
-                  latencies)
+                  small_stall, latencies)
 };
 
 // What the history cannot show, as it may hold only a sample of the keys.

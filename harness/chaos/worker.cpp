@@ -79,10 +79,15 @@ void Worker::run() {
 }
 
 void Worker::store_share() {
+  // Ranks that share cores cannot all fill their memory at once and still keep their deadlines.
+  const Time begin = wall_time();
+  const uint64_t blocks = plan_.has_blocks() ? plan_.blocks().keys : 0;
+  store_all(blocks, 1, [&](uint64_t index) {
+    caller_.work_until(begin + Duration(plan_.storing_time() * index / blocks));
+    return blocks_.put(index);
+  });
   store_all(plan_.ledger().keys, kEntriesInFlight, [&](uint64_t n) { return ledger_.put(n); });
   store_all(plan_.shape.ranks(), 1, [&](uint64_t range) { return probe_put(range); });
-  if (!plan_.has_blocks()) return;
-  store_all(plan_.blocks().keys, 1, [&](uint64_t n) { return blocks_.put(n); });
 }
 
 void Worker::store_all(uint64_t count, size_t window,
