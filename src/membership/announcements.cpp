@@ -20,6 +20,22 @@ std::vector<Rank> ranks_in(std::span<const Member> members) {
   return ranks;
 }
 
+// One failure can take two views. The second names all of it, so that a whole domain reads as one.
+std::vector<Rank> with_earlier_part(std::span<const Member> members, const View& view) {
+  const Layout& layout = view.layout();
+  std::vector<Rank> ranks = ranks_in(members);
+  std::set<std::pair<DomainId, Standing>> hit;
+  for (const Rank rank : ranks) hit.emplace(layout.domain_of(rank), view.state(rank).standing);
+  for (const Rank rank : view.suspended()) {
+    const RankState& state = view.state(rank);
+    if (state.since.next() == view.epoch() &&
+        hit.contains({layout.domain_of(rank), state.standing})) {
+      ranks.push_back(rank);
+    }
+  }
+  return ranks;
+}
+
 std::string describe_outage(const View& view, Outage outage) {
   const uint32_t ranges = view.layout().size();
   if (outage.lost > 0) {
@@ -88,9 +104,9 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  add("silent, so suspended", ranks_in(change.silent));
-  add("dead", ranks_in(change.dead));
-  add("back", ranks_in(change.resumed));
+  add("now suspended for silence", with_earlier_part(change.silent, view));
+  add("now dead", with_earlier_part(change.dead, view));
+  add("back up", ranks_in(change.resumed));
   std::vector<Rank> restarted;
   restarted.reserve(change.joins.size());
   for (const Join& join : change.joins) restarted.push_back(join.replaces.rank);

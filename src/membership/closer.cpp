@@ -1,5 +1,6 @@
 #include "membership/closer.h"
 
+#include "membership/inquiries.h"
 #include "membership/petitions.h"
 #include "membership/timing.h"
 
@@ -59,11 +60,14 @@ void Closer::advance(Walk& walk, bool forward) {
   walk.done = true;
 }
 
-// With one of two ranks dead, no view can say so, and nobody is left to serve.
+// Then no council is left to close the job, and nobody is left to serve.
 bool Closer::is_sole_survivor() const {
   const View& view = *context_.view;
-  return view.layout().size() == 2 &&
-         petitions_.accuses_of_death(view.member({1 - context_.self.rank.value}));
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const Member who = view.member(rank);
+    if (who != context_.self && !view.is_dead(who) && !inquiries_.has_refused(who)) return false;
+  }
+  return true;
 }
 
 Time Closer::tick() {

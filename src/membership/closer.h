@@ -7,13 +7,15 @@
 
 namespace holdfast::core {
 
+class Inquiries;
 class Petitions;
 
 // Serves Op::kClose. A process exits as soon as the call returns, so before that it makes sure
 // that its neighbours on the ring know of the closing view. Around the ring, everyone then does.
 class Closer {
  public:
-  Closer(Context& context, Petitions& petitions) : context_(context), petitions_(petitions) {}
+  Closer(Context& context, Petitions& petitions, const Inquiries& inquiries)
+      : context_(context), petitions_(petitions), inquiries_(inquiries) {}
 
   void on_call(CallId id, Duration timeout);
   void on_farewell(Member from, const Farewell& farewell);
@@ -43,6 +45,7 @@ class Closer {
 
   Context& context_;
   Petitions& petitions_;
+  const Inquiries& inquiries_;
   std::vector<Pending> pending_;
   std::array<Walk, 2> walks_;
   std::vector<Member> knowing_;

@@ -19,7 +19,8 @@ constexpr Duration kGapOtherwise = milliseconds(20);
 constexpr Duration kLazyWait = milliseconds(10);
 constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
 constexpr Duration kLongestLazyWait = milliseconds(400);
-// Accusers repeat themselves for as long as they are right.
+// Accusers repeat themselves for as long as they are right. The life doubles with each expiry, or
+// a council whose rounds are slower than this could never suspend anyone.
 constexpr Duration kAccusationLife = milliseconds(400);
 constexpr Duration kDeadlock = seconds(5);
 
@@ -29,7 +30,8 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   const View& view = *context_.view;
   if (epoch <= view.epoch()) prune(requests, view);
   if (is_empty(requests)) return;
-  if (agenda_.accusations.empty()) accusations_expire_ = context_.now + kAccusationLife;
+  if (agenda_.accusations.empty())
+    accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
   new_accusations_ = new_accusations_ || !requests.accusations.empty();
   due_ = std::min(due_, due_for(requests));
   agenda_epoch_ = std::max(agenda_epoch_, epoch);
@@ -68,8 +70,9 @@ void Council::on_view(bool standings_changed) {
   }
   new_accusations_ = true;
   deadlock_reported_ = false;
+  expiries_ = 0;
   if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
-  accusations_expire_ = context_.now + kAccusationLife;
+  accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
   due_ = due_for(agenda_);
 }
 
@@ -96,6 +99,7 @@ std::optional<Change> Council::draft() {
   if (context_.now >= accusations_expire_ && !agenda_.accusations.empty()) {
     context_.count("accusations_expired");
     agenda_.accusations.clear();
+    ++expiries_;
   }
   // A quorum is still in this view, so a request from a later one is rare, and will be repeated.
   agenda_epoch_ = view.epoch();

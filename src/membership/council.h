@@ -33,6 +33,7 @@ class Council {
   Time accusations_expire_ = kNever;
   Time standings_changed_ = Time::min();
   Epoch standings_epoch_;
+  uint32_t expiries_ = 0;
   bool new_accusations_ = false;
   bool deadlock_reported_ = false;
 };

@@ -10,6 +10,11 @@ constexpr Duration kLaunchGrace = seconds(10);
 constexpr Duration kRestartGrace = seconds(1);
 constexpr Duration kLookPeriod = seconds(1);
 constexpr Duration kDeafAfter = milliseconds(600);
+// Wake-ups cost more than messages. So one rank in a few beats by its timer, and the others pass
+// the beat on while they are awake for it anyway; their own timers run a little later, as spares.
+constexpr uint32_t kPacemakerSpacing = 32;
+constexpr Duration kSpareDelay = milliseconds(8);
+constexpr Duration kShortestPeriod = kHeartbeatPeriod / 4;
 constexpr size_t kMaxSilentWatched = 16;
 constexpr uint32_t kMaxStarted = UINT8_MAX;
 
@@ -36,13 +41,24 @@ void Heartbeats::on_heard(Member from) {
 }
 
 void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
-  if (started_ == kMaxStarted || !watches(from)) return;
+  if (!watches(from)) return;
+  if (started_ < kMaxStarted) note_started(from, heartbeat.started);
+  if (sets_pace() || from != watches_.front().who) return;
+  if (context_.now >= last_beat_ + kShortestPeriod) next_beat_ = context_.now;
+}
+
+bool Heartbeats::sets_pace() const {
+  return watches_.empty() ||
+         context_.view->ring().position(context_.self.rank) % kPacemakerSpacing == 0;
+}
+
+void Heartbeats::note_started(Member from, uint32_t started_before_it) {
   const View& view = *context_.view;
   const uint32_t steps = view.ring().steps(from.rank, context_.self.rank);
   for (uint32_t between = started_ + 1U; between < steps; ++between) {
     if (view.is_up(view.ring().before(context_.self.rank, between))) return;
   }
-  started_ = std::max<uint32_t>(started_, std::min(steps + heartbeat.started, kMaxStarted));
+  started_ = std::max<uint32_t>(started_, std::min(steps + started_before_it, kMaxStarted));
 }
 
 void Heartbeats::on_view() {
@@ -76,7 +92,8 @@ void Heartbeats::listen_afresh() {
 
 void Heartbeats::beat() {
   for (const Member watcher : watchers_) send_heartbeat(watcher);
-  next_beat_ = context_.now + kHeartbeatPeriod;
+  last_beat_ = context_.now;
+  next_beat_ = last_beat_ + kHeartbeatPeriod + (sets_pace() ? Duration::zero() : kSpareDelay);
 }
 
 void Heartbeats::send_heartbeat(Member to) {

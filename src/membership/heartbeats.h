@@ -36,6 +36,8 @@ class Heartbeats {
 
   void send_heartbeat(Member to);
   void look_around();
+  void note_started(Member from, uint32_t started_before_it);
+  [[nodiscard]] bool sets_pace() const;
 
   Context& context_;
   const Patience& patience_;
@@ -46,6 +48,7 @@ class Heartbeats {
   Epoch epoch_;
   Time opened_;
   Time last_heard_;
+  Time last_beat_ = Time::min();
   Time next_beat_;
   Time next_look_;
   uint8_t started_ = 0;

@@ -119,6 +119,11 @@ void Inquiries::listen_afresh() {
   close_if([](const Inquiry& inquiry) { return !inquiry.refused; });
 }
 
+bool Inquiries::has_refused(Member who) const {
+  const auto found = std::ranges::find(inquiries_, who, &Inquiry::suspect);
+  return found != inquiries_.end() && found->refused;
+}
+
 Time Inquiries::tick() {
   const Time now = context_.now;
   Time next = kNever;

@@ -36,6 +36,8 @@ class Inquiries {
   void listen_afresh();
   Time tick();
 
+  [[nodiscard]] bool has_refused(Member who) const;
+
  private:
   struct Inquiry {
     Member suspect;

@@ -196,7 +196,7 @@ class Membership::Roles {
   Comebacks comebacks_{context_, petitions_};
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, petitions_, recoveries_};
-  Closer closer_{context_, petitions_};
+  Closer closer_{context_, petitions_, inquiries_};
   std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
   Time due_ = kNever;
   bool changed_ = true;

@@ -58,12 +58,6 @@ void Petitions::withdraw(Member suspect) {
 
 void Petitions::withdraw(const Join& join) { std::erase(own_.joins, join); }
 
-bool Petitions::accuses_of_death(Member suspect) const {
-  return std::ranges::any_of(own_.accusations, [&](const Accusation& each) {
-    return each.suspect == suspect && each.dead;
-  });
-}
-
 void Petitions::on_petition(Petition&& petition) {
   const View& view = *context_.view;
   if (petition.seat.value >= view.layout().size()) return;

@@ -20,7 +20,6 @@ class Petitions {
   void accuse(Member suspect, bool dead);
   void withdraw(Member suspect);
   void withdraw(const Join& join);
-  [[nodiscard]] bool accuses_of_death(Member suspect) const;
 
   void on_petition(Petition&& petition);
   void on_link_lost(Rank peer);

@@ -114,10 +114,12 @@ bool is_partial(const std::vector<Accusation>& accusations, const View& view, Ep
       domain->second.insert(layout.node_of(rank));
     }
   }
-  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    const auto domain = hit.find(layout.domain_of(rank));
-    if (domain == hit.end() || accused[rank.value] || !view.is_up(rank)) continue;
-    if (domain->second.size() > 1 || domain->second.contains(layout.node_of(rank))) return true;
+  const auto spared = [&](Rank rank) { return !accused[rank.value] && view.is_up(rank); };
+  for (NodeId node; node.value < layout.node_count(); node = node.next()) {
+    const std::vector<Rank>& ranks = layout.ranks_of(node);
+    const auto domain = hit.find(layout.domain_of(ranks.front()));
+    if (domain == hit.end() || std::ranges::none_of(ranks, spared)) continue;
+    if (domain->second.size() > 1 || domain->second.contains(node)) return true;
   }
   return false;
 }

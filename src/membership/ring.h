@@ -12,6 +12,7 @@ class Ring {
  public:
   explicit Ring(const Layout& layout);
 
+  [[nodiscard]] uint32_t position(Rank rank) const { return position_[rank.value]; }
   // `steps` is at most the number of ranks.
   [[nodiscard]] Rank after(Rank rank, uint32_t steps) const {
     return order_[(size_t{position_[rank.value]} + steps) % order_.size()];

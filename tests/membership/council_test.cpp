@@ -59,6 +59,18 @@ TEST_F(Decisions, RivalProposersAgreeUnderLossAndReordering) {
   EXPECT_GT(job.view().epoch().value, 20U);
 }
 
+TEST_F(Decisions, AreReachedHoweverSlowTheVotes) {
+  job.fate = [](const Letter& letter) {
+    return letter.is<Promise>() ? Fate::kHold : Fate::kDeliver;
+  };
+  job.set({{21}}, State::kKilled);
+  for (int second = 0; second < 10; ++second) {
+    job.run(1s);
+    job.release_held();
+  }
+  EXPECT_THAT(job.view().suspended(), ElementsAre(Rank{21}));
+}
+
 TEST_F(Decisions, OutlivesMostOfItsNodesLostOneAfterAnother) {
   std::vector<Rank> lost;
   for (int turn = 0; turn < 12; ++turn) {

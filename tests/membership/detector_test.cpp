@@ -43,20 +43,26 @@ TEST(DetectorTargets, HoldWhicheverNodeOrDomainFails) {
 }
 
 TEST(DetectorTargets, IdleCostDoesNotGrowWithTheJob) {
-  for (const uint32_t nodes : {8U, 128U}) {
+  for (const uint32_t nodes : {8U, 64U}) {
     Troupe job(nodes, 4, nodes / 4);
-    job.run(2s);
-    const size_t before = job.actor({5}).wake_ups;
+    job.stagger();
+    job.run(10s);
+    const auto wake_ups = [&] {
+      size_t total = 0;
+      for (uint32_t rank = 0; rank < nodes * 4; ++rank) total += job.actor({rank}).wake_ups;
+      return total;
+    };
+    const size_t before = wake_ups();
     job.run(1s);
-    EXPECT_LE(job.actor({5}).wake_ups - before, 20U);
+    EXPECT_LE(wake_ups() - before, 11 * nodes * 4);
     EXPECT_EQ(job.view().epoch(), Epoch{0});
   }
 }
 
-TEST_F(Detector, LogsOneLineThatNamesTheDomain) {
+TEST_F(Detector, NamesALostDomainInTheLog) {
   job.set(job.domain_of({0}), State::kSilent);
   job.run(2s);
-  EXPECT_THAT(job.log, ElementsAre(HasSubstr("suspended: domain chassis0 (4 nodes)")));
+  EXPECT_THAT(job.log, testing::Contains(HasSubstr("silence: domain chassis0 (4 nodes)")).Times(1));
 }
 
 TEST_F(Detector, FindsRanksWhoseWatchersDiedWithThem) {

@@ -81,11 +81,13 @@ TEST(Close, EndsForARankThatWakesAfterTheOthersHaveGone) {
   EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
 }
 
-TEST(Close, EndsForTheSurvivorOfTwo) {
-  Troupe job(2, 1, 0);
-  job.run(1s);
-  job.set({{0}}, State::kKilled);
-  EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
+TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
+  for (const uint32_t ranks : {2U, 3U, 8U}) {
+    Troupe job(ranks, 1, 0);
+    job.run(1s);
+    job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
+    EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
+  }
 }
 
 TEST(Join, WorksForEveryRankOfASmallJob) {
