@@ -14,6 +14,9 @@ SLOTS = 16384
 SETTINGS = {
     "bind": "127.0.0.1",
     "cluster-enabled": "yes",
+    # The servers tell each other about slots twice in this time. join() restores the default.
+    "cluster-node-timeout": "2000",
+    "cluster-replica-no-failover": "yes",
     "save": "",
     "appendonly": "no",
     "repl-diskless-sync-delay": "0",
@@ -83,6 +86,8 @@ def join(ports: list[int], buses: list[int], shards: int) -> None:
 
     wait_until("the replicas to meet their primaries", follow)
     wait_until("the cluster to form", lambda: all(map(in_step, ports[:shards])))
+    for port in ports:
+        ask(port, "CONFIG SET cluster-node-timeout 15000")
 
 
 @contextmanager
