@@ -17,12 +17,13 @@ void Agenda::after(Span delay, std::function<void()> action) {
 }
 
 bool Agenda::run_next(Instant end) {
-  if (events_.empty() || events_.top().when > end) {
+  auto& events = later_.empty() || (!soon_.empty() && later_.top() < soon_.top()) ? soon_ : later_;
+  if (events.empty() || events.top().when > end) {
     now_ = end;
     return false;
   }
-  const Event event = events_.top();
-  events_.pop();
+  const Event event = events.top();
+  events.pop();
   now_ = event.when;
   event.sleeper->wake();
   return true;

@@ -20,10 +20,11 @@ class Sleeper {
 class Agenda {
  public:
   [[nodiscard]] Instant now() const { return now_; }
-  [[nodiscard]] uint64_t events_run() const { return added_ - events_.size(); }
+  [[nodiscard]] uint64_t events_run() const { return added_ - soon_.size() - later_.size(); }
 
   void wake_at(Instant when, Sleeper& sleeper) {
-    events_.push({std::max(when, now_), added_++, &sleeper});
+    (when < now_ + std::chrono::milliseconds(1) ? soon_ : later_)
+        .push({std::max(when, now_), added_++, &sleeper});
   }
   void after(Span delay, std::function<void()> action);
 
@@ -52,7 +53,10 @@ class Agenda {
 
   Instant now_{};
   uint64_t added_ = 0;
-  std::priority_queue<Event> events_;
+  // Most events are messages, due in microseconds. Apart from the timers, their heap stays in
+  // cache.
+  std::priority_queue<Event> soon_;
+  std::priority_queue<Event> later_;
   std::deque<Action> actions_;
   std::vector<Action*> spare_actions_;
 };
