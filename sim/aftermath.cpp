@@ -64,6 +64,13 @@ bool Aftermath::is_lost(RangeId range) {
                               [&](Member holder) { return cluster_.find(holder) != nullptr; });
 }
 
+bool Aftermath::any_lost() {
+  for (RangeId id; id.value < probe_keys_.size(); id = id.next()) {
+    if (is_lost(id)) return true;
+  }
+  return false;
+}
+
 bool Aftermath::council_is_lost() {
   const std::vector<Member>& council = cluster_.view().council();
   const auto alive = [&](Member member) { return cluster_.find(member) != nullptr; };
@@ -97,13 +104,13 @@ void Aftermath::recover_if_needed() {
   for (Process& process : cluster_.processes()) {
     if (process.state() == Process::State::kJoining) cluster_.kill(process);
   }
-  cluster_.agenda().run_for(2s);
-  if (!council_is_lost()) return;
-  const bool remembered = std::ranges::any_of(cluster_.processes(), [&](const Process& process) {
-    return cluster_.find(process.member()) == &process &&
-           process.peer().view().epoch() == cluster_.view().epoch();
-  });
-  if (!remembered) throw BeyondRecovery("the latest view died with all who knew it");
+  const ViewPtr latest = cluster_.shared_view();
+  const bool data_lost = any_lost();
+  cluster_.forget_lost_views();
+  // The survivors cannot know that their copies have been out of date since.
+  if (data_lost && cluster_.view().epoch() < latest->epoch()) {
+    throw BeyondRecovery("a range died with all who knew its list");
+  }
   recover(false);
 }
 
@@ -209,16 +216,9 @@ void Aftermath::audit(const std::vector<std::string>& keys) {
 }
 
 void Aftermath::reset_lost_ranges() {
-  bool any_lost = false;
-  for (RangeId id; id.value < probe_keys_.size(); id = id.next()) any_lost |= is_lost(id);
-  if (!any_lost) return;
+  if (!any_lost()) return;
   recover(true);
-  demand("reset", kPromisedRecovery, [&]() -> std::string {
-    for (RangeId id; id.value < probe_keys_.size(); id = id.next()) {
-      if (is_lost(id)) return fmt::format("range {} is still lost", id.value);
-    }
-    return "";
-  });
+  demand("reset", kPromisedRecovery, [&] { return any_lost() ? "a range is still lost" : ""; });
   demand_usable();
 }
 

@@ -94,6 +94,18 @@ void Cluster::join_through(Process& joiner, Process& sponsor) {
   sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
 }
 
+void Cluster::forget_lost_views() {
+  const View* latest = nullptr;
+  for (const Process& process : processes_) {
+    if (process.live() && (latest == nullptr || process.peer().view().epoch() > latest->epoch())) {
+      latest = &process.peer().view();
+    }
+  }
+  if (latest == nullptr) return;
+  view_ = View::from_image(latest->image(), layout_);
+  for (Observer* observer : observers_) observer->on_views_lost(view_->epoch());
+}
+
 void Cluster::note(const Process& process, std::string_view text) {
   for (Observer* observer : observers_) observer->on_note(process, text);
 }

@@ -39,6 +39,9 @@ class Cluster {
   [[nodiscard]] const View& view() const { return *view_; }
   [[nodiscard]] const ViewPtr& shared_view() const { return view_; }
 
+  // Goes back to the latest view that a live process holds.
+  void forget_lost_views();
+
   // Every process there has been, by index.
   [[nodiscard]] std::deque<Process>& processes() { return processes_; }
   [[nodiscard]] Process& process(Rank rank) { return *latest_[rank.value]; }

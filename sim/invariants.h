@@ -13,6 +13,9 @@ namespace holdfast::sim {
 class ViewAgreement final : public Observer {
  public:
   void on_view(const Process& process) override;
+  void on_views_lost(Epoch after) override {
+    digests_.erase(digests_.upper_bound(after), digests_.end());
+  }
 
  private:
   std::map<Epoch, uint64_t> digests_;
@@ -25,6 +28,7 @@ class ListRules final : public Observer {
   explicit ListRules(const Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
+  void on_views_lost(Epoch /*after*/) override { last_ = cluster_.shared_view(); }
 
  private:
   const Cluster& cluster_;

@@ -31,6 +31,7 @@ struct Model {
   double break_chance = 0;   // Its connection breaks.
   double late_chance = 0;    // A request or reply is set aside, and arrives up to `lateness` later.
   double double_chance = 0;  // The same happens to a copy of it.
+  double straggle_chance = 0;  // Or to any message, that a broken connection would have lost.
   Span lateness = 1s;
 
   bool through_codec = false;  // Encode and decode every message, as the TCP runtime does.

@@ -10,6 +10,12 @@ namespace {
 constexpr uint32_t kMostBursts = 80;
 constexpr size_t kMostCallsInFlight = 300;
 
+Ranks ranks_in(std::span<const Member> members) {
+  Ranks ranks;
+  for (const Member member : members) ranks.push_back(member.rank);
+  return ranks;
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan,
@@ -19,7 +25,9 @@ Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, const P
       clients_(clients),
       plan_(plan),
       dice_(seed),
-      bursts_left_(kMostBursts) {
+      bursts_left_(kMostBursts),
+      view_(cluster.shared_view()),
+      busy_(cluster.layout().range_of(clients.workload_of(cluster.process({})).key(0))) {
   cluster.watch(*this);
   repeat(std::chrono::duration_cast<Span>(1s / plan.calls_per_second),
          [this] { call_on(cluster_.processes()[dice_.below(cluster_.processes().size())]); });
@@ -51,7 +59,9 @@ void Nemesis::burst() {
   --bursts_left_;
   const Span width = dice_.magnitude(cluster_.model().latency, 30 * cluster_.model().latency);
   for (uint32_t calls = dice_.below(16); calls > 0; --calls) {
-    Process& process = cluster_.processes()[dice_.below(cluster_.processes().size())];
+    Process& process = !struck_.empty() && dice_.chance(0.3)
+                           ? cluster_.process(dice_.pick(struck_))
+                           : cluster_.processes()[dice_.below(cluster_.processes().size())];
     cluster_.agenda().after(dice_.up_to(width), [this, &process] { call_on(process); });
   }
 }
@@ -65,7 +75,18 @@ void Nemesis::on_send(const Process& from, Member to, const Envelope& envelope) 
 }
 
 void Nemesis::on_view(const Process& /*process*/) {
-  if (std::exchange(epoch_, cluster_.view().epoch()) != cluster_.view().epoch()) burst();
+  if (view_ == cluster_.shared_view()) return;
+  const ViewPtr before = std::exchange(view_, cluster_.shared_view());
+  Ranks deposed;
+  for (const Rank rank : view_->suspended()) {
+    if (before->is_up(rank) && cluster_.process(rank).running()) deposed.push_back(rank);
+  }
+  if (!deposed.empty() && dice_.chance(plan_.ambush_chance)) {
+    cluster_.agenda().after({}, [this, deposed] {
+      strike(dice_.one_of({Trouble::kDeafen, Trouble::kPartition, Trouble::kPause}), deposed);
+    });
+  }
+  burst();
 }
 
 void Nemesis::on_fault(std::string_view /*text*/) { burst(); }
@@ -85,18 +106,12 @@ Ranks Nemesis::draw_victims() {
   const Layout& layout = cluster_.layout();
   const View& view = cluster_.view();
   const Rank anyone{dice_.below(layout.size())};
-  const RangeId busy = layout.range_of(clients_.workload_of(cluster_.process(anyone)).key(0));
-  const auto ranks_in = [](std::span<const Member> members) {
-    Ranks ranks;
-    for (const Member member : members) ranks.push_back(member.rank);
-    return ranks;
-  };
   switch (dice_.below(8)) {
     case 0:
     case 1:
-      return around(view.primary(busy).value_or(Member{anyone}).rank);
+      return around(view.primary(busy_).value_or(Member{anyone}).rank);
     case 2:
-      return some_of(ranks_in(view.range(busy).holders));
+      return some_of(ranks_in(view.range(busy_).holders));
     case 3:
       return some_of(ranks_in(view.council()));
     case 4: {
@@ -112,11 +127,12 @@ Ranks Nemesis::draw_victims() {
   }
 }
 
-void Nemesis::strike(const Ranks& victims) {
+void Nemesis::strike(Trouble trouble, const Ranks& victims) {
   if (stopped_) return;
+  struck_ = victims;
   const Span length = dice_.chance(0.25) ? dice_.magnitude(100us, plan_.longest_fault)
                                          : dice_.magnitude(150ms, 150ms + plan_.longest_fault);
-  switch (const Trouble trouble = dice_.pick(plan_.troubles)) {
+  switch (trouble) {
     case Trouble::kKill:
     case Trouble::kPowerLoss:
     case Trouble::kSecondProcess:
@@ -148,6 +164,15 @@ void Nemesis::strike(const Ranks& victims) {
       return dice_.chance(0.5) ? injector_.obstruct(victims, others, delay, length)
                                : injector_.obstruct(others, victims, delay, length);
     }
+    case Trouble::kEstrangement: {
+      Ranks circle = ranks_in(view_->range(busy_).holders);
+      circle.insert(circle.end(), victims.begin(), victims.end());
+      return injector_.obstruct(victims, injector_.all_but(circle), {}, length);
+    }
+    case Trouble::kLastWords:
+      injector_.obstruct(victims, injector_.all_but(victims), dice_.magnitude(300ms, 3s), length);
+      return cluster_.agenda().after(length,
+                                     [this, victims] { strike(Trouble::kPowerLoss, victims); });
     case Trouble::kBrokenConnections:
       return injector_.break_connections(victims);
     case Trouble::kSkew:

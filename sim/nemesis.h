@@ -21,7 +21,8 @@ class Nemesis final : public Observer {
   void repeat(Span mean_gap, const std::function<void()>& action);
   void call_on(Process& process);
   void burst();
-  void strike(const Ranks& victims);
+  void strike(const Ranks& victims) { strike(dice_.pick(plan_.troubles), victims); }
+  void strike(Trouble trouble, const Ranks& victims);
   void destroy(Trouble trouble, const Ranks& victims, Span length);
   [[nodiscard]] Ranks draw_victims();
   [[nodiscard]] Ranks around(Rank rank);
@@ -36,7 +37,9 @@ class Nemesis final : public Observer {
   bool stopped_ = false;
   std::string_view aim_;  // The kind of message that the next aimed fault waits for.
   uint32_t bursts_left_;
-  Epoch epoch_;
+  ViewPtr view_;
+  RangeId busy_;  // The range of the hottest key.
+  Ranks struck_;  // The latest victims.
 };
 
 }  // namespace holdfast::sim

@@ -93,6 +93,11 @@ void Network::set_aside(Packet& packet) {
   agenda_.wake_at(agenda_.now() + dice_.magnitude(model_.latency, model_.lateness), packet);
 }
 
+// What had reached the far kernel can still be read there, after a new connection's messages.
+void Network::lose(Packet& packet) {
+  dice_.chance(model_.straggle_chance) ? set_aside(packet) : recycle(packet);
+}
+
 void Network::arrive(Packet& packet) {
   if (!packet.downloaded) {
     packet.downloaded = true;
@@ -102,7 +107,7 @@ void Network::arrive(Packet& packet) {
   }
   if (packet.in_order) {
     const auto broken = broken_at_.find(path_of(*packet.from, *packet.to, packet.lane));
-    if (broken != broken_at_.end() && packet.sent <= broken->second) return recycle(packet);
+    if (broken != broken_at_.end() && packet.sent <= broken->second) return lose(packet);
   }
   if (blocked(packet.from->rank(), packet.to->rank()) || !packet.to->powered()) return hold(packet);
   packet.to->arrive(packet);
@@ -127,7 +132,7 @@ void Network::break_connection(Process& a, Process& b, Lane lane) {
     const Path path = path_of(*from, *to, lane);
     broken_at_[path] = agenda_.now();
     if (auto held = held_.extract(path)) {
-      for (Packet* packet : held.mapped()) recycle(*packet);
+      for (Packet* packet : held.mapped()) lose(*packet);
     }
     from->lose_link(*to, LinkLoss::kBroken, model_.latency + dice_.up_to(model_.jitter));
   }

@@ -77,6 +77,7 @@ class Network {
   Packet& allocate();
   Instant upload(const Packet& packet);
   void set_aside(Packet& packet);
+  void lose(Packet& packet);
   void arrive(Packet& packet);
   void hold(Packet& packet);
   [[nodiscard]] Span transfer_time(size_t bytes) const;

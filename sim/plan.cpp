@@ -44,6 +44,7 @@ Model draw_model(Dice& dice) {
   if (dice.chance(0.3)) model.break_chance = dice.one_of({0.0003, 0.003, 0.02});
   if (dice.chance(0.3)) model.late_chance = dice.one_of({0.01, 0.1});
   if (dice.chance(0.4)) model.double_chance = dice.one_of({0.01, 0.3});
+  if (dice.chance(0.3)) model.straggle_chance = 0.5;
   model.lateness = dice.magnitude(10ms, 60s);
   model.through_codec = dice.chance(0.15);
   model.share_views = dice.chance(0.5);
@@ -107,6 +108,7 @@ Plan draw_plan(uint64_t seed) {
   for (const std::string_view kind : message_kinds()) {
     if (kind != "Heartbeat" && Dice(seed ^ hash_of(kind)).chance(aimed)) plan.aims.push_back(kind);
   }
+  plan.ambush_chance = dice.one_of({0.0, 0.0, 0.5});
   plan.spares_council = dice.chance(0.85);
   plan.spares_data = dice.chance(0.95);
   plan.closes = dice.chance(0.3);

@@ -21,7 +21,9 @@ enum class Trouble : uint8_t {
   kDeafen,
   kCut,
   kOneWayLink,
+  kEstrangement,  // The victims reach the holders of the busiest range, and nobody else.
   kSlowLinks,
+  kLastWords,  // They die, and what they sent last is still on its way.
   kBrokenConnections,
   kSkew,
   kStarvation,
@@ -44,6 +46,8 @@ struct Plan {
   std::vector<Trouble> troubles;
   // Sending a message of one of these kinds may draw a fault on its sender or receiver.
   std::vector<std::string_view> aims;
+  // The chance that a view which suspends running ranks draws a fault on them, before they hear.
+  double ambush_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
   bool spares_data = true;     // Deaths leave each range a holder.
   bool closes = false;

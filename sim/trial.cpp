@@ -25,8 +25,11 @@ class Digest final : public Observer {
   const Cluster& cluster_;
 };
 
-void run_storm(Cluster& cluster, const Plan& plan, Nemesis& nemesis, Injector& injector) {
-  cluster.agenda().run_for(plan.storm);
+void run_storm(Cluster& cluster, const Plan& plan, Aftermath& aftermath, Nemesis& nemesis,
+               Injector& injector) {
+  // With its council gone a job only waits, so the user steps in early.
+  while (cluster.now() < plan.storm && !aftermath.council_is_lost())
+    cluster.agenda().run_for(100ms);
   nemesis.stop();
   injector.heal();
 }
@@ -88,7 +91,7 @@ TrialResult run_trial(uint64_t seed, std::ostream* trace, const TraceFilter& fil
     return false;
   };
   const bool recovered = attempt([&] {
-    run_storm(cluster, plan, nemesis, injector);
+    run_storm(cluster, plan, aftermath, nemesis, injector);
     demand_recovery(plan, aftermath, history);
   });
   // A wrong answer is the better report, so it replaces any other.
