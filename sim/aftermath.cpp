@@ -72,8 +72,9 @@ bool Aftermath::any_lost() {
 }
 
 bool Aftermath::council_is_lost() {
-  const std::vector<Member>& council = cluster_.view().council();
-  const auto alive = [&](Member member) { return cluster_.find(member) != nullptr; };
+  const View& view = cluster_.surviving_view();
+  const std::vector<Member>& council = view.council();
+  const auto alive = [&](Member member) { return cluster_.find(member, view) != nullptr; };
   return static_cast<size_t>(std::ranges::count_if(council, alive)) * 2 <= council.size();
 }
 

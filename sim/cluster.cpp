@@ -40,9 +40,9 @@ Process& Cluster::spawn(Rank rank) {
   return processes_.back();
 }
 
-Process* Cluster::find(Member member) {
-  if (!view_->is_current(member)) return nullptr;
-  Process& process = processes_[Process::index_at(view_->state(member.rank).address)];
+Process* Cluster::find(Member member, const View& view) {
+  if (!view.is_current(member)) return nullptr;
+  Process& process = processes_[Process::index_at(view.state(member.rank).address)];
   return process.live() ? &process : nullptr;
 }
 
@@ -80,6 +80,8 @@ void Cluster::join(Process& joiner) {
 void Cluster::join_through(Process& joiner, Process& sponsor) {
   const View& known = sponsor.peer().view();
   const Join request{known.member(joiner.rank()), joiner.address(), joiner.index()};
+  // An earlier attempt may have worked, and its answer been lost.
+  const bool included = known.state(joiner.rank()).address == joiner.address();
   const auto joined = [this, &joiner](std::optional<Outcome> outcome) {
     if (joiner.dead()) return;
     if (!outcome || outcome->status != Status::kOk) return join(joiner);
@@ -91,18 +93,21 @@ void Cluster::join_through(Process& joiner, Process& sponsor) {
     joiner.start(self, std::move(view), settings_);
     note(joiner, "joined");
   };
-  sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
+  sponsor.call({.op = included ? Op::kView : Op::kJoin, .value = encode_value(request)}, joined);
 }
 
-void Cluster::forget_lost_views() {
+const View& Cluster::surviving_view() const {
   const View* latest = nullptr;
   for (const Process& process : processes_) {
     if (process.live() && (latest == nullptr || process.peer().view().epoch() > latest->epoch())) {
       latest = &process.peer().view();
     }
   }
-  if (latest == nullptr) return;
-  view_ = View::from_image(latest->image(), layout_);
+  return latest != nullptr ? *latest : *view_;
+}
+
+void Cluster::forget_lost_views() {
+  view_ = View::from_image(surviving_view().image(), layout_);
   for (Observer* observer : observers_) observer->on_views_lost(view_->epoch());
 }
 

@@ -39,14 +39,16 @@ class Cluster {
   [[nodiscard]] const View& view() const { return *view_; }
   [[nodiscard]] const ViewPtr& shared_view() const { return view_; }
 
-  // Goes back to the latest view that a live process holds.
+  // The latest that a live process holds, and a way to go back to it.
+  [[nodiscard]] const View& surviving_view() const;
   void forget_lost_views();
 
   // Every process there has been, by index.
   [[nodiscard]] std::deque<Process>& processes() { return processes_; }
   [[nodiscard]] Process& process(Rank rank) { return *latest_[rank.value]; }
   // The live process that is this member, if there is one.
-  [[nodiscard]] Process* find(Member member);
+  [[nodiscard]] Process* find(Member member) { return find(member, *view_); }
+  [[nodiscard]] Process* find(Member member, const View& view);
 
   void kill(Process& process);       // Its connections end, and new ones are refused.
   void power_off(Process& process);  // It falls silent.

@@ -105,6 +105,10 @@ void Injector::finish(size_t incident) {
   entry.mapped().undo();
 }
 
+void Injector::undo_one_early() {
+  if (!active_.empty()) finish(std::next(active_.begin(), dice_.below(active_.size()))->first);
+}
+
 void Injector::heal() {
   cluster_.announce("heal");
   std::erase_if(active_, [](const auto& entry) { return entry.second.outlasts_healing; });

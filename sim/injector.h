@@ -31,6 +31,7 @@ class Injector {
   void break_connections(const Ranks& victims);
   void replace_while_alive(const Ranks& victims);
 
+  void undo_one_early();
   // Undoes every fault but the deaths, and calms the network.
   void heal();
 

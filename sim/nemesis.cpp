@@ -83,6 +83,8 @@ void Nemesis::on_view(const Process& /*process*/) {
   }
   if (!deposed.empty() && dice_.chance(plan_.ambush_chance)) {
     cluster_.agenda().after({}, [this, deposed] {
+      // A rank that returns in the middle of a failover may be closer than the new primary.
+      if (!stopped_ && dice_.chance(0.5)) injector_.undo_one_early();
       strike(dice_.one_of({Trouble::kDeafen, Trouble::kPartition, Trouble::kPause}), deposed);
     });
   }
