@@ -16,6 +16,7 @@ Violation::Violation(std::string_view property, std::string_view detail)
 
 Cluster::Cluster(const Job& job, uint64_t seed)
     : settings_(job.settings),
+      leasing_(job.leasing),
       model_(job.model),
       layout_(std::make_shared<Layout>(job.sites, job.copies)),
       dice_(seed),
@@ -30,8 +31,14 @@ Cluster::Cluster(const Job& job, uint64_t seed)
     process.start(
         process.member(),
         model_.share_views ? view_ : View::launch(layout_, addresses, job.first_generation),
-        settings_);
+        settings_of(process.rank()));
   }
+}
+
+Settings Cluster::settings_of(Rank rank) const {
+  Settings settings = settings_;
+  if (leasing_.contains(rank)) settings.reads = ReadMode::kLeased;
+  return settings;
 }
 
 Process& Cluster::spawn(Rank rank) {
@@ -90,7 +97,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor) {
     ViewPtr view = View::from_image(std::move(*image), layout_);
     if (view->state(joiner.rank()).address != joiner.address()) return join(joiner);
     const Member self = view->member(joiner.rank());
-    joiner.start(self, std::move(view), settings_);
+    joiner.start(self, std::move(view), settings_of(self.rank));
     note(joiner, "joined");
   };
   sponsor.call({.op = included ? Op::kView : Op::kJoin, .value = encode_value(request)}, joined);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct Job {
   uint32_t copies = 0;
   Settings settings;
   Model model;
+  std::set<Rank> leasing;  // These ranks lease their reads.
   Generation first_generation{1};
 };
 
@@ -64,10 +66,12 @@ class Cluster {
 
  private:
   Process& spawn(Rank rank);
+  [[nodiscard]] Settings settings_of(Rank rank) const;
   void join(Process& joiner);
   void join_through(Process& joiner, Process& sponsor);
 
   Settings settings_;
+  std::set<Rank> leasing_;
   Model model_;
   std::shared_ptr<const Layout> layout_;
   Dice dice_;

@@ -116,7 +116,10 @@ Plan draw_plan(uint64_t seed) {
   const bool clocks_hold = std::ranges::none_of(plan.troubles, [](Trouble trouble) {
     return trouble == Trouble::kStoppedClock || trouble == Trouble::kSkew;
   });
-  if (clocks_hold && dice.chance(0.3)) settings.reads = ReadMode::kLeased;
+  const double leasing = clocks_hold ? dice.one_of({0.0, 0.0, 0.0, 0.5, 1.0}) : 0;
+  for (Rank rank; rank.value < plan.job.sites.size(); rank = rank.next()) {
+    if (dice.chance(leasing)) plan.job.leasing.insert(rank);
+  }
   return plan;
 }
 
@@ -124,15 +127,14 @@ std::string describe(const Plan& plan) {
   const Settings& settings = plan.job.settings;
   const Model& model = plan.job.model;
   return fmt::format(
-      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB{}\n"
+      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB, {} leasing\n"
       "latency {:.6f} s, chances of a hiccup {} ({:.3f} s), a break {}, a late message {}, a "
       "double {}\n"
       "{} keys of up to {} bytes; faults for {:.3f} s, aimed at {}",
       plan.job.sites.size(), plan.job.copies, settings.link_budget,
-      seconds_of(settings.repair_delay), settings.memory_budget >> 20,
-      settings.reads == ReadMode::kLeased ? ", leased reads" : "", seconds_of(model.latency),
-      model.hiccup_chance, seconds_of(model.hiccup), model.break_chance, model.late_chance,
-      model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
+      seconds_of(settings.repair_delay), settings.memory_budget >> 20, plan.job.leasing.size(),
+      seconds_of(model.latency), model.hiccup_chance, seconds_of(model.hiccup), model.break_chance,
+      model.late_chance, model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
       seconds_of(plan.storm), plan.aims);
 }
 

@@ -112,6 +112,7 @@ class ScaleRun {
     begin_peak();
     while (cluster_.now() < began + length || cluster_.now() < peak_until_ || repairing_) {
       cluster_.agenda().run_for(kPollInterval);
+      end_peak_if_due();
       if (repairing_) watch_repair();
     }
 
@@ -129,10 +130,13 @@ class ScaleRun {
   void begin_peak() {
     load_.set_rate(options_.peak_calls * size_);
     peak_until_ = cluster_.now() + span_of(options_.peak_seconds);
-    cluster_.agenda().after(span_of(options_.peak_seconds), [this] {
-      if (cluster_.now() < peak_until_ || ended_) return;
-      load_.set_rate(options_.peak_calls * size_ * options_.calm_share);
-    });
+  }
+
+  // A stall is seen only as sharply as calls come, so the peak outlasts it.
+  void end_peak_if_due() {
+    if (probes_ > 0) peak_until_ = std::max(peak_until_, cluster_.now() + 2 * kPollInterval);
+    if (cluster_.now() < peak_until_) return;
+    load_.set_rate(options_.peak_calls * size_ * options_.calm_share);
   }
 
   void strike(const harness::Fault& fault) {
@@ -171,12 +175,14 @@ class ScaleRun {
       process = &cluster_.process({dice_.below(size_)});
     }
     const Answer answer = [=, this](std::optional<Outcome> outcome) {
+      --probes_;
       const Span waited = cluster_.now() - struck_at;
       if (waited > kPromisedRecovery) throw Violation("usable", "a range is unusable after 30 s");
       if (!outcome || outcome->status != Status::kOk) return probe(range, fault, struck_at);
       Report& usable = report_["faults"][fault]["usable_ms"];
       usable = std::max(usable.get<double>(), milliseconds_of(waited));
     };
+    ++probes_;
     process->call({.op = Op::kAdd, .key = aftermath_.probe_key(range), .argument = 1}, answer);
   }
 
@@ -215,7 +221,6 @@ class ScaleRun {
   }
 
   void verify() {
-    ended_ = true;
     load_.set_rate(0);
     clients_.stop();
     uint64_t lost = 0;
@@ -252,7 +257,7 @@ class ScaleRun {
   Instant struck_at_{};
   Instant peak_until_{};
   bool repairing_ = false;
-  bool ended_ = false;
+  uint64_t probes_ = 0;  // Unanswered.
 };
 
 }  // namespace

@@ -24,7 +24,8 @@ struct ScaleOptions {
   uint32_t ledger_entries = 100;  // Tidewater has 2,500, which are under 0.1% of its bytes.
 
   double peak_calls = 750'000.0 / 16'000;  // A second, for a rank. A fifth are puts.
-  // The peak lasts from the start until this long after each fault, and then drops to a share.
+  // The peak lasts from the start until this long after each fault, or until every key is
+  // usable if that is later, and then drops to a share.
   double peak_seconds = 3;
   double calm_share = 0.02;
 

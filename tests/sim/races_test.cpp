@@ -146,7 +146,7 @@ TEST(Race, AWriteThatOnlyAFollowerHasIsNeitherCopiedNorCommitted) {
 // The rank that returns has promised the old primary nothing, so it would serve at once.
 TEST(Race, NoRankIsPromotedWhileADeposedPrimarysLeaseLasts) {
   Job leased = Script::job(15, 5);
-  leased.settings.reads = ReadMode::kLeased;
+  leased.leasing = {Script(leased).holder(1)};
   Script job(leased);
   job.put("old");
   job.cluster.process(job.holder(0)).pause(false);
