@@ -10,7 +10,6 @@ set_target_properties(holdfast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers)
 
-file(REMOVE ${package})
 file(MAKE_DIRECTORY ${package})
 file(GLOB modules CONFIGURE_DEPENDS holdfast/*.py holdfast/*.pyi holdfast/py.typed)
 foreach(module IN LISTS modules)
