@@ -14,6 +14,13 @@ std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string listed(std::string_view noun, std::span<const std::string> names) {
+  const size_t shown = std::min(names.size(), kMostNamed);
+  return fmt::format("{}{} {}{}", noun, names.size() > 1 ? "s" : "",
+                     fmt::join(names.first(shown), ","),
+                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
+}
+
 std::vector<Rank> ranks_in(std::span<const Member> members) {
   std::vector<Rank> ranks;
   for (const Member who : members) ranks.push_back(who.rank);
@@ -24,15 +31,21 @@ std::vector<Rank> ranks_in(std::span<const Member> members) {
 std::vector<Rank> with_earlier_part(std::span<const Member> members, const View& view) {
   const Layout& layout = view.layout();
   std::vector<Rank> ranks = ranks_in(members);
-  std::set<std::pair<DomainId, Standing>> hit;
-  for (const Rank rank : ranks) hit.emplace(layout.domain_of(rank), view.state(rank).standing);
-  for (const Rank rank : view.suspended()) {
-    const RankState& state = view.state(rank);
-    if (state.since.next() == view.epoch() &&
-        hit.contains({layout.domain_of(rank), state.standing})) {
-      ranks.push_back(rank);
-    }
+  std::set<NodeId> nodes;
+  for (const Rank rank : ranks) nodes.insert(layout.node_of(rank));
+  const auto is_up = [&](Rank rank) { return view.is_up(rank); };
+  for (const NodeId node : nodes) {
+    const std::vector<Rank>& mates = layout.ranks_of(node);
+    if (std::ranges::none_of(mates, is_up)) ranks.insert(ranks.end(), mates.begin(), mates.end());
   }
+  std::map<DomainId, size_t> nodes_hit;
+  for (const NodeId node : nodes) ++nodes_hit[layout.domain_of(layout.ranks_of(node).front())];
+  std::erase_if(nodes_hit, [](const auto& domain) { return domain.second < 2; });
+  for (Rank rank; rank.value < layout.size() && !nodes_hit.empty(); rank = rank.next()) {
+    if (is_up(rank)) nodes_hit.erase(layout.domain_of(rank));
+  }
+  std::ranges::copy_if(view.suspended(), std::back_inserter(ranks),
+                       [&](Rank rank) { return nodes_hit.contains(layout.domain_of(rank)); });
   return ranks;
 }
 
@@ -66,20 +79,25 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
       names.push_back(fmt::format("domain {} ({} nodes)", layout.name_of(domain), nodes.size()));
       continue;
     }
+    std::vector<std::string> whole_nodes;
+    const bool own_domain = layout.name_of(domain) == layout.name_of(nodes.begin()->first);
+    const std::string place = own_domain ? "" : " in " + layout.name_of(domain);
     for (const auto& node : nodes) {
       const std::string& name = layout.name_of(node.first);
-      const bool own_domain = layout.name_of(domain) == name;
-      const std::string place = own_domain ? name : name + " in " + layout.name_of(domain);
-      std::vector<uint32_t> numbers;
-      for (const Rank rank : node.second) numbers.push_back(rank.value);
-      names.push_back(whole(node) ? "node " + place
-                                  : fmt::format("rank{} {} on {}", numbers.size() > 1 ? "s" : "",
-                                                fmt::join(numbers, ","), place));
+      if (whole(node)) {
+        whole_nodes.push_back(name);
+        continue;
+      }
+      std::vector<std::string> numbers;
+      for (const Rank rank : node.second) numbers.push_back(std::to_string(rank.value));
+      names.push_back(fmt::format("{} on {}{}", listed("rank", numbers), name, place));
     }
+    if (!whole_nodes.empty()) names.push_back(listed("node", whole_nodes) + place);
   }
   if (names.size() > kMostNamed) {
     names.resize(kMostNamed);
-    names.push_back(fmt::format("and more ({} in all)", counted(ranks.size(), "rank")));
+    names.push_back(fmt::format("and more ({} in all)",
+                                counted(std::set(ranks.begin(), ranks.end()).size(), "rank")));
   }
   std::string text = fmt::format("{}", fmt::join(names, ", "));
   // Names come from the user, and must not forge log lines or drive a terminal.

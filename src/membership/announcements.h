@@ -8,7 +8,7 @@
 // The job's log lines.
 namespace holdfast::core {
 
-// Such as "domain c2 (64 nodes), node n7, rank 5 on n9". Long lists are cut short.
+// Such as "domain c2 (64 nodes), nodes n7,n8 in c3, rank 5 on n9 in c3". Long lists are cut short.
 std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks);
 
 struct Outage {

@@ -78,6 +78,7 @@ void Council::on_view(bool standings_changed) {
 
 Time Council::tick() {
   const View& view = *context_.view;
+  if (greeted_ != view.council()) greet_other_seats();
   if (!proposer_.idle()) {
     if (proposer_.waited() >= kDeadlock) report_deadlock();
     return kNever;
@@ -92,6 +93,15 @@ Time Council::tick() {
     proposer_.propose(council_electorate(view), [this] { return draft(); });
   }
   return kNever;
+}
+
+// Opens the council's links now, so that no failure waits for their handshakes.
+void Council::greet_other_seats() {
+  greeted_ = context_.view->council();
+  if (std::ranges::count(greeted_, context_.self) == 0) return;
+  for (const Member seat : greeted_) {
+    if (seat > context_.self && context_.view->is_up(seat)) context_.send(seat, Nudge{});
+  }
 }
 
 std::optional<Change> Council::draft() {

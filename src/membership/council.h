@@ -23,10 +23,12 @@ class Council {
   [[nodiscard]] Time accusations_due() const;
   std::optional<Change> draft();
   void report_deadlock();
+  void greet_other_seats();
 
   Context& context_;
   Proposer& proposer_;
   const Steward& steward_;
+  std::vector<Member> greeted_;
   Requests agenda_;
   Epoch agenda_epoch_;
   Time due_ = kNever;

@@ -125,7 +125,7 @@ void Heartbeats::look_around() {
   for (const Member who : silent_) send_heartbeat(who);
   // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to
   // bring it up to date.
-  if (hears_nobody()) {
+  if (hears_nobody() || inquiries_.is_stuck()) {
     const Rank anyone{static_cast<uint32_t>(context_.random() % context_.layout().size())};
     send_heartbeat(context_.view->member(anyone));
   }

@@ -10,6 +10,7 @@ constexpr size_t kMaxInquiries = 64;
 constexpr uint32_t kMaxDepth = 8;
 constexpr size_t kWitnesses = 2;
 constexpr uint32_t kWitnessSearch = 256;
+constexpr uint32_t kQuickRounds = 4;
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
@@ -119,6 +120,11 @@ void Inquiries::listen_afresh() {
   close_if([](const Inquiry& inquiry) { return !inquiry.refused; });
 }
 
+bool Inquiries::is_stuck() const {
+  return std::ranges::any_of(inquiries_,
+                             [](const Inquiry& inquiry) { return inquiry.rounds > kQuickRounds; });
+}
+
 bool Inquiries::has_refused(Member who) const {
   const auto found = std::ranges::find(inquiries_, who, &Inquiry::suspect);
   return found != inquiries_.end() && found->refused;
@@ -149,7 +155,7 @@ void Inquiries::ask_witnesses(Inquiry& inquiry) {
   }
   if (witnesses.empty()) inquiry.finding = inquiry.refused ? Finding::kRefuses : Finding::kSilent;
   const Duration round = patience_.stretch(kWitnessWait) + kRoundMargin;
-  inquiry.ask_at = now + (inquiry.rounds < 4 ? round : std::max(round, kSlowestRound));
+  inquiry.ask_at = now + (inquiry.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
   inquiry.first_asked = std::min(inquiry.first_asked, now);
   if (inquiry.rounds++ > 0) return;
   context_.count("witnesses_asked");

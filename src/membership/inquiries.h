@@ -36,6 +36,8 @@ class Inquiries {
   void listen_afresh();
   Time tick();
 
+  // Whether an inquiry drags on, as all do once a restart has replaced this process.
+  [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] bool has_refused(Member who) const;
 
  private:

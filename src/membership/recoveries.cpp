@@ -23,7 +23,7 @@ void Recoveries::on_call(CallId id, const Call& call) {
   if (attempt_) return context_.host.complete(id, {Status::kUnavailable});
   std::vector<Rank>& dead = recovery->dead;
   std::ranges::sort(dead);
-  dead.erase(std::ranges::unique(dead).begin(), dead.end());
+  dead.erase(std::unique(dead.begin(), dead.end()), dead.end());
   begin(id, {.recoveries = {*recovery}}, dead);
 }
 

@@ -24,7 +24,10 @@ void prune_list(std::vector<Item>& items, Key key, Stale stale) {
   if (items.size() < 2) return;
   std::ranges::reverse(items);
   std::ranges::stable_sort(items, {}, key);
-  items.erase(std::ranges::unique(items, {}, key).begin(), items.end());
+  const auto same = [&](const Item& one, const Item& other) {
+    return std::invoke(key, one) == std::invoke(key, other);
+  };
+  items.erase(std::unique(items.begin(), items.end(), same), items.end());
 }
 
 bool is_stale(const Accusation& accusation, const View& view) {

@@ -61,6 +61,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   return view;
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): its count of owners is what matters.
 ViewPtr View::advance(ViewPtr view, const Change& change) {
   if (view->successor_ && *view->successor_->history_.back() == change) return view->successor_;
   const bool shared = view.use_count() > 1;

@@ -50,6 +50,25 @@ Change random_change(const View& view, std::minstd_rand& random) {
   return change;
 }
 
+// The rule that a range breaks on its way from one view to the next, if any.
+std::string broken_rule(const View& before, const Change& change, const View& view, RangeId range) {
+  const RangeState& old = before.range(range);
+  const RangeState& now = view.range(range);
+  const std::vector<Member> up = holders_up(view, range);
+  if (!naively_meets_floor(view, now.holders)) return "the list meets the floor";
+  const bool changed = now.holders != old.holders || up != holders_up(before, range);
+  if (now.generation < (changed ? old.generation.next() : old.generation)) {
+    return "the generation rises with every change";
+  }
+  if (now.born != old.born) return {};
+  if (view.serves(range) != (!up.empty() && naively_meets_floor(view, up))) {
+    return "a range serves if it can";
+  }
+  const auto is_new = [&](Member who) { return std::ranges::count(old.holders, who) == 0; };
+  const bool promoted = std::ranges::count(change.promotions, range, &Promotion::range) > 0;
+  return !promoted && std::ranges::any_of(now.holders, is_new) ? "only promotion adds holders" : "";
+}
+
 TEST(View, KeepsTheRulesThatReplicationRestsOn) {
   for (uint32_t seed = 1; seed <= 60; ++seed) {
     std::minstd_rand random(seed);
@@ -57,22 +76,10 @@ TEST(View, KeepsTheRulesThatReplicationRestsOn) {
     for (int step = 0; step < 300; ++step) {
       const Change change = random_change(*view, random);
       const ViewPtr before = std::exchange(view, View::advance(view, change));
-      for (Rank rank; rank.value < view->layout().size(); rank = rank.next()) {
-        ASSERT_NE(view->is_up(rank), std::ranges::binary_search(view->suspended(), rank));
-      }
-      for (RangeId range; range.value < view->layout().size(); range = range.next()) {
-        const RangeState& old = before->range(range);
-        const RangeState& now = view->range(range);
-        ASSERT_TRUE(naively_meets_floor(*view, now.holders));
-        ASSERT_GE(now.generation, old.generation);
-        if (now.holders != old.holders || holders_up(*view, range) != holders_up(*before, range)) {
-          ASSERT_GT(now.generation, old.generation);
-        }
-        if (now.born != old.born) continue;
-        ASSERT_EQ(view->serves(range), naively_meets_floor(*view, holders_up(*view, range)) &&
-                                           !holders_up(*view, range).empty());
-        if (std::ranges::count(change.promotions, range, &Promotion::range) > 0) continue;
-        for (const Member who : now.holders) ASSERT_THAT(old.holders, testing::Contains(who));
+      for (uint32_t index = 0; index < view->layout().size(); ++index) {
+        ASSERT_NE(view->is_up(Rank{index}),
+                  std::ranges::binary_search(view->suspended(), Rank{index}));
+        ASSERT_EQ(broken_rule(*before, change, *view, {index}), "") << "seed " << seed;
       }
     }
   }
