@@ -93,6 +93,16 @@ def keep(rows: Iterator[Row], path: Path) -> None:
             print(row.line(), file=file)
 
 
+def level_the_network() -> None:
+    """Holdfast's sockets avoid BBR, which is slow on loopback. Valkey has no such setting, so
+    where BBR is the default this starts again in a network namespace that uses Reno."""
+    setting = "/proc/sys/net/ipv4/tcp_congestion_control"
+    if Path(setting).read_text().startswith("bbr"):
+        script = f'ip link set lo up && echo reno > {setting} && exec "$@"'
+        inside = ["sh", "-c", script, "sh", sys.executable, *sys.argv]
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *inside])
+
+
 def parse_arguments() -> argparse.Namespace:
     cores = len(os.sched_getaffinity(0))
     root = Path(__file__).resolve().parent.parent
@@ -119,6 +129,8 @@ def main() -> None:
     given = parse_arguments()
     if not shutil.which(given.server):
         sys.exit("no valkey-server or redis-server: install one, or name it with --server")
+    level_the_network()
+    os.environ["HOLDFAST_LOG"] = "off"
     given.out.mkdir(parents=True, exist_ok=True)
     sweep, rounds = given.out / "sweep.csv", given.out / "rounds.csv"
     sweep.touch()

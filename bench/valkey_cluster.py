@@ -67,8 +67,14 @@ def reserve_port(stack: ExitStack) -> int:
 def join(ports: list[int], buses: list[int], shards: int) -> None:
     for shard, port in enumerate(ports[:shards]):
         first, end = (-(-index * SLOTS // shards) for index in (shard, shard + 1))
-        ask(port, f"CLUSTER SET-CONFIG-EPOCH {shard + 1}", f"CLUSTER ADDSLOTSRANGE {first} {end - 1}")
-    meetings = [f"CLUSTER MEET 127.0.0.1 {port} {bus}" for port, bus in zip(ports, buses, strict=True)]
+        ask(
+            port,
+            f"CLUSTER SET-CONFIG-EPOCH {shard + 1}",
+            f"CLUSTER ADDSLOTSRANGE {first} {end - 1}",
+        )
+    meetings = [
+        f"CLUSTER MEET 127.0.0.1 {port} {bus}" for port, bus in zip(ports, buses, strict=True)
+    ]
     for index, port in enumerate(ports):
         ask(port, *meetings[:index])
     names = [ask(port, "CLUSTER MYID").split()[1] for port in ports[:shards]]
