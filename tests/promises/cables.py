@@ -13,6 +13,10 @@ from job import address_of
 
 NEW_NETWORK = 0x40000000
 NEW_USERS = 0x10000000
+# What else may befall a packet. Resets make a node that lives look like one that is surely dead.
+RESET = "tcp flags & rst == 0 reject with tcp reset"
+SOME_RESET = "numgen random mod 100 < 2 " + RESET
+SOME_LOST = "numgen random mod 100 < 10 drop"
 SEARCH_PATH = os.environ.get("PATH", "") + ":/usr/sbin:/sbin"
 
 
@@ -45,15 +49,15 @@ class Cables:
     def _nft(self, *rules: str) -> None:
         _run("nft", "-f", "-", text="\n".join(rules) + "\n")
 
-    def _rule(self, senders: Iterable[int], receivers: Iterable[int]) -> str:
+    def _rule(self, senders: Iterable[int], receivers: Iterable[int], fate: str = "drop") -> str:
         sources, targets = (", ".join(map(address_of, nodes)) for nodes in (senders, receivers))
-        return f"add rule ip cuts arriving ip saddr {{ {sources} }} ip daddr {{ {targets} }} drop"
+        return f"add rule ip cuts arriving ip saddr {{ {sources} }} ip daddr {{ {targets} }} {fate}"
 
     def cut_one_way(self, senders: list[int], receivers: list[int]) -> None:
         self._nft(self._rule(senders, receivers))
 
-    def cut(self, one: list[int], other: list[int]) -> None:
-        self._nft(self._rule(one, other), self._rule(other, one))
+    def cut(self, one: list[int], other: list[int], fate: str = "drop") -> None:
+        self._nft(self._rule(one, other, fate), self._rule(other, one, fate))
 
     def mend(self) -> None:
         self._nft("flush chain ip cuts arriving")

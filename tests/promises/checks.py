@@ -18,7 +18,7 @@ RECOVERY_SECONDS = 30.0
 CLOSE_SECONDS = 45.0
 # No document gives this figure. It is for messages in flight and for the workload's own values.
 MEMORY_SLACK = 384 << 20
-UNTIMED = ("scan", "snapshot", "loaded", "close")
+UNTIMED = ("scan", "snapshot", "loaded", "erase_prefix", "close")
 Breaches = Iterator[str]
 
 
@@ -27,6 +27,7 @@ class Checks:
         self.record = record
         self.calls = record.calls
         self._pauses = {process.name: process.pauses for process in record.processes}
+        self._replaced = {process.name for process in record.processes if process.replaced}
 
     @cached_property
     def keys(self) -> dict[str, list[Call]]:
@@ -65,7 +66,7 @@ class Checks:
             if not len(pairs) == len(dict(pairs)) == len({value for _, value in pairs}):
                 yield f"{key}: a version has two values, or a value two versions"
             ends = [call.end for call in known]
-            highest = [0, *accumulate((call.version for call in known), max)]
+            highest: list[int] = list(accumulate((c.version for c in known), max, initial=0))
             for call in known:
                 floor = highest[bisect.bisect_left(ends, call.begin)]
                 must_rise = call.op in WRITES
@@ -116,6 +117,16 @@ class Checks:
                 if times > 1 or not key.startswith(scan.key):
                     yield f"{show(scan)} lists {key} {times} times"
 
+    def wakes(self) -> Breaches:
+        """A long wait ends with the value, within 2 s of the put that it waits for."""
+        for key, calls in self.keys.items():
+            if key.startswith("go/"):
+                puts = (call.end for call in calls if call.op == "put" and call.status == "ok")
+                due = min(puts, default=NEVER) + CALL_SECONDS
+                for wait in (call for call in calls if call.op == "wait" and call.end < NEVER):
+                    if wait.status != "ok" or wait.end > due:
+                        yield f"{show(wait)} was due by {due:.4f}"
+
     def running_time(self, call: Call, end: float) -> float:
         """The call's length, less the time for which its own process was stopped."""
         pauses = self._pauses.get(call.process, [])
@@ -127,7 +138,8 @@ class Checks:
         for call in self.calls:
             if call.op not in UNTIMED:
                 end = min(call.end, killed.get(call.process, NEVER))
-                if (took := self.running_time(call, end)) > CALL_SECONDS:
+                asked = call.timeout if call.timeout > CALL_SECONDS else 0
+                if (took := self.running_time(call, end)) > asked + CALL_SECONDS:
                     yield f"{show(call)} took {took:.3f} s"
 
     def explicit(self) -> Breaches:
@@ -138,7 +150,11 @@ class Checks:
                 allowed |= {"unknown", "full"}
             if call.op in ("put_if", "erase_if", "settle"):
                 allowed |= {"conflict", "cancelled"}
-            is_early = call.op == "wait" and call.end - call.begin < call.timeout - 0.002
+            if call.process in self._replaced:
+                allowed.add("closed")
+            # To return within 2 s, a wait of 2 s has to give up a little sooner.
+            least = call.timeout if call.timeout > CALL_SECONDS else min(call.timeout, 1.8)
+            is_early = call.op == "wait" and call.end - call.begin < least - 0.002
             if call.status not in allowed or (is_early and call.status == "none"):
                 yield show(call)
 
@@ -166,15 +182,15 @@ class Checks:
         latest = {process.rank: process for process in self.record.processes}
         for call in self.calls if self.record.must_recover else ():
             if call.op == "down_ranks":
-                dead = sorted(rank for rank, life in latest.items() if life.killed_at < call.begin)
+                dead = [rank for rank, life in latest.items() if life.killed_at < call.begin]
                 if missing := [rank for rank in dead if rank not in call.ranks]:
                     yield f"{show(call)} does not list the dead ranks {missing}"
 
     def closes(self) -> Breaches:
         """Close waits for every rank that is up, and then ends well."""
         closes = [call for call in self.calls if call.op == "close"]
-        hurt = {p.name for p in self.record.processes if p.killed_at < NEVER or p.pauses}
-        closes = [call for call in closes if call.process not in hurt]
+        staying = {p.name for p in self.record.processes if p.killed_at == NEVER and p.rank >= 0}
+        closes = [call for call in closes if call.process in staying]
         last = max((call.begin for call in closes), default=0)
         for call in closes:
             if call.status != "ok" or not last < call.end < last + CLOSE_SECONDS:
@@ -184,7 +200,7 @@ class Checks:
         for process in self.record.processes:
             expected = -signal.SIGKILL if process.killed_at < NEVER else 0
             if process.exit_code != expected or process.stdout_bytes:
-                yield f"{process.name}: code {process.exit_code}, {process.stdout_bytes} B of stdout"
+                yield f"{process.name}: exit {process.exit_code}, stdout {process.stdout_bytes} B"
 
     def bounded(self) -> Breaches:
         budget = self.record.memory_budget
@@ -212,6 +228,7 @@ ALL: dict[str, Callable[[Checks], Breaches]] = {
         Checks.intact,
         Checks.settles,
         Checks.scans,
+        Checks.wakes,
         Checks.prompt,
         Checks.explicit,
         Checks.recovers,

@@ -137,7 +137,8 @@ class Client:
                     self._write([{"id": next(self._ids), **slow}])
 
         def run() -> list[Any]:
-            cursor, keys, setbacks = self.store.scan(prefix), [], 0
+            cursor, setbacks = self.store.scan(prefix), 0
+            keys: list[str] = []
             while True:
                 try:
                     if (key := step(cursor)) is None:
@@ -155,5 +156,7 @@ class Client:
             about, ticket = self.unsettled.get(timeout=patience)
         except queue.Empty:
             return False
-        self.record([{"op": "settle", "about": about}], lambda: [self.store.settle(ticket)])
+        ask = {"op": "settle", "about": about}
+        if self.record([ask], lambda: [self.store.settle(ticket)])[0]["status"] == "unknown":
+            time.sleep(0.02)
         return True

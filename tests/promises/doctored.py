@@ -42,6 +42,9 @@ def honest() -> Record:
         ("down_ranks", "", "ok", dict(ranks=[1])),
         ("loaded", "cold", "ok", dict(seen="c", version=1)),
         ("close", "", "ok", {}),
+        ("put", "go/0", "ok", dict(sent="w", version=1)),
+        ("wait", "go/0", "ok", dict(seen="w", version=1, timeout=60)),
+        ("get", "go/0", "ok", dict(seen="w", version=1, phase="audit")),
     ]
     calls = [
         Call(op, key, second, second + 0.5, status, "lives", second, **rest)
@@ -97,6 +100,9 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "unknown for ever": ("settles", call(7, status="unknown")),
     "a scan repeats a key": ("scans", lambda record: record.calls[22].keys.append("hot")),
     "a scan ignores its prefix": ("scans", call(22, key="co")),
+    "a wait wakes late": ("wakes", call(27, end=29)),
+    "a wait does not survive": ("wakes", call(27, status="unavailable", seen=None)),
+    "a wait outlasts its timeout": ("prompt", call(27, end=90)),
     "a slow call": ("prompt", call(5, end=7.001)),
     "a call that never returns": ("prompt", call(5, status="open", end=NEVER)),
     "an error out of place": ("explicit", call(4, status="closed")),

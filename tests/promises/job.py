@@ -67,6 +67,7 @@ class Job:
         return [n for n in range(self.shape.nodes) if n // self.shape.nodes_per_domain == domain]
 
     def start(self, ranks: Iterable[int]) -> None:
+        """A rank below 0 is a guest."""
         for rank in ranks:
             node = rank // self.shape.ranks_per_node
             name = f"{self.folder.name[0]}{rank}-{len(self._lives)}"
@@ -80,6 +81,8 @@ class Job:
                 "MEMORY": f"{self.shape.memory_mib}MiB",
                 **self.shape.settings,
             }
+            if rank < 0:
+                settings = {"DIR": settings["DIR"]}
             environment = {k: v for k, v in os.environ.items() if not k.startswith("HOLDFAST_")}
             environment.update({f"HOLDFAST_{k}": str(v) for k, v in settings.items()})
             ours, theirs = os.pipe()
@@ -159,17 +162,24 @@ class Job:
             pauses = self.alive[rank].facts.pauses
             pauses[-1] = (pauses[-1][0], time.monotonic())
 
+    def set_aside(self, rank: int) -> int:
+        """Frees the rank for another process, and returns the number that this one goes by now."""
+        alias = self.size + len(self._lives)
+        self.alive[alias] = self.alive.pop(rank)
+        self.alive[alias].facts.replaced = True
+        return alias
+
     def calls(self) -> list[Call]:
         return [call for path in sorted(self.folder.glob("*.calls")) for call in load_calls(path)]
 
-    def dismiss(self) -> None:
+    def dismiss(self, ranks: Iterable[int]) -> None:
         """Lets the ranks end by themselves."""
-        for life in self.alive.values():
+        leaving = {rank: self.alive[rank] for rank in ranks}
+        for life in leaving.values():
             life.facts.memory_peak = life.memory("VmHWM")
-        for life in self.alive.values():
             assert life.child.stdin is not None
             life.child.stdin.close()
-        for rank, life in list(self.alive.items()):
+        for rank, life in leaving.items():
             try:
                 life.facts.exit_code = life.child.wait(20)
             except subprocess.TimeoutExpired:

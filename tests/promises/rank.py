@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import ctypes
 import json
 import os
+import signal
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -14,6 +17,8 @@ from client import Client, Fields
 from workload import Workload
 
 import holdfast
+
+SET_PARENT_DEATH_SIGNAL = 1
 
 
 def insist(
@@ -38,7 +43,7 @@ class Rank:
         self._threads: list[threading.Thread] = []
         self._loads = 0
 
-    def _spawn(self, target: Callable[..., None], *arguments: object) -> None:
+    def _spawn(self, target: Callable[..., object], *arguments: object) -> None:
         self._threads.append(threading.Thread(target=target, args=arguments, daemon=True))
         self._threads[-1].start()
 
@@ -79,7 +84,31 @@ class Rank:
 
     def wait_in_vain(self) -> None:
         """A wait with the default timeout, so the caller has not asked for more than 2 s."""
-        self.client.call("wait", "never/written")
+        self.client.call("wait", "never/written", timeout=2)
+
+    def start_waiting(self, keys: list[str]) -> None:
+        for key in keys:
+            self._spawn(self.client.after, "wait", key, {}, 0, 60)
+
+    def flood(self, keys: int, size: int) -> None:
+        """One batch of puts and one of gets, too many to record singly. Only their time counts."""
+        store, value = self.client.store, bytes(size)
+        pairs = [(f"flood/{index}", value) for index in range(keys)]
+        names = [key for key, _ in pairs]
+        # The results outlive the calls, since freeing them takes time too.
+        kept: list[object] = []
+
+        def run(batch: Callable[[], object]) -> list[bool]:
+            kept.append(batch())
+            return [True]
+
+        self.client.record([{"op": "put_many"}], lambda: run(lambda: store.put_many(pairs)))
+        self.client.record([{"op": "get_many"}], lambda: run(lambda: store.get_many(names)))
+
+    def erase_prefix(self, prefix: str) -> None:
+        store = self.client.store
+        ask = {"op": "erase_prefix", "key": prefix}
+        self.client.record([ask], lambda: [store.erase_prefix(prefix).wait(60)])
 
     def phase(self, name: str) -> None:
         self.client.phase = name
@@ -101,11 +130,20 @@ class Rank:
         self.client.record([{"op": "close"}], run)
 
 
+def crash(error: threading.ExceptHookArgs) -> None:
+    """An error in a load thread must not pass for a quiet rank."""
+    traceback.print_exception(error.exc_type, error.exc_value, error.exc_traceback)
+    os._exit(os.EX_SOFTWARE)
+
+
 def main() -> None:
+    # Even a stopped rank must not outlive the scenario.
+    ctypes.CDLL(None).prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
     path, label, answers = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-    # An error in a load thread must not pass for a quiet rank.
-    threading.excepthook = lambda error: (threading.__excepthook__(error), os._exit(70))
-    rank = Rank(Client(holdfast.open(timeout=60), path, label))
+    threading.excepthook = crash
+    is_guest = "HOLDFAST_RANK" not in os.environ
+    store = holdfast.attach(timeout=60) if is_guest else holdfast.open(timeout=60)
+    rank = Rank(Client(store, path, label))
     os.write(answers, b".")
     for line in sys.stdin:
         order, arguments = json.loads(line)

@@ -48,12 +48,14 @@ class Call:
 
 @dataclass
 class Process:
-    """One life of a rank."""
+    """One life of a rank, or of a guest, whose rank is below 0."""
 
     name: str
     rank: int
     killed_at: float = NEVER
     pauses: list[tuple[float, float]] = field(default_factory=list)
+    # Its rank was started again while it was paused.
+    replaced: bool = False
     exit_code: int | None = None
     stdout_bytes: int = 0
     memory_at_open: int = 0

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import replace
 
-from cables import Cables
+from cables import RESET, SOME_LOST, SOME_RESET, Cables
 from job import Shape
 from record import MIB, Call
 from trial import EVERYTHING, Trial
@@ -56,7 +56,7 @@ def any_two_nodes(trial: Trial) -> None:
 
 @scenario
 def each_domain(trial: Trial) -> None:
-    """Three domains, the fewest that carry on. Each loses power in silence, and comes back empty."""
+    """Three domains, the fewest that carry on. Each loses power, and comes back empty."""
     cables = Cables()
     job = trial.launch(Shape(nodes=12, nodes_per_domain=4, ranks_per_node=2, settings=FORWARDING))
     trial.stock(400, MIB // 8)
@@ -177,6 +177,102 @@ def one_way_cuts(trial: Trial) -> None:
 
 
 @scenario
+def bad_cables(trial: Trial) -> None:
+    """Lost packets, connections that keep breaking, and live nodes that refuse connections."""
+    cables = Cables()
+    trial.launch(Shape(nodes=9, nodes_per_domain=3, settings=FORWARDING))
+    trial.load()
+    everyone = trial.others([])
+    for fate, count in ((SOME_LOST, 2), (SOME_RESET, 9), (RESET, 2), (RESET, 4)):
+        trial.nap(1)
+        nodes = trial.dice.sample(everyone, count)
+        cables.cut(nodes, everyone, fate)
+        trial.nap(3)
+        cables.mend()
+        trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def stale_survivors(trial: Trial) -> None:
+    """Some nodes miss writes. As they return, two of the others or a whole domain die."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, settings=FORWARDING))
+    trial.load(threads=4, steps_a_second=3000)
+    for _ in range(6):
+        trial.nap(2)
+        absent = trial.dice.sample(range(8), trial.dice.randint(1, 3))
+        paused = absent[: trial.dice.randint(0, len(absent))]
+        cables.cut(absent, trial.others(absent))
+        job.pause(paused)
+        trial.nap(0.2, 1.2)
+        domain = job.nodes_in(trial.dice.randrange(4))
+        victims = trial.dice.choice([domain, *[trial.dice.sample(trial.others(absent), 2)] * 2])
+        job.kill(victims)
+        cables.mend()
+        job.resume(set(paused) - set(victims))
+        trial.demand_recovery()
+        trial.restart(victims)
+    trial.end()
+
+
+@scenario
+def two_of_one_rank(trial: Trial) -> None:
+    """A paused rank is started again, and then the old process wakes with calls queued."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
+    trial.load()
+    for rank in (0, 3, 4):
+        trial.nap(1.5)
+        job.pause([rank])
+        old = job.set_aside(rank)
+        trial.restart([rank])
+        trial.demand_recovery(hurt=[old])
+        job.tell([old], "read", keys=trial.probes, seconds=0.2)
+        job.resume([old])
+        trial.nap(0.5)
+        job.kill([old])
+    trial.end()
+
+
+@scenario
+def waits_and_guests(trial: Trial) -> None:
+    """Long waits and guests live through the restart of every rank that they could rely on."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, settings=FORWARDING))
+    trial.load()
+    guests = [-1, -2]
+    trial.restart(guests)
+    keys = [f"go/{index}" for index in range(12)]
+    job.ask([*guests, 7], "start_waiting", keys=keys)
+    for rank in range(7):
+        trial.nap(1)
+        job.kill([rank])
+        trial.demand_recovery()
+        trial.restart([rank])
+        job.ask([rank], "start_waiting", keys=keys[:3])
+    job.ask([1], "write", keys=keys, size=100, seconds=5)
+    job.ask(guests, "rest", seconds=5)
+    job.ask(guests, "close")
+    job.dismiss(guests)
+    trial.end()
+
+
+@scenario
+def big_bursts(trial: Trial) -> None:
+    """All ranks write and read large blocks at once, while a node pauses and another dies."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, memory_mib=512))
+    trial.load({"block": 10, "hot": 3}, threads=4, steps_a_second=400)
+    sleeper, victim = trial.dice.sample(range(8), 2)
+    trial.nap(2)
+    job.pause([sleeper])
+    trial.nap(3)
+    job.resume([sleeper])
+    job.kill([victim])
+    trial.demand_recovery()
+    trial.nap(2)
+    trial.end()
+
+
+@scenario
 def during_repair(trial: Trial) -> None:
     """While one node's data is being copied, others pause and a second dies and restarts."""
     job = trial.launch(Shape(nodes=10, nodes_per_domain=2))
@@ -225,7 +321,7 @@ def during_close(trial: Trial) -> None:
     trial.nap(0, 0.005)
     job.kill([last_victim])
     job.await_answers(job.alive)
-    job.dismiss()
+    job.dismiss(job.alive)
 
 
 @scenario
@@ -266,6 +362,11 @@ def refused_bytes(trial: Trial) -> None:
     trial.launch(Shape(nodes=5, nodes_per_domain=1, memory_mib=128))
     trial.load({"lose": 1, "hoard": 1, "cold": 1}, threads=2, steps_a_second=200)
     trial.nap(10)
+    job = trial.job
+    job.ask(job.alive, "rest", seconds=5)
+    # Erasing must make room again.
+    job.ask([0], "erase", keys=[call.key for call in job.calls() if call.key.startswith("hoard/")])
+    trial.demand_recovery()
     trial.end()
 
 
@@ -280,6 +381,19 @@ def extremes(trial: Trial) -> None:
     job.resume([0, 1, 2, 3])
     trial.demand_recovery()
     job.ask([2], "wait_in_vain")
+    trial.end()
+
+
+@scenario
+def floods(trial: Trial) -> None:
+    """The largest batch that the header allows, and one of 2 GiB. Then erase_prefix undoes them."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2, memory_mib=4096))
+    job.ask([0], "flood", keys=1 << 20, size=8)
+    job.ask([1], "flood", keys=512, size=4 * MIB)
+    trial.demand_recovery()
+    job.ask(job.alive, "rest", seconds=0)
+    trial.nap(2)
+    job.ask([2], "erase_prefix", prefix="flood/")
     trial.end()
 
 

@@ -96,4 +96,4 @@ class Trial:
         self.audit(list(self.job.alive), also)
         if self.job.record.must_recover:
             self.job.ask(self.job.alive, "close")
-        self.job.dismiss()
+        self.job.dismiss(self.job.alive)
