@@ -15,12 +15,11 @@ esac
 packaging/install-packages "${lists[@]}"
 
 # The demo needs no test programs, and they take longer to compile than all the rest.
-if [[ $action == test ]]; then
-  cmake --preset release -DHOLDFAST_TESTS=ON --log-level=WARNING
-elif [[ ! -f build/CMakeCache.txt ]]; then
-  cmake --preset release -DHOLDFAST_TESTS=OFF --log-level=WARNING
-fi
-cmake --build build
+options=()
+[[ -f build/CMakeCache.txt ]] || options+=(-G Ninja -DHOLDFAST_TESTS=OFF)
+[[ $action != test ]] || options+=(-DHOLDFAST_TESTS=ON)
+cmake -B build --log-level=WARNING "${options[@]}"
+cmake --build build --parallel "$(nproc)"
 
 case $action in
   demo) exec build/bin/holdfast demo "$@" ;;

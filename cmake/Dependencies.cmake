@@ -3,7 +3,6 @@
 # Abseil is the exception: Debian's archives of it cannot go into a shared library.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 find_library(HOLDFAST_XXHASH NAMES libxxhash.a xxhash REQUIRED)
@@ -13,10 +12,8 @@ find_path(HOLDFAST_SODIUM_INCLUDE sodium.h REQUIRED)
 
 add_library(holdfast_dependencies INTERFACE)
 target_include_directories(holdfast_dependencies SYSTEM INTERFACE
-  ${HOLDFAST_XXHASH_INCLUDE} ${HOLDFAST_SODIUM_INCLUDE}
-  $<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_INCLUDE_DIRECTORIES>)
-# fmt and spdlog come without archives, so they are used as headers.
-target_compile_definitions(holdfast_dependencies INTERFACE SPDLOG_FMT_EXTERNAL)
+  ${HOLDFAST_XXHASH_INCLUDE} ${HOLDFAST_SODIUM_INCLUDE})
+# fmt comes without an archive, so it is used as headers.
 target_link_libraries(holdfast_dependencies INTERFACE
   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
   absl::function_ref absl::strings fmt::fmt-header-only nlohmann_json::nlohmann_json

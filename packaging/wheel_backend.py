@@ -36,6 +36,7 @@ def _build(folder: Path) -> Path:
         "Python3_EXECUTABLE": sys.executable,
         "CMAKE_INSTALL_LIBDIR": "lib",
         "HOLDFAST_TESTS": "OFF",
+        "HOLDFAST_EXAMPLES": "OFF",
         "HOLDFAST_FORTRAN": "OFF",
     }
     _cmake("-S", SOURCE, "-B", folder, "-GNinja", *(f"-D{k}={v}" for k, v in settings.items()))

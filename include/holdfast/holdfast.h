@@ -208,7 +208,8 @@ HOLDFAST_API holdfast_status holdfast_put_many(holdfast_store* store, const hold
 
 typedef struct holdfast_task holdfast_task;
 
-/* Starts a batch without blocking. The task is OK once every call has a result. */
+/* Starts a batch without blocking. The task is OK once every call has a result. Here and in
+ * holdfast_submit, the values may add up to 1 GiB. */
 HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
                                             size_t count, holdfast_task** task);
 /* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that

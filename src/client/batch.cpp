@@ -44,10 +44,6 @@ class Batch {
   }
 
  private:
-  static size_t bytes_of(const holdfast_call& call) {
-    return std::min(call.value_size, kMaxValueBytes);
-  }
-
   void start_more(const Session::Work& work, Duration deadline) {
     std::vector<holdfast_call> more;
     while (started_ + more.size() < calls_.size() && busy_ < kWindowCalls &&
@@ -56,7 +52,7 @@ class Batch {
       more.push_back(calls_[index]);
       more.back().tag = index;
       busy_ += more.back().op != HOLDFAST_WAIT ? 1 : 0;
-      busy_bytes_ += bytes_of(more.back());
+      busy_bytes_ += bytes_to_copy(more.back());
     }
     if (more.empty()) return;
     queue_.submit(work, more, deadline);
@@ -71,7 +67,7 @@ class Batch {
         const holdfast_call& call = calls_[result.tag];
         results_[result.tag] = tagged(result, call.tag);
         busy_ -= call.op != HOLDFAST_WAIT ? 1 : 0;
-        busy_bytes_ -= bytes_of(call);
+        busy_bytes_ -= bytes_to_copy(call);
       }
     }
   }

@@ -9,6 +9,18 @@
 #include "client/translate.h"
 
 namespace holdfast::core {
+namespace {
+
+// Copying more would block the caller for too long.
+constexpr size_t kMaxSubmittedBytes = size_t{1} << 30;
+
+size_t total_bytes(std::span<const holdfast_call> calls) {
+  size_t bytes = 0;
+  for (const holdfast_call& call : calls) bytes += bytes_to_copy(call);
+  return bytes;
+}
+
+}  // namespace
 
 struct Queue::Finished {
   Shape shape;
@@ -47,6 +59,10 @@ Queue::Queue(std::shared_ptr<Session> session)
 void Queue::submit(const Session::Work& work, std::span<const holdfast_call> calls,
                    Duration deadline) {
   session_->check_not_forked();
+  if (total_bytes(calls) > kMaxSubmittedBytes) {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT,
+                  "the values add up to more than 1 GiB; start them in several parts");
+  }
   if (calls.size() > HOLDFAST_MAX_IN_FLIGHT ||
       uncollected_ + calls.size() > HOLDFAST_MAX_IN_FLIGHT) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,

@@ -77,6 +77,10 @@ const char* fault_in(const holdfast_call& call) {
   return nullptr;
 }
 
+size_t bytes_to_copy(const holdfast_call& call) {
+  return stores_value(call.op) && call.value_size <= kMaxValueBytes ? call.value_size : 0;
+}
+
 Call translate(const holdfast_call& call) {
   if (call.op == HOLDFAST_SETTLE) return {.op = Op::kSettle, .argument = call.ticket};
   Call own{.op = kOps[call.op], .key = {call.key, call.key_size}};

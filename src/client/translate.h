@@ -26,6 +26,7 @@ Duration checked_timeout(double seconds);
 
 // Why the call is invalid, as a literal; null if it is valid.
 const char* fault_in(const holdfast_call& call);
+size_t bytes_to_copy(const holdfast_call& call);
 // Copies a valid call.
 Call translate(const holdfast_call& call);
 holdfast_status translate(Status status);

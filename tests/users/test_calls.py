@@ -58,6 +58,7 @@ class Calls(JobTest):
             ("1024", lambda: store.get("é" * 513)),
             ("1024", lambda: store.scan("k" * 1025)),
             ("64 MiB", lambda: store.put("k", largest + b".")),
+            ("1 GiB", lambda: store.put_many_async([("k", largest)] * 17)),
             ("str or bytes, not int", lambda: store.get(7)),
             ("buffer, not str", lambda: store.put("k", "text")),
             ("version", lambda: store.put_if("k", b"", -1)),
