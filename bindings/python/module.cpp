@@ -52,6 +52,7 @@ struct Batch {
   explicit Batch(const py::iterable& each) {
     for (const py::handle call : each) {
       calls.push_back(arguments.emplace_back(call.cast<py::tuple>()).call);
+      if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.
     }
   }
 
@@ -62,7 +63,11 @@ struct Batch {
     }
     py::list list;
     for (size_t index = 0; index < results.size(); ++index) {
-      list.append(outcome_of(arguments[index].answers, results[index]));
+      // Making an exception is slow, and an outage fails many calls alike.
+      const bool again = index > 0 && results[index].status == HOLDFAST_UNAVAILABLE &&
+                         results[index].message == results[index - 1].message;
+      list.append(again ? py::object(list[index - 1])
+                        : outcome_of(arguments[index].answers, results[index]));
     }
     return list;
   }
@@ -184,7 +189,9 @@ struct Store {
     without_gil(
         [&] { return holdfast_batch(store.get(), batch.calls.data(), raw.size(), raw.data()); });
     const auto closed = [](const holdfast_result& one) { return one.status == HOLDFAST_CLOSED; };
-    if (!raw.empty() && std::ranges::all_of(raw, closed)) raise(raw.front());
+    if (raw.size() > HOLDFAST_MAX_BATCH || (!raw.empty() && std::ranges::all_of(raw, closed))) {
+      raise(raw.front());
+    }
     return batch.outcomes(raw);
   }
 

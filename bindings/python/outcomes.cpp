@@ -52,6 +52,12 @@ const char* exception_name(holdfast_status status) {
   }
 }
 
+// Never released, as static objects outlast the interpreter.
+py::handle& errors() {
+  static py::handle module;
+  return module;
+}
+
 py::object exception_of(holdfast_op op, const holdfast_result& result) {
   // A message may quote a path that is not UTF-8.
   auto message = py::reinterpret_steal<py::object>(PyUnicode_DecodeUTF8(
@@ -59,8 +65,7 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
   if (op == HOLDFAST_GET_INTO && result.size > 0) {
     message = py::str("{} ({} bytes)").format(message, result.size);
   }
-  py::object error =
-      py::module_::import("holdfast.errors").attr(exception_name(result.status))(message);
+  py::object error = errors().attr(exception_name(result.status))(message);
   if (result.status == HOLDFAST_CONFLICT) error.attr("version") = result.version;
   if (result.status == HOLDFAST_UNKNOWN) error.attr("ticket") = ticket_of(op, result.ticket);
   return error;
@@ -84,6 +89,7 @@ void define_read(py::class_<Read>& type, const Get& get) {
 }  // namespace
 
 void define_outcomes(py::module_& module) {
+  errors() = py::module_::import("holdfast.errors").release();
   py::class_<Item> item(module, "Item", py::buffer_protocol(), "A value and its version.");
   define_read(item, [](const Item& read) { return read.result; });
   item.def_property_readonly("value", &Item::value, "The value, as bytes.")

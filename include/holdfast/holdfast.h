@@ -23,7 +23,8 @@ extern "C" {
 #define HOLDFAST_API __attribute__((visibility("default")))
 #define HOLDFAST_MAX_KEY_SIZE 1024
 #define HOLDFAST_MAX_VALUE_SIZE (64 << 20)
-#define HOLDFAST_MAX_IN_FLIGHT (1 << 20) /* Calls in one batch, or uncollected in one queue. */
+#define HOLDFAST_MAX_BATCH (1 << 17)     /* Calls in one batch, task or submit. */
+#define HOLDFAST_MAX_IN_FLIGHT (1 << 20) /* Uncollected calls in one queue. */
 #define HOLDFAST_FOREVER HUGE_VAL        /* A timeout that never ends. */
 
 /* ---- Results ---- */

@@ -17,6 +17,8 @@ constexpr size_t kWindowCalls = 4096;
 constexpr size_t kWindowBytes = size_t{64} << 20;
 // A write that starts with less time than this would only end unknown.
 constexpr Duration kLeastDeadline = 200ms;
+// The 2 s also cover what a binding, Python above all, spends on each call and its result.
+constexpr Duration kConversion = 4us;
 
 class Batch {
  public:
@@ -26,7 +28,8 @@ class Batch {
 
   // Leaves the message of a result null until its call has one.
   void run() {
-    const auto deadline = Clock::now() + Settings().call_deadline;
+    const auto deadline =
+        Clock::now() + Settings().call_deadline - kConversion * std::ssize(calls_);
     std::optional<Session::Work> work(std::in_place, queue_.session());
     while (started_ < calls_.size() && time_until(deadline) > kLeastDeadline) {
       start_more(*work, time_until(deadline));

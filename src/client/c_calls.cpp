@@ -4,6 +4,7 @@
 
 #include "client/batch.h"
 #include "client/boundary.h"
+#include "client/translate.h"
 
 using namespace holdfast::core;
 
@@ -20,9 +21,7 @@ holdfast_status run_all(holdfast_store* store, size_t count, holdfast_result* re
   if (results == nullptr) return count == 0 ? HOLDFAST_OK : HOLDFAST_INVALID_ARGUMENT;
   const std::span all(results, count);
   const holdfast_result whole = guarded([&] {
-    if (count > HOLDFAST_MAX_IN_FLIGHT) {
-      throw Failure(HOLDFAST_INVALID_ARGUMENT, "a batch has at most 1048576 calls; split it");
-    }
+    check_batch_size(count);
     run_batch(session_of(store), calls(), all);
   });
   if (whole.status != HOLDFAST_OK) std::ranges::fill(all, whole);

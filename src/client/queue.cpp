@@ -59,12 +59,12 @@ Queue::Queue(std::shared_ptr<Session> session)
 void Queue::submit(const Session::Work& work, std::span<const holdfast_call> calls,
                    Duration deadline) {
   session_->check_not_forked();
+  check_batch_size(calls.size());
   if (total_bytes(calls) > kMaxSubmittedBytes) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "the values add up to more than 1 GiB; start them in several parts");
   }
-  if (calls.size() > HOLDFAST_MAX_IN_FLIGHT ||
-      uncollected_ + calls.size() > HOLDFAST_MAX_IN_FLIGHT) {
+  if (uncollected_ + calls.size() > HOLDFAST_MAX_IN_FLIGHT) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "more than 1048576 calls would be in flight; collect some, or start fewer");
   }

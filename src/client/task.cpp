@@ -13,6 +13,7 @@ class BatchTask : public Task {
  public:
   BatchTask(std::shared_ptr<Session> session, std::span<const holdfast_call> calls)
       : queue_(std::move(session)) {
+    check_batch_size(calls.size());
     std::vector<holdfast_call> numbered(calls.begin(), calls.end());
     for (holdfast_call& call : numbered) {
       tags_.push_back(call.tag);

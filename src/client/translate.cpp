@@ -58,6 +58,12 @@ Duration checked_timeout(double seconds) {
   throw Failure(HOLDFAST_INVALID_ARGUMENT, kBadTimeout);
 }
 
+void check_batch_size(size_t calls) {
+  if (calls > HOLDFAST_MAX_BATCH) {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT, "a batch has at most 131072 calls; split it");
+  }
+}
+
 const char* fault_in(const holdfast_call& call) {
   if (static_cast<size_t>(call.op) >= kOps.size()) return "the call's op is not a holdfast_op";
   if (call.op == HOLDFAST_SETTLE) return nullptr;

@@ -24,6 +24,8 @@ std::optional<Duration> duration_of(double seconds);
 // The same, but throws Failure.
 Duration checked_timeout(double seconds);
 
+// Throws Failure.
+void check_batch_size(size_t calls);
 // Why the call is invalid, as a literal; null if it is valid.
 const char* fault_in(const holdfast_call& call);
 size_t bytes_to_copy(const holdfast_call& call);

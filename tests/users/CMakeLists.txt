@@ -20,3 +20,7 @@ foreach(script IN LISTS scripts)
   set_tests_properties(users.${name} PROPERTIES ${real_properties} TIMEOUT 1800
     ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)
 endforeach()
+
+add_test(NAME promises.quick COMMAND ${Python3_EXECUTABLE} -B
+  ${PROJECT_SOURCE_DIR}/tests/promises/run.py --quick --build ${PROJECT_BINARY_DIR})
+set_tests_properties(promises.quick PROPERTIES ${real_properties})

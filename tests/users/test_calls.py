@@ -1,6 +1,7 @@
 """Every call of the Python package, and its errors, in a healthy job."""
 
 import importlib.util
+import itertools
 import os
 import pickle
 import sys
@@ -59,6 +60,8 @@ class Calls(JobTest):
             ("1024", lambda: store.scan("k" * 1025)),
             ("64 MiB", lambda: store.put("k", largest + b".")),
             ("1 GiB", lambda: store.put_many_async([("k", largest)] * 17)),
+            ("131072", lambda: store.get_many(itertools.repeat("k"))),
+            ("131072", lambda: store.get_many_async(itertools.repeat("k"))),
             ("str or bytes, not int", lambda: store.get(7)),
             ("buffer, not str", lambda: store.put("k", "text")),
             ("version", lambda: store.put_if("k", b"", -1)),
