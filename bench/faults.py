@@ -77,7 +77,7 @@ SCENARIOS = {
 
 
 def run(holdfast: Path, scenario: Scenario, options: str, stem: Path) -> None:
-    command = [str(holdfast), "chaos", "--quiet", "--json", f"--picture={stem}.svg"]
+    command = [str(holdfast), "chaos", "--json", "--storing-rate=1GiB", f"--picture={stem}.svg"]
     command += [f"--seconds={scenario.seconds}", *scenario.job.split(), *options.split()]
     command += [f"--fault={fault}" for fault in scenario.faults]
     with Path(f"{stem}.log").open("w") as log:

@@ -69,6 +69,21 @@ Victims parse_victims(std::string_view text) {
   return victims;
 }
 
+void add_named(Choice choice, uint32_t number, const core::Layout& layout,
+               std::vector<NodeId>& nodes) {
+  const size_t before = nodes.size();
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const uint32_t own = choice == Choice::kNodes     ? layout.node_of(rank).value
+                         : choice == Choice::kDomains ? layout.domain_of(rank).value
+                                                      : rank.value;
+    if (own == number) nodes.push_back(layout.node_of(rank));
+  }
+  if (nodes.size() == before) {
+    throw std::invalid_argument(fmt::format("the job has no {} {}; they count from 0",
+                                            kChoiceNames.at(static_cast<size_t>(choice)), number));
+  }
+}
+
 // The nodes that the victims name, or that they are drawn from.
 std::vector<NodeId> candidates(const Victims& victims, const core::Layout& layout,
                                std::span<const core::Member> council, Random& random) {
@@ -83,20 +98,7 @@ std::vector<NodeId> candidates(const Victims& victims, const core::Layout& layou
   } else if (victims.choice > Choice::kRanks) {
     for (NodeId node; node.value < layout.node_count(); node = node.next()) nodes.push_back(node);
   } else {
-    for (const uint32_t number : victims.numbers) {
-      const size_t before = nodes.size();
-      for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-        const uint32_t own = victims.choice == Choice::kNodes     ? layout.node_of(rank).value
-                             : victims.choice == Choice::kDomains ? layout.domain_of(rank).value
-                                                                  : rank.value;
-        if (own == number) nodes.push_back(layout.node_of(rank));
-      }
-      if (nodes.size() == before) {
-        throw std::invalid_argument(
-            fmt::format("the job has no {} {}; they count from 0",
-                        kChoiceNames.at(static_cast<size_t>(victims.choice)), number));
-      }
-    }
+    for (const uint32_t number : victims.numbers) add_named(victims.choice, number, layout, nodes);
   }
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());

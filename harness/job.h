@@ -23,7 +23,7 @@ struct Shape {
   [[nodiscard]] core::NodeId node_of(core::Rank rank) const {
     return {rank.value / ranks_per_node};
   }
-  [[nodiscard]] std::vector<core::Rank> ranks_of(std::span<const core::NodeId> nodes) const;
+  [[nodiscard]] std::vector<core::Rank> ranks_of(std::span<const core::NodeId> chosen) const;
   [[nodiscard]] std::vector<core::Site> sites() const;  // "node7" in "chassis1"; one a rank.
 };
 
@@ -54,7 +54,7 @@ std::string to_text(const Exit& exit);  // "rank 3 exited with code 1"
 // them, even if that is killed. Not thread-safe. Throws std::runtime_error.
 class Job {
  public:
-  explicit Job(JobOptions options);
+  explicit Job(JobOptions job_options);
   ~Job();  // Kills whatever still runs.
 
   // Why own_network cannot work here, if it cannot.

@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
 
 namespace holdfast::harness {
 namespace {
@@ -12,58 +11,54 @@ namespace {
 using core::Op;
 using core::Status;
 
-bool is_erase(const Record& call) {
-  return call.request.op == Op::kErase || call.request.op == Op::kEraseIf;
-}
-
-bool is_put(const Record& call) {
-  return call.request.op == Op::kPut || call.request.op == Op::kPutIf;
-}
-
 bool succeeded(const Record& call) { return call.response.status == Status::kOk; }
 
 }  // namespace
 
-bool KeyOrder::State::absent() const { return write != nullptr && is_erase(*write); }
+bool KeyOrder::State::absent() const { return write != nullptr && is_erase(write->request.op); }
 
 KeyOrder::KeyOrder(const std::string& key, std::span<const Record> calls, Verdict& verdict)
     : key_(key), calls_(calls), verdict_(verdict) {
-  collect_states();
+  for (const Record& call : calls_) note(call);
+  merge_states();
   attribute_states();
   bound_states();
   collect_absences();
-  check_transitions();
+  const State* before = nullptr;
+  for (const State& state : states_) check_transition(std::exchange(before, &state), state);
   check_counter();
   for (const Record& call : calls_) check_answer(call);
 }
 
-void KeyOrder::collect_states() {
-  for (const Record& call : calls_) {
-    const auto& [key, request, response] = call;
-    const bool is_unresolved = response.status == Status::kUnknown;
-    if (core::is_write(request.op) && !is_erase(call) && (succeeded(call) || is_unresolved)) {
-      first_write_ = std::min(first_write_, request.begin);
-    }
-    if (core::is_write(request.op) && is_unresolved) unresolved_.push_back(&call);
-    if (response.status == Status::kConflict && response.version != 0) {
-      note_sighting(call, response.version, std::nullopt);
-    }
-    if (!succeeded(call)) continue;
-    if (response.version == 0) {
-      report(Flaw::kWrong, call, "succeeded without a version");
-    } else if (!core::is_write(request.op)) {
-      note_sighting(call, response.version, response.value);
-    } else {
-      State& state = states_.emplace_back(State{response.version, &call, &call});
-      if (is_put(call)) state.value = request.value;
-      if (request.op == Op::kAdd) state.value = {static_cast<uint64_t>(response.number), 8};
-      if ((request.op == Op::kPutIf || request.op == Op::kEraseIf) && request.argument != 0) {
-        note_sighting(call, request.argument, std::nullopt);
-      }
-    }
+void KeyOrder::note(const Record& call) {
+  const auto& [key, request, response] = call;
+  if (response.status == Status::kUnknown && core::is_write(request.op)) {
+    unresolved_.push_back(&call);
+    if (!is_erase(request.op)) first_write_ = std::min(first_write_, request.begin);
+  } else if (response.status == Status::kConflict && response.version != 0) {
+    note_sighting(call, response.version, std::nullopt);
+  } else if (succeeded(call) && response.version == 0) {
+    report(Flaw::kWrong, call, "succeeded without a version");
+  } else if (succeeded(call) && core::is_write(request.op)) {
+    note_write(call);
+  } else if (succeeded(call)) {
+    note_sighting(call, response.version, response.value);
   }
+}
 
-  // Merges the entries of each version into the first, which is its write if that is known.
+void KeyOrder::note_write(const Record& call) {
+  const auto& [key, request, response] = call;
+  State& state = states_.emplace_back(State{response.version, &call, &call});
+  if (is_put(request.op)) state.value = request.value;
+  if (request.op == Op::kAdd) state.value = {static_cast<uint64_t>(response.number), kCountBytes};
+  if (state.value) first_write_ = std::min(first_write_, request.begin);
+  if (is_conditional(request.op) && request.argument != 0) {
+    note_sighting(call, request.argument, std::nullopt);
+  }
+}
+
+// Merges the entries of each version into the first, which is its write if that is known.
+void KeyOrder::merge_states() {
   std::ranges::sort(states_, {}, [](const State& state) {
     return std::tuple(state.version, state.write == nullptr, state.seen);
   });
@@ -98,19 +93,19 @@ void KeyOrder::note_sighting(const Record& call, core::Version version,
 void KeyOrder::attribute_states() {
   if (unresolved_.empty() && std::ranges::all_of(states_, &State::write)) return;
   std::ranges::sort(unresolved_, {}, [](const Record* call) { return call->request.begin; });
-  std::map<Fingerprint, std::vector<const Record*>> puts;
+  PutsByValue puts;
   std::vector<Time> starts;
   bool any_add = false;
   for (const Record* call : unresolved_) {
-    if (is_put(*call)) puts[call->request.value].push_back(call);
-    if (!is_erase(*call)) starts.push_back(call->request.begin);
+    if (is_put(call->request.op)) puts[call->request.value].push_back(call);
+    if (!is_erase(call->request.op)) starts.push_back(call->request.begin);
     any_add |= call->request.op == Op::kAdd;
   }
 
   size_t needed = 0;
   for (State& state : states_) {
     if (state.write != nullptr) continue;
-    if (state.value && !(any_add && state.value->size == 8)) {
+    if (state.value && !(any_add && state.value->size == kCountBytes)) {
       const auto candidates = puts.find(*state.value);
       if (candidates == puts.end() || candidates->second.empty()) {
         report_unexplained(state);
@@ -128,10 +123,15 @@ void KeyOrder::attribute_states() {
       report_unexplained(state);
     }
   }
+  collect_unseen(puts);
+}
 
+// Notes when the unresolved writes that explain no state could first have acted.
+void KeyOrder::collect_unseen(const PutsByValue& unseen_puts) {
   Time first_erase_of_unseen = core::kNever;
   for (const Record* call : unresolved_) {
     const Request& request = call->request;
+    if (is_erase(request.op)) unresolved_erases_.push_back(request.begin);
     const size_t next = first_state_after(request.argument);
     if (request.op == Op::kEraseIf && next > 0 && states_[next - 1].version == request.argument) {
       unresolved_erases_of_.try_emplace(request.argument, request.begin);
@@ -139,7 +139,7 @@ void KeyOrder::attribute_states() {
       first_erase_of_unseen = std::min(first_erase_of_unseen, request.begin);
     } else if (request.op == Op::kErase) {
       first_unresolved_erase_ = std::min(first_unresolved_erase_, request.begin);
-    } else if (request.op == Op::kAdd || !puts[request.value].empty()) {
+    } else if (request.op == Op::kAdd || !unseen_puts.at(request.value).empty()) {
       first_unresolved_put_ = std::min(first_unresolved_put_, request.begin);
     }
   }
@@ -152,7 +152,7 @@ void KeyOrder::report_unexplained(const State& state) {
   // The search takes linear time, so it stops once there are examples enough.
   if (state.value && searches_left_-- > 0) {
     for (const Record& call : calls_) {
-      if (!is_put(call) || call.request.value != *state.value) continue;
+      if (!is_put(call.request.op) || call.request.value != *state.value) continue;
       const bool refused = !succeeded(call) && call.response.status != Status::kUnknown;
       return report(refused ? Flaw::kRefused : Flaw::kWrong, *state.seen,
                     refused ? "found the value of a refused write"
@@ -196,9 +196,8 @@ void KeyOrder::collect_absences() {
     const State& state = states_[index];
     const Time until = end_of_states_before(index + 1);
     const Record* next = index + 1 < states_.size() ? states_[index + 1].write : nullptr;
-    const bool replaced_directly =
-        next != nullptr && next->request.argument == state.version &&
-        (next->request.op == Op::kPutIf || next->request.op == Op::kEraseIf);
+    const bool replaced_directly = next != nullptr && next->request.argument == state.version &&
+                                   is_conditional(next->request.op);
     const Time from =
         state.absent() ? state.earliest : std::max(state.last_seen, first_erase_of(state.version));
     if (from != core::kNever && from <= until && !replaced_directly) {

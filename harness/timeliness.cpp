@@ -12,6 +12,24 @@ using core::Op;
 // If nobody asks for a key for this long after a failure, it is not known to have stayed unusable.
 constexpr Duration kAttention = std::chrono::seconds(1);
 
+// Its length and its first call. `calls` are sorted by their ends.
+std::pair<Duration, const Record*> longest_outage(std::span<const Record* const> calls) {
+  std::pair<Duration, const Record*> longest;
+  const Record* first_failure = nullptr;
+  Time last_failure_end;
+  for (const Record* call : calls) {
+    const bool continues = first_failure != nullptr &&
+                           first_failure->request.begin < call->request.begin &&
+                           call->request.begin - kAttention <= last_failure_end;
+    const Record* first = continues ? first_failure : call;
+    const Duration length = call->response.end - first->request.begin;
+    if (length > longest.first) longest = {length, first};
+    first_failure = is_error(call->response.status) ? first : nullptr;
+    last_failure_end = call->response.end;
+  }
+  return longest;
+}
+
 }  // namespace
 
 Health::Health(std::span<const Incident> incidents, Duration grace) : grace_(grace) {
@@ -75,29 +93,9 @@ void check_stalls(const std::string& key, std::span<const Record> calls, const H
   }
   std::ranges::sort(healthy, {}, [](const Record* call) { return call->response.end; });
 
-  Duration longest{};
-  const Record* culprit = nullptr;
-  const Record* first_failure = nullptr;
-  const Record* last_failure = nullptr;
-  const Record* failed_audit = nullptr;
-  for (const Record* call : healthy) {
-    if (last_failure != nullptr && call->request.begin - kAttention > last_failure->response.end) {
-      first_failure = nullptr;
-    }
-    const Record* first =
-        first_failure != nullptr && first_failure->request.begin < call->request.begin
-            ? first_failure
-            : call;
-    if (call->response.end - first->request.begin > longest) {
-      longest = call->response.end - first->request.begin;
-      culprit = first;
-    }
-    const bool failed = is_error(call->response.status);
-    first_failure = failed ? first : nullptr;
-    last_failure = failed ? call : nullptr;
-    if (call->request.audit) failed_audit = last_failure;
-  }
-
+  const auto [longest, culprit] = longest_outage(healthy);
+  const auto audit = std::find_if(healthy.rbegin(), healthy.rend(),
+                                  [](const Record* call) { return call->request.audit; });
   if (longest > verdict.stall) {
     verdict.stall = longest;
     verdict.stalled_key = key;
@@ -105,8 +103,9 @@ void check_stalls(const std::string& key, std::span<const Record> calls, const H
   if (longest > limits.recovery) {
     verdict.report(Flaw::kUnusable, key,
                    fmt::format("unusable for {} from {}", to_text(longest), describe(*culprit)));
-  } else if (failed_audit != nullptr && limits.recovery != Duration::max()) {
-    verdict.report(Flaw::kUnusable, key, "still unusable at the audit: " + describe(*failed_audit));
+  } else if (audit != healthy.rend() && is_error((*audit)->response.status) &&
+             limits.recovery != Duration::max()) {
+    verdict.report(Flaw::kUnusable, key, "still unusable at the audit: " + describe(**audit));
   }
 }
 

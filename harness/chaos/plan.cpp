@@ -11,13 +11,11 @@
 
 namespace holdfast::harness {
 
-// NOLINTBEGIN(misc-use-internal-linkage): found by argument-dependent lookup.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, shape, copies, links, faults, outside_faults,
                                    beyond_promises, seconds, seed, ledger_per_rank, rate, skew,
                                    block_bytes, block_rate, storing_rate, probe_rate, sample,
                                    start_at)
-// NOLINTEND(misc-use-internal-linkage)
 
 namespace {
 

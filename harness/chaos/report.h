@@ -12,7 +12,7 @@ namespace holdfast::harness {
 // The verdict on a chaos run, and what its faults cost. "Calm" is the time before the first fault,
 // less the first second, in which links are still being made.
 struct Report {
-  Report(const History& history, Timeline timeline);
+  Report(const History& history, Timeline merged);
 
   Timeline timeline;
   Plan plan;

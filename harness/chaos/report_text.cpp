@@ -14,6 +14,13 @@ std::string times(double figure, double base) {
   return base > 0 && figure > 0 ? fmt::format(" ({:.2f} times)", figure / base) : "";
 }
 
+std::string p99_line(const Report& report) {
+  const std::string calm = to_text(p99(report.calm)) + " while calm";
+  if (report.repair.repair_bytes == 0) return calm;
+  return fmt::format("{} in repair, {}{}", to_text(p99(report.repair)), calm,
+                     times(milliseconds(p99(report.repair)), milliseconds(p99(report.calm))));
+}
+
 std::string repair_line(const Report& report) {
   const double copied = megabytes(report.whole.repair_bytes);
   const double lost = megabytes(report.timeline.lost_bytes);
@@ -66,13 +73,13 @@ std::string to_text(const Report& report) {
   row("Stall", fmt::format("{}, or {} without blocks; while calm {} and {}",
                            to_text(report.verdict.stall), to_text(report.whole.small_stall),
                            to_text(report.calm.stall), to_text(report.calm.small_stall)));
-  row("Requests",
-      fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,
-                  report.calm_requests_per_second,
-                  times(report.peak_requests_per_second, report.calm_requests_per_second)));
-  row("p99", fmt::format("{} in repair, {} while calm{}", to_text(p99(report.repair)),
-                         to_text(p99(report.calm)),
-                         times(milliseconds(p99(report.repair)), milliseconds(p99(report.calm)))));
+  if (!report.script.strikes.empty()) {
+    row("Requests",
+        fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,
+                    report.calm_requests_per_second,
+                    times(report.peak_requests_per_second, report.calm_requests_per_second)));
+  }
+  row("p99", p99_line(report));
   row("Repair", repair_line(report));
   row("Copies", copies_line(report));
   row("Suspended", fmt::format("{} healthy ranks, in {} views", report.healthy_suspensions,

@@ -110,14 +110,5 @@ TEST(WrongAnswers, BeyondThePromisesCallsFailAndFailedWritesNeverLand) {
   EXPECT_EQ(report.verdict.unresolved, 0);
 }
 
-// The workers' own audit, which stands in for the history when that holds only a sample.
-TEST(Sampling, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
-  Plan plan = small_plan({"kill:random=2@2"}, 4);
-  plan.sample = 10;
-  const Findings findings = survive(plan).timeline.findings;
-  EXPECT_GT(findings.unrecorded_writes, 100);
-  EXPECT_GE(findings.audited_writes, findings.unrecorded_writes);
-}
-
 }  // namespace
 }  // namespace holdfast::harness

@@ -8,7 +8,7 @@ namespace holdfast::harness {
 namespace {
 
 using namespace std::chrono_literals;
-using core::Status;
+
 using core::Op::kAdd, core::Op::kErase, core::Op::kEraseIf, core::Op::kGet, core::Op::kPut,
     core::Op::kPutIf, core::Op::kSettle, core::Op::kWait;
 using enum core::Status;
@@ -109,6 +109,9 @@ std::vector<Case> cases() {
       {"a value outlives such an erase",
        "stale",
        {kFirstPut, {kErase, 2}, {kGet, 4, 5, kNotFound}, {kGet, 6, 7, kOk, 10, 'a'}}},
+      {"one such erase lets the key be created again only once",
+       "twice_won",
+       {kFirstPut, {kErase, 2}, {kPutIf, 4, 5, kOk, 20, 'b'}, {kPutIf, 6, 7, kOk, 30, 'c'}}},
       {"adds sum up", "", {{kAdd, 0, 5, kOk, 10, 3, 3}, {kAdd, 0, 5, kOk, 20, 7, 4}}},
       {"an add counts twice",
        "twice_won",

@@ -60,7 +60,6 @@ class Search {
       versions_.insert({call.response.version, call.request.argument});
   }
 
-  // NOLINTNEXTLINE(misc-no-recursion): as deep as the history is long.
   [[nodiscard]] bool finds_order(uint32_t done = 0, Register state = {}) const {
     Time deadline = core::kNever;
     for (size_t i = 0; i < calls_.size(); ++i) {
@@ -72,21 +71,24 @@ class Search {
       if ((done >> i & 1) != 0 || call.request.begin > deadline) continue;
       // A refused add changes nothing, and the checker does not ask why it was refused.
       if (call.response.status == Status::kInvalid) return finds_order(done | 1U << i, state);
-      std::set<Version> choices = {call.response.version};
-      if (is_unresolved(call)) (choices = versions_).insert(state.last + 1);
-      for (const Version version : choices) {
-        Register next = state;
-        const Response answer = next.apply(call.request, version);
-        const bool wrote = answer.status == Status::kOk && core::is_write(call.request.op);
-        if (wrote && version <= state.last) continue;
-        const bool fits = is_unresolved(call) ? wrote : answer.fields() == call.response.fields();
-        if (fits && finds_order(done | 1U << i, next)) return true;
-      }
+      if (follows(call, done | 1U << i, state)) return true;
     }
     return false;
   }
 
  private:
+  [[nodiscard]] bool follows(const Record& call, uint32_t done, const Register& state) const {
+    std::set<Version> choices = {call.response.version};
+    if (is_unresolved(call)) (choices = versions_).insert(state.last + 1);
+    return std::ranges::any_of(choices, [&](Version version) {
+      Register next = state;
+      const Response answer = next.apply(call.request, version);
+      const bool wrote = answer.status == Status::kOk && core::is_write(call.request.op);
+      const bool fits = is_unresolved(call) ? wrote : answer.fields() == call.response.fields();
+      return fits && (!wrote || version > state.last) && finds_order(done, next);
+    });
+  }
+
   const std::vector<Record>& calls_;
   std::set<Version> versions_;
 };

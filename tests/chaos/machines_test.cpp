@@ -1,0 +1,85 @@
+// One job as two launchers that share no files, and `holdfast check` on what they leave.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <nlohmann/json.hpp>
+
+#include "harness/files.h"
+#include "harness/job.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+uint16_t free_port() {
+  const Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+  checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  return ntohs(address.sin_port);
+}
+
+class Machines : public testing::Test {
+ protected:
+  // Runs `holdfast` on each machine, in the scratch directory. Returns the worst exit code.
+  int holdfast(const std::string& arguments, uint32_t machines = 1) {
+    Job job(
+        {.shape = {.nodes = machines},
+         .command = {"sh", "-c", fmt::format("cd \"$0\" && exec \"$1\" {} >output 2>&1", arguments),
+                     scratch_.path(), HOLDFAST_BINARY_DIR "/bin/holdfast"},
+         .environment = {{"HOLDFAST_RENDEZVOUS", fmt::format("127.0.0.1:{}", free_port())},
+                         {"HOLDFAST_SECRET", scratch_.path()}}});
+    int worst = 0;
+    while (job.running() > 0) {
+      for (const Exit& exit : job.reap(1s)) worst = std::max({worst, exit.code, exit.signal});
+    }
+    return worst;
+  }
+
+  [[nodiscard]] std::string output() const { return read_file(scratch_.path() / "output"); }
+
+  ScratchDirectory scratch_;
+};
+
+TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
+  ASSERT_EQ(holdfast("chaos --nodes 8 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 4 "
+                     "--first-node $((4 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --sample 10 "
+                     "--ledger 100 --blocks 4MiB --seconds 3 --fault kill:node=1,6@2",
+                     2),
+            0)
+      << output();
+
+  ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --json --picture run.svg"), 0) << output();
+  const auto report = nlohmann::json::parse(output());
+  EXPECT_EQ(report["keys_audited"], report["keys_to_audit"]);
+  EXPECT_GT(report["unrecorded_writes"], 50);
+  EXPECT_GE(report["unrecorded_writes_audited"], report["unrecorded_writes"]);
+  EXPECT_LT(report["keys_checked"], 200);
+  EXPECT_THAT(read_file(scratch_.path() / "run.svg"), HasSubstr("kill:node=1,6@2"));
+
+  EXPECT_EQ(holdfast("check ."), 1);
+  EXPECT_THAT(output(), HasSubstr("--clock-uncertainty"));
+  EXPECT_EQ(holdfast("check machine0"), 1);
+  EXPECT_THAT(output(), HasSubstr("the files of 4 nodes are missing"));
+  EXPECT_THAT(output(), HasSubstr("BROKEN"));
+
+  ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --export all.jsonl"), 0) << output();
+  EXPECT_EQ(holdfast("check all.jsonl"), 0) << output();
+}
+
+TEST_F(Machines, APlanThatCannotBeCarriedOutIsRefusedAtOnce) {
+  EXPECT_EQ(holdfast("chaos --loopback --fault partition:node=1@1"), 1);
+  EXPECT_THAT(output(), HasSubstr("drops packets, which cannot be done here"));
+  EXPECT_EQ(holdfast("chaos --seconds 5 --fault pause:node=1@1+20"), 1);
+  EXPECT_THAT(output(), HasSubstr("raise --seconds"));
+  EXPECT_EQ(holdfast("chaos --fault kill:domain=9@1"), 1);
+  EXPECT_THAT(output(), HasSubstr("no domain 9"));
+}
+
+}  // namespace
+}  // namespace holdfast::harness

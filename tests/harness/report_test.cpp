@@ -1,0 +1,63 @@
+#include "harness/chaos/report.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Ten seconds of a job that loses node 1, which has ranks 2 and 3, after five.
+Timeline clean_run() {
+  const Plan plan{.faults = {"kill:node=1@5"}, .seconds = 10};
+  Timeline timeline{.plan = to_json_text(plan), .nodes = std::vector<uint32_t>(plan.shape.nodes)};
+  timeline.ticks.assign(40, {.requests_sent = 100});
+  timeline.findings.audited_keys = plan.audited_keys();
+  timeline.views = {
+      {.at = 0s, .fewest_copies = 4},
+      {.at = 5s, .fewest_copies = 3, .short_ranges = 8, .newly_suspended = {{2}, {3}}},
+      {.at = 7s, .fewest_copies = 4}};
+  return timeline;
+}
+
+TEST(Report, ComparesTheStormWithTheCalm) {
+  Timeline timeline = clean_run();
+  timeline.ticks[0].requests_sent = 9999;
+  timeline.ticks[21].requests_sent = 300;
+  timeline.views[1].newly_suspended.push_back({4});
+  const Report report({}, timeline);
+  EXPECT_TRUE(report.ok());
+  EXPECT_EQ(report.calm_requests_per_second, 400);
+  EXPECT_EQ(report.peak_requests_per_second, 600);
+  EXPECT_EQ(report.full_copies, 2s);
+  EXPECT_EQ(report.fewest_copies, 3);
+  EXPECT_EQ(report.healthy_suspensions, 1);
+}
+
+TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
+  const auto after = [](const std::function<void(Timeline&)>& spoil) {
+    Timeline timeline = clean_run();
+    spoil(timeline);
+    return Report({}, timeline);
+  };
+  EXPECT_FALSE(after([](Timeline& run) { run.findings.add({Flaw::kLost}); }).verdict.kept(1));
+  EXPECT_FALSE(after([](Timeline& run) { run.ticks[9].slowest = 2001ms; }).verdict.kept(4));
+  EXPECT_FALSE(after([](Timeline& run) { run.ticks[9].stall = 31s; }).verdict.kept(5));
+  EXPECT_FALSE(after([](Timeline& run) { --run.findings.audited_keys; }).verdict.kept(5));
+  EXPECT_FALSE(after([](Timeline& run) { run.troubles = {"rank 9 hung"}; }).ok());
+  EXPECT_FALSE(after([](Timeline& run) { run.views.pop_back(); }).full_copies);
+}
+
+TEST(Latencies, QuantilesAreWithinAFewPercent) {
+  Latencies odd;
+  Latencies all;
+  for (int microseconds = 1; microseconds <= 10'000; ++microseconds) {
+    (microseconds % 2 == 0 ? all : odd).add(Duration(microseconds));
+  }
+  all.merge(odd);
+  EXPECT_NEAR(all.quantile(0.5).count(), 5000, 100);
+  EXPECT_NEAR(all.quantile(0.99).count(), 9900, 700);
+}
+
+}  // namespace
+}  // namespace holdfast::harness
