@@ -1,7 +1,7 @@
 #include "membership/closer.h"
 
-#include "membership/inquiries.h"
 #include "membership/petitions.h"
+#include "membership/roll_call.h"
 #include "membership/timing.h"
 
 namespace holdfast::core {
@@ -16,9 +16,12 @@ constexpr size_t kMaxPending = 1024;
 }  // namespace
 
 void Closer::on_call(CallId id, Duration timeout) {
+  finished_ = true;
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
   pending_.push_back({id, context_.now + std::min<Duration>(timeout, std::chrono::years(100))});
-  if (!job_closed()) petitions_.request({.finished = {context_.self}});
+  if (job_closed()) return;
+  petitions_.request({.finished = {context_.self}});
+  roll_call_.start();
 }
 
 void Closer::on_farewell(Member from, const Farewell& farewell) {
@@ -60,16 +63,6 @@ void Closer::advance(Walk& walk, bool forward) {
   walk.done = true;
 }
 
-// Then no council is left to close the job, and nobody is left to serve.
-bool Closer::is_sole_survivor() const {
-  const View& view = *context_.view;
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    const Member who = view.member(rank);
-    if (who != context_.self && !view.is_dead(who) && !inquiries_.has_refused(who)) return false;
-  }
-  return true;
-}
-
 Time Closer::tick() {
   const Time now = context_.now;
   Time next = kNever;
@@ -84,7 +77,8 @@ Time Closer::tick() {
       next = std::min(next, told_at_ + kFarewellWait);
     }
     if (next == kNever) end_all(Status::kOk);
-  } else if (!pending_.empty() && is_sole_survivor()) {
+  } else if (roll_call_.nobody_left_to_serve()) {
+    context_.count("closed_without_council");
     end_all(Status::kOk);
   }
   std::erase_if(pending_, [&](const Pending& pending) {
@@ -95,7 +89,8 @@ Time Closer::tick() {
     context_.host.complete(pending.id, {job_closed() ? Status::kOk : Status::kTimeout});
     return true;
   });
-  return next;
+  if (pending_.empty() || job_closed()) roll_call_.stop();
+  return std::min(next, roll_call_.tick());
 }
 
 }  // namespace holdfast::core

@@ -7,15 +7,15 @@
 
 namespace holdfast::core {
 
-class Inquiries;
 class Petitions;
+class RollCall;
 
 // Serves Op::kClose. A process exits as soon as the call returns, so before that it makes sure
 // that its neighbours on the ring know of the closing view. Around the ring, everyone then does.
 class Closer {
  public:
-  Closer(Context& context, Petitions& petitions, const Inquiries& inquiries)
-      : context_(context), petitions_(petitions), inquiries_(inquiries) {}
+  Closer(Context& context, Petitions& petitions, RollCall& roll_call)
+      : context_(context), petitions_(petitions), roll_call_(roll_call) {}
 
   void on_call(CallId id, Duration timeout);
   void on_farewell(Member from, const Farewell& farewell);
@@ -23,6 +23,7 @@ class Closer {
   void end_all(Status status);
   Time tick();
 
+  [[nodiscard]] bool finished() const { return finished_; }
   // Whether the job is known to have closed, from a view or from a neighbour.
   [[nodiscard]] bool job_closed() const { return context_.view->closing() || told_at_ != kNever; }
 
@@ -41,15 +42,15 @@ class Closer {
   };
 
   void advance(Walk& walk, bool forward);
-  [[nodiscard]] bool is_sole_survivor() const;
 
   Context& context_;
   Petitions& petitions_;
-  const Inquiries& inquiries_;
+  RollCall& roll_call_;
   std::vector<Pending> pending_;
   std::array<Walk, 2> walks_;
   std::vector<Member> knowing_;
   Time told_at_ = kNever;
+  bool finished_ = false;
 };
 
 }  // namespace holdfast::core

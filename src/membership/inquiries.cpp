@@ -125,11 +125,6 @@ bool Inquiries::is_stuck() const {
                              [](const Inquiry& inquiry) { return inquiry.rounds > kQuickRounds; });
 }
 
-bool Inquiries::has_refused(Member who) const {
-  const auto found = std::ranges::find(inquiries_, who, &Inquiry::suspect);
-  return found != inquiries_.end() && found->refused;
-}
-
 Time Inquiries::tick() {
   const Time now = context_.now;
   Time next = kNever;

@@ -38,7 +38,6 @@ class Inquiries {
 
   // Whether an inquiry drags on, as all do once a restart has replaced this process.
   [[nodiscard]] bool is_stuck() const;
-  [[nodiscard]] bool has_refused(Member who) const;
 
  private:
   struct Inquiry {

@@ -8,6 +8,7 @@
 #include "membership/joins.h"
 #include "membership/petitions.h"
 #include "membership/recoveries.h"
+#include "membership/roll_call.h"
 #include "membership/spread.h"
 #include "membership/witness.h"
 
@@ -74,7 +75,7 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, Probe&& probe) {
-    context_.send(from, ProbeAnswer{probe.stamp});
+    context_.send(from, ProbeAnswer{probe.stamp, closer_.finished()});
   }
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
@@ -83,6 +84,7 @@ class Membership::Roles {
     witness_.on_probe_answer(from, sent);
     steward_.on_probe_answer(from, sent);
     recoveries_.on_probe_answer(from, sent);
+    roll_call_.on_answer(from, answer.finished);
   }
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
@@ -196,7 +198,8 @@ class Membership::Roles {
   Comebacks comebacks_{context_, petitions_};
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, petitions_, recoveries_};
-  Closer closer_{context_, petitions_, inquiries_};
+  RollCall roll_call_{context_};
+  Closer closer_{context_, petitions_, roll_call_};
   std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
   Time due_ = kNever;
   bool changed_ = true;
@@ -234,6 +237,7 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
   if (loss == LinkLoss::kRefused) {
     roles.inquiries_.on_refused(peer);
     roles.witness_.on_refused(peer);
+    roles.roll_call_.on_refused(peer);
     roles.recoveries_.on_refused(peer);
   } else {
     roles.inquiries_.on_broken(peer);

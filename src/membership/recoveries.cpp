@@ -102,7 +102,9 @@ Time Recoveries::tick() {
   if (now >= attempt_->deadline) {
     std::vector<Rank> missing;
     if (has_proposer()) {
-      for (const Member voter : proposer_.unanswered()) missing.push_back(voter.rank);
+      for (const Member voter : proposer_.unanswered()) {
+        if (!std::ranges::binary_search(attempt_->dead, voter.rank)) missing.push_back(voter.rank);
+      }
     }
     end(has_proposer() ? Status::kUnknown : Status::kUnavailable, missing);
     return kNever;

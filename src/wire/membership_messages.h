@@ -23,7 +23,8 @@ struct Probe {
 
 struct ProbeAnswer {
   uint64_t stamp = 0;
-  HOLDFAST_FIELDS(stamp)
+  bool finished = false;  // The sender has called close.
+  HOLDFAST_FIELDS(stamp, finished)
 };
 
 struct AskWitness {

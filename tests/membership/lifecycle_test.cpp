@@ -86,7 +86,26 @@ TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
     Troupe job(ranks, 1, 0);
     job.run(1s);
     job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
-    EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
+    EXPECT_LT(time_to_succeed(job, close_running(job)), 2s);
+  }
+}
+
+TEST(Close, EndsWithoutACouncilButOnlyOnceEverySurvivorHasFinished) {
+  for (const auto& [state, limit] :
+       {std::pair(State::kKilled, 3s), std::pair(State::kSilent, 34s)}) {
+    Troupe job(6, 2, 3);
+    job.run(1s);
+    const auto first_domain = [](Member seat) { return seat.rank.value < 6; };
+    const bool first_leads = std::ranges::count_if(job.view().council(), first_domain) >= 3;
+    job.set(job.domain_of({first_leads ? 0U : 6U}), state);
+    Troupe::Actor& last = job.actor({first_leads ? 7U : 1U});
+    last.exits_on_outcome = true;
+    auto calls = close_running(job);
+    job.run(45s);
+    EXPECT_TRUE(job.outcomes.empty());
+    calls.push_back(job.call(last.context.self.rank, {.op = Op::kClose, .timeout = 50s}));
+    EXPECT_LT(time_to_succeed(job, calls), limit);
+    EXPECT_EQ(job.view().epoch(), Epoch{0});
   }
 }
 

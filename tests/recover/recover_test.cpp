@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "harness/files.h"
+#include "holdfast/store.h"
+#include "tests/command/shell.h"
+
+namespace holdfast::harness {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kKeys = 100;
+
+// Ranks in this process, each as a node of its own, and `holdfast recover` as a user types it.
+class Recover : public testing::Test {
+ protected:
+  void launch(int size) {
+    std::vector<std::future<Store>> opening;
+    for (int rank = 0; rank < size; ++rank) {
+      opening.push_back(std::async(std::launch::async, [=, this] {
+        return Store::open({.dir = scratch.path(),
+                            .rank = rank,
+                            .size = size,
+                            .node = "n" + std::to_string(rank),
+                            .address = "127.0.0.1",
+                            .copies = 3,
+                            .memory = "1GiB",
+                            .log = "off"})
+            .value();
+      }));
+    }
+    for (auto& store : opening) ranks.push_back(store.get());
+    for (int key = 0; key < kKeys; ++key) ASSERT_TRUE(ranks[0].put(std::to_string(key), "v").ok());
+  }
+
+  void TearDown() override {
+    for (Store& store : ranks) store.leave();
+  }
+
+  Ran recover(const std::string& options) {
+    return shell("holdfast recover --dir '" + scratch.path().string() + "' " + options + " 2>&1");
+  }
+
+  int keys_found(Store& store) {
+    int found = 0;
+    for (int key = 0; key < kKeys; ++key) found += store.get(std::to_string(key)).ok() ? 1 : 0;
+    return found;
+  }
+
+  ScratchDirectory scratch;
+  std::vector<Store> ranks;
+};
+
+TEST_F(Recover, BringsBackEveryKeyOnTheLastNodeOfThree) {
+  launch(3);
+  ranks[0].leave();
+  ranks[1].leave();
+  EXPECT_THAT(recover("--dead n0").output, HasSubstr("needs an answer from node n1"));
+  const Ran ran = recover("--dead 'n[0-1]' --json");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_EQ(ran.json()["unavailable_ranges"], 0);
+  EXPECT_EQ(keys_found(ranks[2]), kKeys);
+  EXPECT_TRUE(ranks[2].put("after", "v").ok());
+  EXPECT_TRUE(ranks[2].close(Seconds(20)).ok());
+}
+
+TEST_F(Recover, RefusesWhatWouldDoHarm) {
+  launch(5);
+  EXPECT_THAT(recover("").output, HasSubstr("say what to do"));
+  EXPECT_THAT(recover("--dead n9").output, HasSubstr("no node or domain \"n9\""));
+  EXPECT_THAT(recover("--dead-ranks 5").output, HasSubstr("no rank 5"));
+  EXPECT_THAT(recover("--dead 'n[0-2]'").output, HasSubstr("--accept-old-values"));
+  const Ran ran = recover("--dead n3");
+  EXPECT_EQ(ran.code, 1);
+  EXPECT_THAT(ran.output, HasSubstr("still answer: node n3"));
+  EXPECT_EQ(keys_found(ranks[3]), kKeys);
+}
+
+TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
+  launch(9);
+  const auto place =
+      shell("holdfast locate 0 --json --dir '" + scratch.path().string() + "'").json();
+  std::string dead;
+  std::vector<bool> lives(ranks.size(), true);
+  for (const auto& holder : place["holders"]) {
+    lives[holder["rank"]] = false;
+    ranks[holder["rank"]].leave();
+    dead += " --dead " + holder["node"].get<std::string>();
+  }
+  Store& survivor = ranks[std::ranges::find(lives, true) - lives.begin()];
+  const Ran declared = recover("--json" + dead);
+  ASSERT_EQ(declared.code, 0) << declared.output;
+  const int lost = declared.json()["lost_ranges"];
+  EXPECT_GT(lost, 0);
+  EXPECT_EQ(survivor.get("0").status(), Status::kUnavailable);
+  EXPECT_EQ(recover("--json --reset-lost").json()["reset_ranges"], lost);
+  EXPECT_EQ(survivor.get("0").status(), Status::kNotFound);
+  EXPECT_GT(keys_found(survivor), 0);
+}
+
+}  // namespace
+}  // namespace holdfast::harness
