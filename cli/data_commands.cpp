@@ -35,7 +35,7 @@ struct Arguments {
 };
 
 // Prints what became of a call on one key, and returns the exit code.
-int report(const Arguments& arguments, const Result& result, Json more = Json::object()) {
+int report(const Arguments& arguments, const Result& result, const Json& more = Json::object()) {
   const int code = result.status() == Status::kNotFound   ? kExitNotFound
                    : result.status() == Status::kConflict ? kExitConflict
                    : result.status() == Status::kUnknown  ? kExitUnknown
@@ -66,7 +66,7 @@ int get(const Arguments& arguments) {
   } else if (item) {
     fmt::print("{}", item.value());
   }
-  return report(arguments, item, std::move(more));
+  return report(arguments, item, more);
 }
 
 // Stops just past the limit, so that an endless input is refused like any other that is too large.
