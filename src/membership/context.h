@@ -13,7 +13,6 @@ namespace holdfast::core {
 enum class ReadMode : uint8_t {
   kConfirmed,  // Every holder confirms each read. Right whatever clocks do.
   kLeased,     // A confirmation lasts a while. Wrong if a paused primary's clock stops.
-  kQuorum,     // Enough holders confirm to meet any failover above the floor; leased below it.
 };
 
 struct Settings {

@@ -53,36 +53,19 @@ uint64_t Pipeline::want_round() {
 
 uint64_t Pipeline::want_read_round() {
   const Context& context = services_.context;
-  if (context.settings.reads == ReadMode::kConfirmed || lease_.wants_renewal(context.now)) {
+  if (context.settings.reads != ReadMode::kLeased || lease_.wants_renewal(context.now)) {
     round_wanted_ = true;
   }
-  quorum_wanted_ = context.settings.reads == ReadMode::kQuorum;
   return round_ + 1;
 }
 
 uint64_t Pipeline::readable_round() {
   const Context& context = services_.context;
-  if (context.settings.reads == ReadMode::kConfirmed) return confirmed();
+  if (context.settings.reads != ReadMode::kLeased) return confirmed();
   lease_.on_confirmed(confirmed());
-  if (!lease_.holds(context.now)) {
-    round_wanted_ = true;
-    return context.settings.reads == ReadMode::kLeased ? confirmed() : 0;
-  }
-  const bool alone = links_.size() + 1 <= context.view->floor().nodes;
-  return context.settings.reads == ReadMode::kLeased || alone ? round_ + 1 : confirmed();
-}
-
-void Pipeline::begin_quorum_round() {
-  ++round_;
-  quorum_wanted_ = false;
-  const size_t needed = links_.size() + 1 - services_.context.view->floor().nodes;
-  for (size_t index = 0; index < links_.size(); ++index) {
-    if (index < needed) {
-      ship(links_[index]);
-    } else {
-      links_[index].round = round_;
-    }
-  }
+  if (lease_.holds(context.now)) return round_ + 1;
+  round_wanted_ = true;
+  return confirmed();
 }
 
 uint64_t Pipeline::confirmed() const {
@@ -170,9 +153,6 @@ Time Pipeline::flush() {
   if (unshipped >= kEntriesWorthOwnRound ||
       ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_)) {
     begin_round();
-  } else if (quorum_wanted_ && confirmed() == round_ &&
-             links_.size() + 1 > services_.context.view->floor().nodes) {
-    begin_quorum_round();
   }
 
   if (std::ranges::none_of(links_, [&](const Link& link) { return owes(link); })) {
@@ -203,7 +183,7 @@ void Pipeline::chase() {
 void Pipeline::begin_round() {
   lease_.on_confirmed(confirmed());
   lease_.on_round_begun(++round_, services_.context.now);
-  round_wanted_ = quorum_wanted_ = false;
+  round_wanted_ = false;
   shipped_ = replica_.last();
   announced_ = replica_.committed();
   announce_at_ = kNever;
@@ -214,7 +194,7 @@ void Pipeline::ship(Link& link) {
   link.sent = std::max(link.sent, link.matched);
   do {
     Append append{term_, round_, replica_.committed(), inherited_, link.sent + 1};
-    append.leases = services_.context.settings.reads != ReadMode::kConfirmed;
+    append.leases = services_.context.settings.reads == ReadMode::kLeased;
     append.entries.reserve(std::min(shipped_ - std::min(shipped_, link.sent), Sequence{256}));
     for (size_t bytes = 0; link.sent < shipped_ && bytes < kAppendBytes;) {
       Entry& entry = append.entries.emplace_back(replica_.at(++link.sent));

@@ -57,7 +57,6 @@ class Pipeline {
  private:
   [[nodiscard]] bool owes(const Link& link) const;
   void begin_round();
-  void begin_quorum_round();
   void ship(Link& link);
   void rewind(Link& link);
   void restage(Link& link);
@@ -70,7 +69,6 @@ class Pipeline {
   std::vector<Link> links_;
   uint64_t round_ = 0;
   bool round_wanted_ = false;
-  bool quorum_wanted_ = false;
   Lease lease_;
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.

@@ -37,10 +37,7 @@ void Range::begin_generation(const RangeState& state) {
   const std::optional<Member> primary = context.view->primary(id_);
   const Term term{id_, state.generation};
   if (primary == context.self) {
-    const bool must_wait =
-        context.settings.reads != ReadMode::kQuorum || !context.view->serves(id_);
-    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_,
-                                         must_wait ? leases_end_ : Time::min());
+    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_, leases_end_);
   } else if (primary && is_listed(context.self)) {
     follower_ = std::make_unique<Follower>(services_, replica_, term, *primary);
   }
