@@ -17,6 +17,9 @@ constexpr Duration kPatienceWhenUnsettled = milliseconds(60);
 constexpr Duration kPatienceAfterSetback = milliseconds(50);
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
+// Only a caller who asks for more than the promised bound may be kept past it.
+constexpr Duration kPromisedBound = milliseconds(2000);
+constexpr Duration kLongestShortWait = milliseconds(1920);
 constexpr Duration kTimerGrain = milliseconds(2);
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
@@ -41,6 +44,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   call.timeout = std::clamp(call.timeout, {}, kLongestTimeout);
   Duration limit = context_.settings.call_deadline;
   if (op == Op::kWait) {
+    if (call.timeout <= kPromisedBound) call.timeout = std::min(call.timeout, kLongestShortWait);
     limit = std::max(limit, call.timeout);
   } else if (call.timeout > Duration{}) {
     limit = std::min(limit, call.timeout);

@@ -35,7 +35,7 @@ void Tickets::resolve(uint64_t number, const Outcome& outcome) {
 void Tickets::settle(CallId id, uint64_t ticket) {
   const auto found = outcomes_.find(ticket);
   if (found == outcomes_.end()) {
-    context_.host.complete(id, {.status = Status::kUnknown, .ticket = ticket});
+    context_.host.complete(id, {.status = Status::kInvalid, .ticket = ticket});
   } else if (const std::optional<Outcome>& outcome = found->second) {
     context_.host.complete(id, Outcome(*outcome));
   } else {

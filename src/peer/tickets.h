@@ -17,7 +17,8 @@ class Tickets {
 
   uint64_t issue(uint64_t number);
   void resolve(uint64_t number, const Outcome& outcome);
-  // Op::kSettle. A ticket that is not this process's, or is long forgotten, stays unknown.
+  // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
+  // kUnknown would have the caller ask again for ever.
   void settle(CallId id, uint64_t ticket);
   Time tick();
 

@@ -49,8 +49,9 @@ Lack Follower::take(Append& append) {
     Entry& entry = append.entries[index];
     const bool occupied = replica_.last() > matched_;
     if (!occupied || replica_.at(matched_ + 1).generation != entry.generation) {
+      // A write that was refused leaves its staged value here too.
+      auto staged = staged_.extract(entry.id);
       if (entry.effect == Effect::kStoreStaged) {
-        auto staged = staged_.extract(entry.id);
         if (!staged) return Lack::kValue;
         entry.value = std::move(staged.mapped().value);
       }

@@ -8,6 +8,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
+constexpr uint64_t kOverdraft = 2;
 constexpr size_t kManifestRows = 2048;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
 constexpr size_t kManifestCoversBytes = size_t{64} << 20;
@@ -56,7 +57,12 @@ void Learner::prepare_ask(uint64_t from) {
 }
 
 void Learner::give_up_if_over(uint64_t bytes_to_come) {
-  if (services_.memory_bytes() + bytes_to_come <= services_.context.settings.memory_budget) return;
+  // A range that cannot serve cannot be erased from either, so no room would ever come free. Its
+  // copy may overdraw the budget: an outage for good is worse.
+  const Context& context = services_.context;
+  const uint64_t limit =
+      context.settings.memory_budget * (context.view->serves(ask_.term.range) ? 1 : kOverdraft);
+  if (services_.memory_bytes() + bytes_to_come <= limit) return;
   services_.context.count("learner_full");
   ask_ = {ask_.term, ask_.copy, CopyStep::kFull};
   ask_at_ = services_.context.now;

@@ -26,7 +26,8 @@ void Primary::on(Request&& request) {
     await_round(unconfirmed_, pipeline_.want_read_round(), std::move(request));
   } else if (!writes_.admit(request)) {
     return;
-  } else if (request.value.large() && !pipeline_.links().empty()) {
+  } else if (request.value.large() && !pipeline_.links().empty() &&
+             !writes_.would_conflict(request)) {
     staging_.add(std::move(request));
   } else {
     order(std::move(request));

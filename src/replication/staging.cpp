@@ -7,7 +7,6 @@ using std::chrono::milliseconds;
 
 constexpr size_t kMaxOutBytes = size_t{16} << 20;
 constexpr size_t kMaxOutValues = 32;
-constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
 constexpr Duration kQueuedLife = milliseconds(1600);
 constexpr Duration kOutLife = milliseconds(5000);
 constexpr Duration kSendAfterLinkLoss = milliseconds(50);
@@ -15,7 +14,8 @@ constexpr Duration kSendAfterLinkLoss = milliseconds(50);
 }  // namespace
 
 void Staging::add(Request&& request) {
-  if (queued_bytes_ > kMaxQueuedBytes) return context_.count("write_shed");
+  const size_t limit = std::max(kMaxValueBytes, context_.settings.memory_budget / 2);
+  if (queued_bytes_ > limit) return context_.count("write_shed");
   queued_bytes_ += request.value.size();
   queued_.push_back({std::move(request), context_.now + kQueuedLife});
 }

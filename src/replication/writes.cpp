@@ -4,7 +4,7 @@ namespace holdfast::core {
 namespace {
 
 // Past this, writes are dropped until the followers catch up. Their origins try again.
-constexpr size_t kMaxTailBytes = size_t{512} << 20;
+constexpr size_t kMaxTailBytes = size_t{256} << 20;
 constexpr size_t kRowOverheadBytes = 32;
 
 Outcome outcome_of(const WriteResult& result) {
@@ -64,6 +64,10 @@ KeyState Writes::state_of(const Request& request) const {
   if (!row) return {};
   const size_t size = row->value_size();
   return {row->version(), size, count(size, [&] { return row->value(); })};
+}
+
+bool Writes::would_conflict(const Request& request) const {
+  return request.op == Op::kPutIf && state_of(request).version != request.argument;
 }
 
 bool Writes::order(Request& request, bool room_is_fresh) {

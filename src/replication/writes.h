@@ -19,6 +19,7 @@ class Writes {
 
   // Whether the write is new. If not, it is answered now, or when it commits, or never.
   bool admit(Request& request);
+  [[nodiscard]] bool would_conflict(const Request& request) const;
   // Orders an admitted write. One that finds no room is left alone, and false is returned, unless
   // `room_is_fresh`: then it is ordered as kFull.
   bool order(Request& request, bool room_is_fresh);
