@@ -43,6 +43,7 @@ ViewPtr Attendance::run() {
     if (!progress) return nullptr;
     tree_.conclude(*progress);
     if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
+    missed_launch_ = !tree_.view();
     return tree_.view();
   }
 }

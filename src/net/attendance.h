@@ -16,6 +16,8 @@ class Attendance {
   ViewPtr run();
   // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
   [[nodiscard]] bool abandoned() const { return abandoned_; }
+  // Whether rank 0 has said that the job runs, and this process had no part in its launch.
+  [[nodiscard]] bool missed_launch() const { return missed_launch_; }
 
  private:
   ChannelPtr reach_rank_zero();
@@ -29,6 +31,7 @@ class Attendance {
   Meeting meeting_;
   Registration registration_;
   bool abandoned_ = false;
+  bool missed_launch_ = false;
   LaunchTree tree_{opening_};
   ChannelPtr parent_;
   std::optional<Progress> prepared_;

@@ -34,6 +34,7 @@ ConnectionPtr Connection::dial(Reactor& reactor, const Identity& identity, Purpo
                                Member to, const Address& address) {
   Descriptor socket = dial_socket(address, identity.source);
   const Ending ending = socket ? Ending::kBroken : ending_of(errno);
+  if (!socket) reactor.note_failure(errno);
   ConnectionPtr made(new Connection(reactor, identity, std::move(socket), Stage::kConnecting));
   made->at_deadline_ = ending;
   made->introduction_->handshake.make_hello(purpose, identity.self, to);

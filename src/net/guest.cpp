@@ -127,11 +127,13 @@ void Guest::lose_gateway() {
 void Guest::watch_gateway() {
   if (pending_.empty()) return echo_sent_.reset();
   review_.set_after(kReviewInterval);
-  if (!echo_sent_ || gateway_->last_heard() > *echo_sent_) {
+  // An echo waits behind a large value, for as long as that moves.
+  const bool behind =
+      gateway_->queued_bytes() >= kLargeValueBytes && gateway_->last_moved() > echo_sent_;
+  if (!echo_sent_ || behind || gateway_->last_heard() > echo_sent_) {
     echo_sent_ = reactor_.now();
     gateway_->send(Echo{});
-  } else if (reactor_.now() - std::max(*echo_sent_, gateway_->last_moved()) >= kGatewaySilence &&
-             !pinned_) {
+  } else if (reactor_.now() - *echo_sent_ >= kGatewaySilence && !pinned_) {
     lose_gateway();
   }
 }

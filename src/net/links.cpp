@@ -11,6 +11,9 @@ constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 320ms;
 // Beyond the budget, a link is closed once it has been unused for this long.
 constexpr Duration kIdleAfter = 2s;
+constexpr size_t kLowestCeiling = 8;
+constexpr Duration kSqueezeInterval = 50ms;
+constexpr Duration kSqueezeLength = 10s;
 constexpr Duration kUrgentShedInterval = 5ms;
 
 }  // namespace
@@ -35,12 +38,11 @@ struct Links::Link {
 size_t Links::ceiling() { return socket_allowance() * 3 / 4; }
 
 Links::Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver)
-    : reactor_(reactor),
-      identity_(identity),
-      receiver_(receiver),
-      budget_(std::min(budget, ceiling_)) {}
+    : reactor_(reactor), identity_(identity), receiver_(receiver), budget_(budget) {
+  reactor_.on_out_of_descriptors = [this] { squeeze(); };
+}
 
-Links::~Links() = default;
+Links::~Links() { reactor_.on_out_of_descriptors = nullptr; }
 
 Links::Link& Links::link_for(const Key& key) {
   std::unique_ptr<Link>& link = links_[key];
@@ -87,7 +89,7 @@ void Links::use(Link& link, ConnectionPtr connection) {
 
 void Links::dial(Link& link) {
   // The gap to the allowance is kept for those that dial us, or full ranks could never meet.
-  if (reactor_.socket_count() >= ceiling_ + ceiling_ / 8) {
+  if (links_.size() > ceiling_ && reactor_.socket_count() >= ceiling_ + ceiling_ / 8) {
     return link.timer.set_after(kUrgentShedInterval);
   }
   link.next_dial = reactor_.now() + link.backoff;
@@ -156,10 +158,19 @@ void Links::on_timer(Link& link) {
   }
 }
 
+// The application has taken more descriptors than we left it. Make do with fewer for a while.
+void Links::squeeze() {
+  if (reactor_.now() < squeezed_ + kSqueezeInterval) return;
+  squeezed_ = reactor_.now();
+  ceiling_ = std::max(std::min(ceiling_, reactor_.socket_count() * 3 / 4), kLowestCeiling);
+  relaxing_.set_after(kSqueezeLength);
+  shedding_.set(reactor_.now());
+}
+
 // Closes the links that were used longest ago: idle ones down to the budget, and any that has
 // nothing under way to get below the ceiling.
 void Links::shed() {
-  if (links_.size() <= budget_) return;
+  if (links_.size() <= std::min(budget_, ceiling_)) return;
   std::vector<Connection*> quiet;
   size_t staying = 0;
   for (const auto& [key, link] : links_) {

@@ -45,15 +45,18 @@ class Links {
   void dial(Link& link);
   void on_ended(Link& link, const Connection& connection, Ending ending);
   void on_timer(Link& link);
+  void squeeze();
   void shed();
 
   Reactor& reactor_;
   const Identity& identity_;
   Receiver& receiver_;
   size_t ceiling_ = ceiling();
+  Time squeezed_;
   size_t budget_;
   absl::flat_hash_map<Key, std::unique_ptr<Link>> links_;
   Timer shedding_{reactor_, [this] { shed(); }};
+  Timer relaxing_{reactor_, [this] { ceiling_ = ceiling(); }};
 };
 
 }  // namespace holdfast::core

@@ -37,10 +37,13 @@ void Listener::on_events(uint32_t /*events*/) {
 size_t Listener::on_work() {
   work_planned_ = false;
   for (size_t count = 0; count < kAcceptsPerSlice && !paused_; ++count) {
+    errno = EMFILE;
     Descriptor socket = make_room() ? accept_socket(socket_) : Descriptor();
     if (!socket) {
+      const int error = errno;
+      reactor_.note_failure(error);
       // Out of descriptors, the edge is spent though connections still wait.
-      if (reactor_.socket_count() >= allowance_ || errno != EAGAIN) retry_.set_after(kRetryDelay);
+      if (error != EAGAIN) retry_.set_after(kRetryDelay);
       reactor_.await_caller(socket_);
       return 0;
     }

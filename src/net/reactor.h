@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <cerrno>
 #include <deque>
 #include <functional>
 #include <map>
@@ -80,6 +81,12 @@ class Reactor {
 
   // Takes turns on this thread until `ready()` or `until`, and returns ready().
   bool run_until(absl::FunctionRef<bool()> ready, Time until);
+
+  // Call with errno, when a socket could not be made.
+  void note_failure(int error) const {
+    if ((error == EMFILE || error == ENFILE) && on_out_of_descriptors) on_out_of_descriptors();
+  }
+  std::function<void()> on_out_of_descriptors;
 
   // For receiving into. Its bytes last until the next receive on any socket.
   std::span<char> scratch() { return *scratch_; }

@@ -133,6 +133,11 @@ ViewPtr Startup::attend() {
   if (attendance_ && (opening_.arranged || !attendance_->abandoned())) {
     if (ViewPtr view = attendance_->run()) return view;
   }
+  if (opening_.arranged && attendance_->missed_launch()) {
+    // A restart on a host that is new to the job has rank 0 as its one contact.
+    opening_.directory.write(
+        JobRecord{meeting->secret, meeting->host, {{{}, meeting->addresses.front()}}});
+  }
   if (!attendance_ || failed) {
     opening_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "

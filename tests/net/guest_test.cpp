@@ -1,3 +1,4 @@
+#include <atomic>
 #include <thread>
 
 #include "net/directory.h"
@@ -68,6 +69,18 @@ TEST_F(GuestOfRankZero, AWriteWhoseGatewayFallsSilentStaysUnknown) {
   EXPECT_TRUE(stores(*guest, "key", "through another rank"));
   // The next gateway numbers its own writes, and must not be asked about this one.
   EXPECT_EQ(guest->run({.op = Op::kSettle, .argument = outcome.ticket}).status, Status::kUnknown);
+}
+
+TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {
+  zero.pause();
+  std::atomic<bool> answered = false;
+  EXPECT_TRUE(eventually([&] {
+    guest->start({.op = Op::kView}, [&](Outcome&& outcome) {
+      if (outcome.status == Status::kOk) answered = true;
+    });
+    return answered.load();
+  }));
+  guest->shutdown();
 }
 
 TEST_F(GuestOfRankZero, AWriteThatFindsNoGatewayDidNotHappen) {

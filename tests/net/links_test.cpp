@@ -271,5 +271,33 @@ TEST_F(LinkStar, MorePeersThanDescriptorsLoseNoMessage) {
   for (const LinkEnd* end : ends) EXPECT_THAT(end->losses, IsEmpty());
 }
 
+TEST_F(LinkStar, LinksMakeRoomWhenTheApplicationTakesTheLastDescriptor) {
+  add_spokes(31);
+  // Far above any budget, so that only the lack of descriptors can close a link.
+  LinkEnd hub(member(0), secret, 1000);
+  ends.push_back(&hub);
+  LinkEnd& late = spokes.back();
+  for (LinkEnd& spoke : spokes) {
+    if (&spoke != &late) hub.send(spoke, 0);
+  }
+  ASSERT_TRUE(run(ends, [&] {
+    return std::ranges::count_if(ends, [](LinkEnd* end) { return !end->received.empty(); }) == 30;
+  }));
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low{512, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low);
+  std::vector<Descriptor> taken;
+  do {
+    taken.emplace_back([] { return dup(STDERR_FILENO); });
+  } while (taken.back());
+  EXPECT_TRUE(run(ends, [&] {
+    hub.send(late, 0);
+    return !late.received.empty();
+  }));
+  EXPECT_GE(hub.connections(), 8);
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -214,13 +214,18 @@ TEST(Start, CanBeInterrupted) {
 }
 
 TEST(Start, AtARendezvousWithNoSharedDirectory) {
-  const TestJob job(3);
+  const TestJob job(5);
   const std::string rendezvous = "127.0.0.1:" + std::to_string(free_port());
-  expect_working(job.open([&](RankConfig& config) {
-    config.dir += std::to_string(config.rank);
+  int host = 0;
+  const auto on_a_new_host = [&](RankConfig& config) {
+    config.dir += std::to_string(++host);
     config.rendezvous = rendezvous;
     config.secret = "a secret of this test";
-  }));
+  };
+  Ranks ranks = job.open(on_a_new_host);
+  expect_working(ranks);
+  ranks.pop_back();
+  EXPECT_EQ(fetch(*job.open(on_a_new_host, 4).back(), "key"), "value");
 }
 
 class ThreadGather {
