@@ -151,11 +151,14 @@ HOLDFAST_API holdfast_result holdfast_erase_if(holdfast_store* store, const char
 HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key, size_t key_size,
                                           int64_t amount);
 /* Like holdfast_get, once the key exists with a version above `newer_than`. It does not poll, and
- * survives failovers. TIMEOUT means that at some moment during the call the key was not newer. */
+ * survives failovers. TIMEOUT means that at some moment during the call the key was not newer.
+ * A timeout of up to 2 s ends by 1.92 s, so that the call keeps within 2 s. */
 HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                                            uint64_t newer_than, double timeout);
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
- * CANCELLED. UNKNOWN again means that its holders cannot be reached yet; ask again. */
+ * CANCELLED. UNKNOWN again means that its holders cannot be reached yet; ask again.
+ * INVALID_ARGUMENT is final: the ticket is not among this store's last 262,144, or a guest got it
+ * through a rank that has died. Only the key can tell then. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
 
 /* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */

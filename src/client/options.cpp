@@ -157,7 +157,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   }
   read_budgets(options, sources, config);
   config.settings.reads = static_cast<ReadMode>(
-      sources.text("reads", options.reads).as_choice({"confirmed", "leased", "quorum"}));
+      sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
   return {std::move(config), sources.text("restore", options.restore).text,
