@@ -25,6 +25,10 @@ class Slack {
   __int128_t down_ = 0;
 };
 
+int64_t amount_of(const Record* add) {
+  return add == nullptr ? 0 : static_cast<int64_t>(add->request.argument);
+}
+
 }  // namespace
 
 // A write must suit the state before it.
@@ -72,8 +76,7 @@ void KeyOrder::check_counter() {
     const std::optional<int64_t> before = std::exchange(count, state.count());
     if (state.write != nullptr && state.write->request.op != Op::kAdd) continue;
     if (before && count) {
-      const auto amount = static_cast<int64_t>(state.write ? state.write->request.argument : 0);
-      const __int128_t surplus = __int128_t{*count} - *before - amount;
+      const __int128_t surplus = __int128_t{*count} - *before - amount_of(state.write);
       if (slack.spend(surplus)) continue;
       report(surplus > 0 ? Flaw::kTwiceWon : Flaw::kWrong, *state.seen,
              "has a sum that the adds so far do not make");

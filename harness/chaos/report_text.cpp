@@ -15,7 +15,7 @@ std::string times(double figure, double base) {
 }
 
 std::string p99_line(const Report& report) {
-  const std::string calm = to_text(p99(report.calm)) + " while calm";
+  std::string calm = to_text(p99(report.calm)) + " while calm";
   if (report.repair.repair_bytes == 0) return calm;
   return fmt::format("{} in repair, {}{}", to_text(p99(report.repair)), calm,
                      times(milliseconds(p99(report.repair)), milliseconds(p99(report.calm))));
