@@ -29,8 +29,9 @@ void fold_settles(const std::string& key, std::vector<Record>& calls, Verdict& v
   }
   for (const Record& settle : calls) {
     const Response& answer = settle.response;
+    // kInvalid may mean that the ticket is forgotten, which says nothing of the write.
     if (settle.request.op != Op::kSettle || is_error(answer.status) ||
-        answer.status == Status::kClosed) {
+        answer.status == Status::kClosed || answer.status == Status::kInvalid) {
       continue;
     }
     const auto write = by_ticket.find({settle.request.client, settle.request.argument});
