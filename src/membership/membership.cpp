@@ -59,7 +59,11 @@ class Membership::Roles {
   }
 
   void dispatch(Member from, Epoch epoch, MembershipMessage&& message) {
-    if (replaced() || from.rank.value >= context_.layout().size()) return;
+    if (from.rank.value >= context_.layout().size()) return;
+    // A process may have decided the very view that replaced it, and be the only one to know.
+    if (replaced() && !std::holds_alternative<Heartbeat>(message)) {
+      return handle(from, epoch, FetchView{});
+    }
     std::visit([&](auto& body) { handle(from, epoch, std::move(body)); }, message);
   }
 

@@ -156,6 +156,23 @@ TEST(Join, ARankReturnsThoughEveryProcessThatItKnewWasReplaced) {
   EXPECT_LT(job.run_until([&] { return job.all_agree_on({}); }), 2s);
 }
 
+TEST(Join, AProcessThatDecidesItsOwnReplacementPassesThatOn) {
+  Troupe job(3, 1, 0);
+  job.run(1s);
+  const auto seats = job.view().council();
+  Troupe::Actor& old = job.actor(seats[0].rank);
+  job.set({seats[2].rank}, State::kSilent);
+  job.fate = [](const Letter& letter) {
+    return letter.envelope.epoch > Epoch{0} ? Fate::kDrop : Fate::kDeliver;
+  };
+  job.call(seats[1].rank, {.op = Op::kJoin, .value = encode_value(Join{seats[0], {}, 1})});
+  job.run(50ms);
+  ASSERT_EQ(old.context.view->epoch(), Epoch{1});
+  job.fate = nullptr;
+  job.run(1s);
+  EXPECT_EQ(job.actor(seats[1].rank).context.view->epoch(), Epoch{1});
+}
+
 TEST(Join, OnlyOneOfTwoRacingProcessesGetsTheRank) {
   Troupe job(8, 2, 2);
   job.set({{3}}, State::kKilled);
