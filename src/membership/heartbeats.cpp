@@ -15,6 +15,10 @@ constexpr Duration kDeafAfter = milliseconds(600);
 constexpr uint32_t kPacemakerSpacing = 32;
 constexpr Duration kSpareDelay = milliseconds(8);
 constexpr Duration kShortestPeriod = kHeartbeatPeriod / 4;
+// A failure only stalls a job that is making calls, and then a few more messages cost little. So
+// a rank that hears this many in a second beats twice as often, and is missed sooner.
+constexpr uint32_t kBusyMessages = 100;
+constexpr Duration kBriskPeriod = kHeartbeatPeriod / 2;
 constexpr size_t kMaxSilentWatched = 16;
 constexpr uint32_t kMaxStarted = UINT8_MAX;
 
@@ -35,20 +39,24 @@ Heartbeats::Heartbeats(Context& context, const Patience& patience, Inquiries& in
 
 void Heartbeats::on_heard(Member from) {
   last_heard_ = context_.now;
+  if (++heard_since_look_ == kBusyMessages) brisk_ = true;
   for (Watch& watch : watches_) {
-    if (watch.who == from) watch.expected = context_.now + kHeartbeatPeriod;
+    if (watch.who == from) watch.expected = context_.now + watch.period;
   }
 }
 
 void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
-  if (!watches(from)) return;
+  const auto watch = std::ranges::find(watches_, from, &Watch::who);
+  if (watch == watches_.end()) return;
+  watch->period = heartbeat.brisk ? kBriskPeriod : kHeartbeatPeriod;
+  watch->expected = context_.now + watch->period;
   if (started_ < kMaxStarted) note_started(from, heartbeat.started);
-  if (sets_pace() || from != watches_.front().who) return;
+  if (sets_pace() || watch != watches_.begin()) return;
   if (context_.now >= last_beat_ + kShortestPeriod) next_beat_ = context_.now;
 }
 
 bool Heartbeats::sets_pace() const {
-  return watches_.empty() ||
+  return brisk_ || watches_.empty() ||
          context_.view->ring().position(context_.self.rank) % kPacemakerSpacing == 0;
 }
 
@@ -93,19 +101,20 @@ void Heartbeats::listen_afresh() {
 void Heartbeats::beat() {
   for (const Member watcher : watchers_) send_heartbeat(watcher);
   last_beat_ = context_.now;
-  next_beat_ = last_beat_ + kHeartbeatPeriod + (sets_pace() ? Duration::zero() : kSpareDelay);
+  next_beat_ = last_beat_ + (brisk_ ? kBriskPeriod : kHeartbeatPeriod) +
+               (sets_pace() ? Duration::zero() : kSpareDelay);
 }
 
 void Heartbeats::send_heartbeat(Member to) {
-  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_});
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, brisk_});
 }
 
 Time Heartbeats::tick() {
   const Time now = context_.now;
   if (context_.layout().size() == 1) return kNever;
   if (now >= next_beat_) {
-    beat();
     if (now >= next_look_) look_around();
+    beat();
   }
   Time next = next_beat_;
   const Duration overdue = patience_.stretch(kOverdue);
@@ -121,6 +130,7 @@ Time Heartbeats::tick() {
 
 void Heartbeats::look_around() {
   next_look_ = context_.now + kLookPeriod;
+  brisk_ = std::exchange(heard_since_look_, 0) >= kBusyMessages;
   // This finds a port that has closed, and tells a rank that was cut off where to fetch views.
   for (const Member who : silent_) send_heartbeat(who);
   // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to

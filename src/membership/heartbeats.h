@@ -32,6 +32,7 @@ class Heartbeats {
   struct Watch {
     Member who;
     Time expected;
+    Duration period = kHeartbeatPeriod;
   };
 
   void send_heartbeat(Member to);
@@ -51,6 +52,8 @@ class Heartbeats {
   Time last_beat_ = Time::min();
   Time next_beat_;
   Time next_look_;
+  uint32_t heard_since_look_ = 0;
+  bool brisk_ = false;
   uint8_t started_ = 0;
 };
 

@@ -165,7 +165,7 @@ class Membership::Roles {
     // Deciding a view gives every role more to do.
     do {
       changed_ = false;
-      due_ = replaced() ? kNever : std::min(spread_.tick(), active() ? tick_roles() : kNever);
+      due_ = replaced() ? kNever : std::min({spread_.tick(), active() ? tick_roles() : kNever});
     } while (changed_);
     if (!active()) {
       joins_.end_all(Status::kClosed);

@@ -11,8 +11,9 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // A rank that falls silent is accused after kHeartbeatPeriod + kOverdue + kWitnessWait at the
-// latest, and one that stalls for less than kOverdue + kWitnessWait never is. A shorter period
-// narrows the gap between the two, at the cost of idle wake-ups.
+// latest (half a period sooner if it was busy), and one that stalls for less than kOverdue +
+// kWitnessWait never is. A shorter period narrows the gap between the two, at the cost of idle
+// wake-ups.
 inline constexpr Duration kHeartbeatPeriod = milliseconds(100);
 inline constexpr Duration kOverdue = milliseconds(70);
 inline constexpr Duration kWitnessWait = milliseconds(140);

@@ -82,6 +82,28 @@ TEST_F(Detector, ForgivesAShortStall) {
   EXPECT_THAT(job.ever_suspended, IsEmpty());
 }
 
+TEST_F(Detector, MissesABusyRankSoonerAndForgivesItAsMuch) {
+  const auto work = [&](Duration duration) {
+    for (Duration done{}; done < duration; done += 5ms) {
+      job.actor({6}).inbox.push_back({{{20}}, {{6}}, {{}, MembershipMessage(Nudge{})}});
+      job.run(5ms);
+    }
+  };
+  work(2s);
+  job.run(3s);
+  EXPECT_EQ(job.count("witnesses_asked"), 0U);
+  for (int phase = 0; phase < 10; ++phase) {
+    work(2005ms);
+    job.set({{6}}, State::kPaused);
+    job.run(190ms);
+    job.set({{6}}, State::kRunning);
+  }
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  work(2s);
+  job.set({{6}}, State::kSilent);
+  EXPECT_LT(settle({{6}}), 285ms);
+}
+
 TEST_F(Detector, AWakingRankReturnsAndAccusesNobody) {
   const auto sleepers = job.node_of(first_seat());
   for (const State pause : {State::kPaused, State::kFrozen}) {
