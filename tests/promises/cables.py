@@ -17,6 +17,7 @@ NEW_USERS = 0x10000000
 RESET = "tcp flags & rst == 0 reject with tcp reset"
 SOME_RESET = "numgen random mod 100 < 2 " + RESET
 SOME_LOST = "numgen random mod 100 < 10 drop"
+LARGE_LOST = "meta length > 20000 numgen random mod 100 < 40 drop"
 SEARCH_PATH = os.environ.get("PATH", "") + ":/usr/sbin:/sbin"
 
 

@@ -27,7 +27,14 @@ class Checks:
         self.record = record
         self.calls = record.calls
         self._pauses = {process.name: process.pauses for process in record.processes}
-        self._replaced = {process.name for process in record.processes if process.replaced}
+        self._left_behind = {process.name for process in record.processes if process.left_behind}
+        # The header lets a guest's settle say, once and for all, that the outcome is lost.
+        guests = {process.name for process in record.processes if process.rank < 0}
+        self._unknowable = {
+            (call.process, call.about)
+            for call in self.calls
+            if call.op == "settle" and call.status == "invalidargument" and call.process in guests
+        }
 
     @cached_property
     def keys(self) -> dict[str, list[Call]]:
@@ -105,9 +112,10 @@ class Checks:
 
     def settles(self) -> Breaches:
         """Once the job is well again, a rank that still lives learns what became of its writes."""
-        killed = {process.name for process in self.record.processes if process.killed_at < NEVER}
+        gone = {p.name for p in self.record.processes if p.killed_at < NEVER or p.left_behind}
         for call in settled(self.calls) if self.record.must_recover else ():
-            if call.op in WRITES and call.status == "unknown" and call.process not in killed:
+            excused = call.process in gone or (call.process, call.id) in self._unknowable
+            if call.op in WRITES and call.status == "unknown" and not excused:
                 yield f"{show(call)} was never settled"
 
     def scans(self) -> Breaches:
@@ -150,8 +158,12 @@ class Checks:
                 allowed |= {"unknown", "full"}
             if call.op in ("put_if", "erase_if", "settle"):
                 allowed |= {"conflict", "cancelled"}
-            if call.process in self._replaced:
+            if call.process in self._left_behind:
                 allowed.add("closed")
+            if call.op == "too_many":
+                allowed = {"invalidargument"}
+            if (call.process, call.about) in self._unknowable:
+                allowed.add("invalidargument")
             # To return within 2 s, a wait of 2 s has to give up a little sooner.
             least = call.timeout if call.timeout > CALL_SECONDS else min(call.timeout, 1.8)
             is_early = call.op == "wait" and call.end - call.begin < least - 0.002
@@ -189,8 +201,11 @@ class Checks:
     def closes(self) -> Breaches:
         """Close waits for every rank that is up, and then ends well."""
         closes = [call for call in self.calls if call.op == "close"]
+        for call in closes:
+            if call.process in self._left_behind and call.end > call.begin + CLOSE_SECONDS:
+                yield f"{show(call)} hangs, though the job is gone"
         staying = {p.name for p in self.record.processes if p.killed_at == NEVER and p.rank >= 0}
-        closes = [call for call in closes if call.process in staying]
+        closes = [call for call in closes if call.process in staying - self._left_behind]
         last = max((call.begin for call in closes), default=0)
         for call in closes:
             if call.status != "ok" or not last < call.end < last + CLOSE_SECONDS:

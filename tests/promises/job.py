@@ -166,7 +166,7 @@ class Job:
         """Frees the rank for another process, and returns the number that this one goes by now."""
         alias = self.size + len(self._lives)
         self.alive[alias] = self.alive.pop(rank)
-        self.alive[alias].facts.replaced = True
+        self.alive[alias].facts.left_behind = True
         return alias
 
     def calls(self) -> list[Call]:

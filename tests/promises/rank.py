@@ -90,7 +90,7 @@ class Rank:
         for key in keys:
             self._spawn(self.client.after, "wait", key, {}, 0, 60)
 
-    def flood(self, keys: int, size: int) -> None:
+    def flood(self, keys: int, size: int, op: str = "flood") -> None:
         """One batch of puts and one of gets, too many to record singly. Only their time counts."""
         store, value = self.client.store, bytes(size)
         pairs = [(f"flood/{index}", value) for index in range(keys)]
@@ -102,8 +102,8 @@ class Rank:
             kept.append(batch())
             return [True]
 
-        self.client.record([{"op": "put_many"}], lambda: run(lambda: store.put_many(pairs)))
-        self.client.record([{"op": "get_many"}], lambda: run(lambda: store.get_many(names)))
+        self.client.record([{"op": op}], lambda: run(lambda: store.put_many(pairs)))
+        self.client.record([{"op": op}], lambda: run(lambda: store.get_many(names)))
 
     def erase_prefix(self, prefix: str) -> None:
         store = self.client.store

@@ -9,6 +9,7 @@ from pathlib import Path
 
 NEVER = math.inf
 MIB = 1 << 20
+LEDGER_KEYS = 6000
 WRITES = ("put", "put_if", "erase", "erase_if", "add")
 READS = ("get", "get_into", "wait", "loaded")
 
@@ -54,8 +55,8 @@ class Process:
     rank: int
     killed_at: float = NEVER
     pauses: list[tuple[float, float]] = field(default_factory=list)
-    # Its rank was started again while it was paused.
-    replaced: bool = False
+    # While it was away, its rank was started again or the job closed.
+    left_behind: bool = False
     exit_code: int | None = None
     stdout_bytes: int = 0
     memory_at_open: int = 0

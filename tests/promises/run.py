@@ -88,7 +88,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
     parser.add_argument("--seed", type=int, default=1, help="picks the victims and the moments")
     parser.add_argument("--repeat", type=int, default=1, help="with the following seeds")
-    jobs = max(1, len(os.sched_getaffinity(0)) // 12)
+    jobs = max(2, len(os.sched_getaffinity(0)) // 8)
     parser.add_argument("--jobs", type=int, default=jobs, help="scenarios at once")
     arguments = parser.parse_args()
     if unknown := [name for name in arguments.names if name not in scenarios.ALL]:

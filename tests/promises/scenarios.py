@@ -5,9 +5,9 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import replace
 
-from cables import RESET, SOME_LOST, SOME_RESET, Cables
+from cables import LARGE_LOST, RESET, SOME_LOST, SOME_RESET, Cables
 from job import Shape
-from record import MIB, Call
+from record import LEDGER_KEYS, MIB, Call
 from trial import EVERYTHING, Trial
 
 ALL: dict[str, Callable[[Trial], None]] = {}
@@ -194,6 +194,21 @@ def bad_cables(trial: Trial) -> None:
 
 
 @scenario
+def close_while_suspended(trial: Trial) -> None:
+    """A node refuses connections again and again. It is well once more when the job closes."""
+    cables = Cables()
+    trial.launch(Shape(nodes=12, nodes_per_domain=3))
+    trial.load()
+    node = [trial.dice.randrange(12)]
+    for _ in range(4):
+        trial.nap(1.5)
+        cables.cut(node, trial.others(node), RESET)
+        trial.nap(0.6)
+        cables.mend()
+    trial.end()
+
+
+@scenario
 def stale_survivors(trial: Trial) -> None:
     """Some nodes miss writes. As they return, two of the others or a whole domain die."""
     cables = Cables()
@@ -301,6 +316,24 @@ def during_repair(trial: Trial) -> None:
 
 
 @scenario
+def copies_overtaken(trial: Trial) -> None:
+    """Restarted nodes lose their large packets, so that writes overtake what is copied to them."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=5, nodes_per_domain=1))
+    trial.stock(LEDGER_KEYS, 1000)
+    trial.load({"ledger": 1}, steps_a_second=150)
+    for node in range(5):
+        job.kill([node])
+        cables.cut([node], trial.others([node]), LARGE_LOST)
+        trial.restart([node])
+        trial.nap(2)
+        cables.mend()
+        trial.nap(0.5)
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
 def during_close(trial: Trial) -> None:
     """Most ranks are in close and must still serve. Then one dies and one pauses."""
     job = trial.launch(Shape(nodes=9, nodes_per_domain=3))
@@ -325,6 +358,28 @@ def during_close(trial: Trial) -> None:
 
 
 @scenario
+def late_for_close(trial: Trial) -> None:
+    """One rank is paused and one cut off for so long that the job closes without them."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.load()
+    trial.nap(1)
+    trial.audit(list(job.alive))
+    sleeper, loner = late = trial.dice.sample(range(8), 2)
+    cables.cut([loner], trial.others([loner]))
+    job.pause([sleeper])
+    job.ask(trial.others(late), "close")
+    job.dismiss(trial.others(late))
+    cables.mend()
+    job.resume([sleeper])
+    for rank in late:
+        job.alive[rank].facts.left_behind = True
+    job.ask(late, "read", keys=["hot/0"], seconds=1)
+    job.ask(late, "close")
+    job.dismiss(late)
+
+
+@scenario
 def too_much(trial: Trial) -> None:
     """More than is promised: most nodes restart empty. Errors are fine, wrong answers are not."""
     job = trial.launch(Shape(nodes=24, nodes_per_domain=6))
@@ -341,19 +396,25 @@ def too_much(trial: Trial) -> None:
     trial.end()
 
 
-@scenario
-def full_memory(trial: Trial) -> None:
-    """The store is filled until it refuses. Then two nodes die, and the rest must carry on."""
-    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, memory_mib=64))
+def _fill_and_kill(trial: Trial, shape: Shape, nodes: list[int]) -> None:
+    job = trial.launch(shape)
     job.ask([0], "write", keys=trial.probes, size=0, seconds=10)
     trial.load({**EVERYTHING, "hoard": 40, "block": 0})
     trial.nap(5)
-    job.kill(trial.dice.choice([[0, 2], [1, 7], [3, 5]]))
+    job.kill(nodes)
     trial.demand_recovery()
     trial.nap(2)
     trial.end()
     if not any(call.status == "full" for call in job.calls()):
         trial.breaches.append("the store never said Full")
+
+
+@scenario
+def full_memory(trial: Trial) -> None:
+    """The store is filled until it refuses. Then two nodes die, or one domain of three."""
+    pair = trial.dice.choice([[0, 2], [1, 7], [3, 5]])
+    _fill_and_kill(trial, Shape(nodes=8, nodes_per_domain=2, memory_mib=64), pair)
+    _fill_and_kill(trial, Shape(nodes=9, nodes_per_domain=3, memory_mib=64), [3, 4, 5])
 
 
 @scenario
@@ -388,11 +449,12 @@ def extremes(trial: Trial) -> None:
 def floods(trial: Trial) -> None:
     """The largest batch that the header allows, and one of 2 GiB. Then erase_prefix undoes them."""
     job = trial.launch(Shape(nodes=6, nodes_per_domain=2, memory_mib=4096))
-    job.ask([0], "flood", keys=1 << 20, size=8)
+    job.ask([0], "flood", keys=1 << 20, size=8, op="too_many")
+    job.ask([0], "flood", keys=1 << 17, size=8)
     job.ask([1], "flood", keys=512, size=4 * MIB)
     trial.demand_recovery()
-    job.ask(job.alive, "rest", seconds=0)
     trial.nap(2)
+    # The record has no write of these keys, so any that the last scan lists is a breach.
     job.ask([2], "erase_prefix", prefix="flood/")
     trial.end()
 

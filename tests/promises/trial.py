@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from checks import RECOVERY_SECONDS
-from job import Job, Shape
+from job import Job, Shape, Stuck
 from record import WRITES
 
 # The weights of the activities in workload.py.
@@ -75,10 +75,13 @@ class Trial:
 
     def demand_recovery(self, hurt: Iterable[int] = ()) -> None:
         """From now, a rank that is not hurt must get to write and read in every range."""
-        self.job.record.blows.append(time.monotonic())
+        self.job.record.blows.append(began := time.monotonic())
         witness = [self.dice.choice(sorted(set(self.job.alive) - set(hurt)))]
         self.job.ask(witness, "write", keys=self.probes, size=0, seconds=RECOVERY_SECONDS + 1)
-        self.job.ask(witness, "read", keys=self.probes, seconds=RECOVERY_SECONDS + 1)
+        left = began + RECOVERY_SECONDS - time.monotonic()
+        self.job.ask(witness, "read", keys=self.probes, seconds=max(left, 0) + 1)
+        if time.monotonic() > began + RECOVERY_SECONDS:
+            raise Stuck("the job did not recover")
 
     def audit(self, readers: list[int], also: Iterable[str] = ()) -> None:
         """Stops the load, and reads every key that anyone has tried to write."""

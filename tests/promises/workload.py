@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 
 from client import Client
-from record import MIB
+from record import LEDGER_KEYS, MIB
 
 HOT_KEYS = 3
 WARM_KEYS = 200
@@ -64,6 +64,12 @@ class Workload:
     def cold(self) -> None:
         """Written once, so that no later write can hide its loss."""
         self.client.put(self._new_key("cold"), self._small())
+
+    def ledger(self) -> None:
+        """Rewritten so seldom that a copy which misses one write stays wrong until it is read."""
+        keys = [f"stock/1000/{index}" for index in self.dice.sample(range(LEDGER_KEYS), 10)]
+        self.client.get_many(keys)
+        self.client.put_many(keys, 1000)
 
     def race(self) -> None:
         """All ranks claim the task that the clock names."""
