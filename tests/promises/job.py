@@ -17,6 +17,9 @@ from typing import Any
 
 from record import NEVER, Call, Process, Record, load_calls
 
+# So few links that even a small job forwards its calls.
+FORWARDING = {"LINKS": "12"}
+
 
 class Stuck(Exception):
     """A rank ended by itself, or did not carry out an order in time."""

@@ -13,10 +13,9 @@ import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import holdfast
 from client import Client, Fields
 from workload import Workload
-
-import holdfast
 
 SET_PARENT_DEATH_SIGNAL = 1
 
@@ -104,6 +103,15 @@ class Rank:
 
         self.client.record([{"op": op}], lambda: run(lambda: store.put_many(pairs)))
         self.client.record([{"op": op}], lambda: run(lambda: store.get_many(names)))
+
+    def fill_queue(self, batches: int, size: int) -> None:
+        """Keeps very many gets in flight. Only the time of each step counts."""
+        queue = self.client.store.queue()
+        calls = [holdfast.Call.get(f"flood/{index}") for index in range(size)]
+        for _ in range(batches):
+            self.client.record([{"op": "submit"}], lambda: [len(queue.submit(calls))])
+        while self.client.record([{"op": "collect"}], lambda: [len(queue.collect())])[0]["number"]:
+            pass
 
     def erase_prefix(self, prefix: str) -> None:
         store = self.client.store

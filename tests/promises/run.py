@@ -56,7 +56,8 @@ def play(task: tuple[str, int, Path]) -> Report:
         for check_name, check in checks.ALL.items():
             report.breaches.setdefault(check_name, []).extend(check(checker))
         report.outcomes.update(f"{call.op} {call.status}" for call in record.calls)
-        timed = (c for c in record.calls if c.op not in checks.UNTIMED and c.end < NEVER)
+        timed = [c for c in record.calls if c.op not in checks.UNTIMED and c.end < NEVER]
+        timed = [call for call in timed if call.timeout <= checks.CALL_SECONDS]
         longest = max([longest, *(checker.running_time(call, call.end) for call in timed)])
         usable = max([usable, *checker.recovery_times()])
     report.breaches = {check: found for check, found in report.breaches.items() if found}

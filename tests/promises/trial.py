@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from checks import RECOVERY_SECONDS
@@ -100,3 +100,11 @@ class Trial:
         if self.job.record.must_recover:
             self.job.ask(self.job.alive, "close")
         self.job.dismiss(self.job.alive)
+
+
+SCENARIOS: dict[str, Callable[[Trial], None]] = {}
+
+
+def scenario(function: Callable[[Trial], None]) -> Callable[[Trial], None]:
+    SCENARIOS[function.__name__] = function
+    return function

@@ -1,0 +1,7 @@
+"""The faults. Every check is applied to every job of every scenario."""
+
+from trial import SCENARIOS as ALL
+
+from . import absences, crashes, endings, limits
+
+__all__ = ["ALL", "absences", "crashes", "endings", "limits"]

@@ -1,0 +1,111 @@
+"""Closing a job, and starting another from its snapshot."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+from cables import RESET, Cables
+from job import Shape
+from record import MIB, Call
+from trial import Trial, scenario
+
+
+@scenario
+def during_close(trial: Trial) -> None:
+    """Most ranks are in close and must still serve. Then one dies and one pauses."""
+    job = trial.launch(Shape(nodes=9, nodes_per_domain=3))
+    trial.load()
+    trial.nap(1)
+    late, victim, sleeper, last_victim, *_ = early = trial.dice.sample(range(9), 9)
+    early = early[1:]
+    job.ask(early, "rest", seconds=5)
+    job.tell(early, "close")
+    trial.nap(0.5)
+    job.kill([victim])
+    job.pause([sleeper])
+    trial.nap(1)
+    job.resume([sleeper])
+    trial.demand_recovery(hurt=early)
+    trial.audit(readers=[late])
+    job.tell([late], "close")
+    trial.nap(0, 0.005)
+    job.kill([last_victim])
+    job.await_answers(job.alive)
+    job.dismiss(job.alive)
+
+
+@scenario
+def close_while_suspended(trial: Trial) -> None:
+    """A node refuses connections again and again. It is well once more when the job closes."""
+    cables = Cables()
+    trial.launch(Shape(nodes=12, nodes_per_domain=3))
+    trial.load()
+    node = [trial.dice.randrange(12)]
+    for _ in range(4):
+        trial.nap(1.5)
+        cables.cut(node, trial.others(node), RESET)
+        trial.nap(0.6)
+        cables.mend()
+    trial.end()
+
+
+@scenario
+def late_for_close(trial: Trial) -> None:
+    """One rank is paused and one cut off for so long that the job closes without them."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.load()
+    trial.nap(1)
+    trial.audit(list(job.alive))
+    sleeper, loner = late = trial.dice.sample(range(8), 2)
+    cables.cut([loner], trial.others([loner]))
+    job.pause([sleeper])
+    job.ask(trial.others(late), "close")
+    job.dismiss(trial.others(late))
+    cables.mend()
+    job.resume([sleeper])
+    for rank in late:
+        job.alive[rank].facts.left_behind = True
+    job.ask(late, "read", keys=["hot/0"], seconds=1)
+    job.ask(late, "close")
+    job.dismiss(late)
+
+
+@scenario
+def snapshot_and_restore(trial: Trial) -> None:
+    """A snapshot is taken under load while a node dies, and starts a job of another size."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.stock(300, MIB // 4)
+    trial.load()
+    trial.nap(2)
+    path = str(trial.folder / "snapshot")
+    job.tell([1], "snapshot", path=path)
+    trial.nap(0, 0.05)
+    job.kill([trial.dice.choice([0, 2, 5])])
+    job.await_answers([1])
+    trial.end()
+    calls = job.calls()
+    snapshot = next(call for call in calls if call.op == "snapshot")
+    if snapshot.status != "ok":
+        trial.breaches.append(f"the snapshot failed: {snapshot.message}")
+        return
+
+    second = trial.launch(Shape(nodes=6, nodes_per_domain=2, settings={"RESTORE": path}))
+    second.kill([3])
+    keys = sorted({call.key for call in calls if call.phase == "audit" and call.op == "get"})
+    second.ask([0], "read", keys=keys, seconds=30)
+    # What was restored must be what a read during the snapshot could have found.
+    for read in (call for call in second.calls() if call.status in ("ok", "none")):
+        job.record.calls.append(replace(read, begin=snapshot.begin, end=snapshot.end, op="loaded"))
+        if read.seen is not None:
+            second.record.calls.append(_as_written(read))
+    trial.load()
+    trial.nap(2)
+    trial.end(also=keys)
+
+
+def _as_written(read: Call) -> Call:
+    if read.key.startswith("count/"):
+        count = int(read.seen or 0)
+        return Call("add", read.key, 0, 0, "ok", amount=count, number=count)
+    return Call("put", read.key, 0, 0, "ok", sent=read.seen, version=read.version)
