@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <source_location>
-
 #include "harness/history.h"
 #include "wire/shapes.h"
 
@@ -14,7 +12,7 @@ constexpr size_t kMostElementsShown = 12;
 
 template <class T>
 constexpr auto type_name() {
-  std::string_view name = std::source_location::current().function_name();
+  std::string_view name = __PRETTY_FUNCTION__;
   name = name.substr(0, name.rfind(']'));
   return name.substr(name.rfind(':') + 1);
 }
