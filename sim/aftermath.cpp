@@ -223,29 +223,4 @@ void Aftermath::reset_lost_ranges() {
   demand_usable();
 }
 
-void Aftermath::demand_close() {
-  auto open = std::make_shared<size_t>();
-  auto called = std::make_shared<size_t>();
-  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-    Process& process = *cluster_.find(cluster_.view().member(rank));
-    ++*open;
-    const Answer answer = [=, this, &process](std::optional<Outcome> outcome) {
-      if (!outcome || outcome->status != Status::kOk || *called < cluster_.layout().size()) {
-        throw Violation("close", fmt::format("rank {} got {} after {} ranks had called", rank.value,
-                                             describe(outcome.value_or(Outcome{})), *called));
-      }
-      --*open;
-      cluster_.kill(process);
-    };
-    cluster_.agenda().after(dice_.magnitude(1ms, 1s), [=, this, &process] {
-      ++*called;
-      clients_.call(process, {.op = Op::kClose, .timeout = 60s}, answer);
-    });
-  }
-  cluster_.announce("close");
-  if (!cluster_.agenda().run_until([&] { return *open == 0; }, kPatience)) {
-    throw Violation("close", "it never returned");
-  }
-}
-
 }  // namespace holdfast::sim

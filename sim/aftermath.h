@@ -27,10 +27,10 @@ class Aftermath {
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
   void reset_lost_ranges();
-  void demand_close();
 
   [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
   [[nodiscard]] bool is_lost(RangeId range);  // No holder has a process.
+  [[nodiscard]] bool any_lost();
   [[nodiscard]] const std::string& probe_key(RangeId range) const {
     return probe_keys_[range.value];
   }
@@ -39,7 +39,6 @@ class Aftermath {
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable);
   void recover(bool reset_lost);
-  [[nodiscard]] bool any_lost();
   [[nodiscard]] Process& any_survivor();
 
   Cluster& cluster_;

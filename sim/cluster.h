@@ -58,7 +58,8 @@ class Cluster {
   // is still alive is left running.
   void restart(Rank rank);
 
-  void watch(Observer& observer) { observers_.push_back(&observer); }
+  // The latest to watch is told first, so a trace shows an event before a checker objects to it.
+  void watch(Observer& observer) { observers_.insert(observers_.begin(), &observer); }
   [[nodiscard]] const std::vector<Observer*>& observers() const { return observers_; }
   void note(const Process& process, std::string_view text);
   void announce(std::string_view fault);

@@ -111,6 +111,7 @@ Plan draw_plan(uint64_t seed) {
   plan.ambush_chance = dice.one_of({0.0, 0.0, 0.5});
   plan.spares_council = dice.chance(0.85);
   plan.spares_data = dice.chance(0.95);
+  plan.strikes_again = !plan.short_of_memory && dice.chance(0.3);
   plan.closes = dice.chance(0.3);
   // Leases are right only while clocks keep running, at about the same rate.
   const bool clocks_hold = std::ranges::none_of(plan.troubles, [](Trouble trouble) {

@@ -50,6 +50,7 @@ struct Plan {
   double ambush_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
   bool spares_data = true;     // Deaths leave each range a holder.
+  bool strikes_again = false;  // Once the job has recovered, within what is promised.
   bool closes = false;
 };
 

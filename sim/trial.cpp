@@ -2,114 +2,136 @@
 
 #include <fmt/core.h>
 
-#include "sim/aftermath.h"
+#include "sim/finale.h"
 #include "sim/invariants.h"
 #include "sim/nemesis.h"
 
 namespace holdfast::sim {
 namespace {
 
-class Digest final : public Observer {
+// One seed's run. It watches the cluster only to take the digest.
+class Trial final : Observer {
  public:
-  explicit Digest(const Cluster& cluster) : cluster_(cluster) {}
+  explicit Trial(uint64_t seed)
+      : plan_(draw_plan(seed)),
+        dice_(~seed),
+        cluster_(plan_.job, dice_.next()),
+        first_council_(cluster_.view().council()),
+        invariants_(cluster_),
+        injector_(cluster_, history_, dice_.next()),
+        clients_(cluster_, history_, plan_.workload, dice_.next()),
+        nemesis_(cluster_, injector_, clients_, plan_, dice_.next()),
+        aftermath_(cluster_, clients_, dice_.next()) {
+    cluster_.watch(*this);
+  }
+
+  void trace_to(std::ostream& out, const TraceFilter& filter) {
+    trace_.emplace(cluster_, filter, out << describe(plan_) << '\n');
+  }
+
+  TrialResult run() {
+    const bool recovered =
+        attempt(&Trial::storm) && attempt(&Trial::recover) && attempt(&Trial::audit);
+    // A wrong answer is the better report, so it replaces any other.
+    if (attempt(&Trial::check) && recovered) attempt(&Trial::end);
+
+    result_.calls = history_.records.size();
+    result_.faults = history_.incidents.size();
+    result_.events = cluster_.agenda().events_run();
+    result_.seconds = seconds_of(cluster_.now());
+    for (const Process& process : cluster_.processes()) {
+      const Stats stats = process.stats();
+      result_.errors += stats.errors;
+      for (const auto& [name, count] : stats.events) result_.rare_paths[name] += count;
+    }
+    return result_;
+  }
+
+ private:
   void on_send(const Process& from, Member to, const Envelope& envelope) override {
     for (const uint64_t word :
          {static_cast<uint64_t>(cluster_.now().count()), from.traffic().bytes_sent,
           uint64_t{to.rank.value}, uint64_t{envelope.message.index()}}) {
-      value = harness::Random::mix(value + word);
+      result_.digest = harness::Random::mix(result_.digest + word);
     }
   }
-  uint64_t value = 0;
 
- private:
-  const Cluster& cluster_;
-};
-
-void run_storm(Cluster& cluster, const Plan& plan, Aftermath& aftermath, Nemesis& nemesis,
-               Injector& injector) {
-  // With its council gone a job only waits, so the user steps in early.
-  while (cluster.now() < plan.storm && !aftermath.council_is_lost())
-    cluster.agenda().run_for(100ms);
-  nemesis.stop();
-  injector.heal();
-}
-
-void demand_recovery(const Plan& plan, Aftermath& aftermath, const harness::History& history) {
-  aftermath.recover_if_needed();
-  // Survivors with full memory may have no room for another copy.
-  if (plan.short_of_memory) aftermath.demand_everyone_back();
-  aftermath.demand_usable();
-  aftermath.demand_everyone_back();
-  if (!plan.short_of_memory) aftermath.demand_full_copies();
-  aftermath.demand_rest();
-  aftermath.demand_everyone_back();
-  aftermath.audit(std::vector(history.keys()));
-}
-
-void demand_clean_end(Cluster& cluster, const Plan& plan, Clients& clients, Aftermath& aftermath) {
-  aftermath.reset_lost_ranges();
-  if (!plan.short_of_memory) aftermath.demand_full_copies();
-  cluster.agenda().run_for(1s);  // Writes that waited for a lost range settle first.
-  const std::string hot_key = clients.workload_of(cluster.process({})).key(0);
-  for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
-    clients.call(*cluster.find(cluster.view().member(rank)), {.op = Op::kPut, .key = hot_key});
+  bool attempt(void (Trial::*step)()) {
+    try {
+      (this->*step)();
+      return true;
+    } catch (const BeyondRecovery& reason) {
+      ++result_.rare_paths[fmt::format("({})", reason.what())];
+    } catch (const Violation& violation) {
+      result_.violation =
+          fmt::format("{} (at {:.6f} s)", violation.what(), seconds_of(cluster_.now()));
+    }
+    return false;
   }
-  cluster.agenda().run_for(1s);
-  check_copies_agree(cluster);
-  if (!plan.short_of_memory) check_nothing_lingers(cluster, cluster.layout().range_of(hot_key));
-  if (plan.closes) aftermath.demand_close();
-}
+
+  void storm() {
+    // With its council gone a job only waits, so the user steps in early.
+    while (cluster_.now() < plan_.storm && !aftermath_.council_is_lost()) {
+      cluster_.agenda().run_for(100ms);
+    }
+    nemesis_.stop();
+    injector_.heal();
+  }
+
+  void recover() {
+    aftermath_.recover_if_needed();
+    aftermath_.demand_usable();
+    aftermath_.demand_everyone_back();
+    if (!plan_.short_of_memory) aftermath_.demand_full_copies();
+  }
+
+  void audit() {
+    if (plan_.strikes_again && !aftermath_.any_lost()) {
+      strike_within_promise(cluster_, injector_, aftermath_, first_council_, dice_);
+      recover();
+    }
+    aftermath_.demand_rest();
+    aftermath_.demand_everyone_back();
+    aftermath_.audit(std::vector(history_.keys()));
+  }
+
+  void check() { check_history(history_); }
+
+  void end() {
+    aftermath_.reset_lost_ranges();
+    if (!plan_.short_of_memory) aftermath_.demand_full_copies();
+    cluster_.agenda().run_for(1s);  // Writes that waited for a lost range settle first.
+    const std::string hot_key = clients_.workload_of(cluster_.process({})).key(0);
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      clients_.call(*cluster_.find(cluster_.view().member(rank)), {.op = Op::kPut, .key = hot_key});
+    }
+    cluster_.agenda().run_for(1s);
+    check_copies_agree(cluster_);
+    if (!plan_.short_of_memory)
+      check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));
+    if (plan_.closes) close_job(cluster_, injector_, clients_, dice_);
+  }
+
+  Plan plan_;
+  Dice dice_;
+  Cluster cluster_;
+  std::vector<Member> first_council_;
+  harness::History history_;
+  Invariants invariants_;
+  Injector injector_;
+  Clients clients_;
+  Nemesis nemesis_;
+  Aftermath aftermath_;
+  std::optional<Trace> trace_;
+  TrialResult result_;
+};
 
 }  // namespace
 
 TrialResult run_trial(uint64_t seed, std::ostream* trace, const TraceFilter& filter) {
-  const Plan plan = draw_plan(seed);
-  Dice dice(~seed);
-  Cluster cluster(plan.job, dice.next());
-  std::optional<Trace> tracer;
-  if (trace != nullptr) tracer.emplace(cluster, filter, *trace << describe(plan) << '\n');
-  harness::History history;
-  Digest digest(cluster);
-  cluster.watch(digest);
-  Invariants invariants(cluster);
-  Injector injector(cluster, history, dice.next());
-  Clients clients(cluster, history, plan.workload, dice.next());
-  Nemesis nemesis(cluster, injector, clients, plan, dice.next());
-  Aftermath aftermath(cluster, clients, dice.next());
-
-  TrialResult result;
-  const auto attempt = [&](const std::function<void()>& step) {
-    try {
-      step();
-      return true;
-    } catch (const BeyondRecovery& reason) {
-      ++result.rare_paths[fmt::format("({})", reason.what())];
-    } catch (const Violation& violation) {
-      result.violation =
-          fmt::format("{} (at {:.6f} s)", violation.what(), seconds_of(cluster.now()));
-    }
-    return false;
-  };
-  const bool recovered = attempt([&] {
-    run_storm(cluster, plan, aftermath, nemesis, injector);
-    demand_recovery(plan, aftermath, history);
-  });
-  // A wrong answer is the better report, so it replaces any other.
-  if (attempt([&] { check_history(history); }) && recovered) {
-    attempt([&] { demand_clean_end(cluster, plan, clients, aftermath); });
-  }
-
-  result.digest = digest.value;
-  result.calls = history.records.size();
-  result.faults = history.incidents.size();
-  result.events = cluster.agenda().events_run();
-  result.seconds = seconds_of(cluster.now());
-  for (const Process& process : cluster.processes()) {
-    const Stats stats = process.stats();
-    result.errors += stats.errors;
-    for (const auto& [name, count] : stats.events) result.rare_paths[name] += count;
-  }
-  return result;
+  Trial trial(seed);
+  if (trace != nullptr) trial.trace_to(*trace, filter);
+  return trial.run();
 }
 
 }  // namespace holdfast::sim

@@ -1,0 +1,85 @@
+#include "sim/finale.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "sim/describe.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr size_t kSeatsToOutliveTwoNodes = 5;
+
+bool outlives_any_domain(const Layout& layout, const std::vector<Member>& council) {
+  std::map<DomainId, size_t> seats;
+  for (const Member seat : council) ++seats[layout.domain_of(seat.rank)];
+  return std::ranges::all_of(seats, [&](const auto& in) { return in.second * 2 < council.size(); });
+}
+
+}  // namespace
+
+void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath,
+                           const std::vector<Member>& first_council, Dice& dice) {
+  const Layout& layout = cluster.layout();
+  const bool whole_domain = dice.chance(0.5);
+  if (whole_domain ? layout.domain_count() < 2 : layout.node_count() < 3) return;
+  cluster.agenda().run_for(3s);  // Seats are reviewed once a second.
+
+  const Rank first = dice.pick(cluster.view().council()).rank;
+  const Rank second = dice.pick(cluster.view().range({first.value}).holders).rank;
+  Ranks victims = injector.all_but({});
+  std::erase_if(victims, [&](Rank rank) {
+    if (whole_domain) return layout.domain_of(rank) != layout.domain_of(first);
+    const NodeId node = layout.node_of(rank);
+    return node != layout.node_of(first) && node != layout.node_of(second);
+  });
+  injector.apply(dice.one_of({FaultKind::kKill, FaultKind::kPowerLoss}), victims, kForGood);
+
+  if (aftermath.any_lost()) throw Violation("promise 1", "a range lost every holder");
+  const bool must_carry_on = whole_domain ? outlives_any_domain(layout, first_council)
+                                          : first_council.size() >= kSeatsToOutliveTwoNodes;
+  if (must_carry_on && aftermath.council_is_lost()) {
+    throw Violation("promise 5", "the council is seated worse than at launch, and has died");
+  }
+}
+
+void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice) {
+  cluster.announce("close");
+  auto open = std::make_shared<std::set<Process*>>();
+  auto silent = std::make_shared<std::set<Process*>>();  // They have yet to call.
+  const auto is_live = [](const Process* process) { return process->live(); };
+  for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
+    Process* process = cluster.find(cluster.view().member(rank));
+    open->insert(process);
+    silent->insert(process);
+    const Answer answer = [=, &cluster](std::optional<Outcome> outcome) {
+      if (!outcome) return;
+      if (outcome->status != Status::kOk || std::ranges::any_of(*silent, is_live)) {
+        throw Violation("close", fmt::format("rank {} got {} while {} had not called", rank.value,
+                                             describe(*outcome), silent->size()));
+      }
+      cluster.kill(*process);
+    };
+    cluster.agenda().after(dice.magnitude(1ms, 1s), [=, &clients] {
+      silent->erase(process);
+      clients.call(*process, {.op = Op::kClose, .timeout = 60s}, answer);
+    });
+  }
+
+  const bool can_lose_a_seat = cluster.view().council().size() >= 3;
+  const FaultKind kind = can_lose_a_seat && dice.chance(0.5)
+                             ? dice.one_of({FaultKind::kKill, FaultKind::kPowerLoss})
+                             : FaultKind::kPause;
+  const Rank victim{dice.below(cluster.layout().size())};
+  const Span length = kind == FaultKind::kPause ? dice.magnitude(1ms, 20s) : kForGood;
+  cluster.agenda().after(dice.up_to(1s),
+                         [=, &injector] { injector.apply(kind, {victim}, length); });
+
+  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); }, 2min)) {
+    throw Violation("close", "it never returned");
+  }
+}
+
+}  // namespace holdfast::sim

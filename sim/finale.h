@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sim/aftermath.h"
+
+// Last tests of a job that has fully recovered. They throw Violation.
+namespace holdfast::sim {
+
+// Promise 1, after any amount of repair: destroys two nodes or a whole domain, whichever the job is
+// large enough to outlive. No range may be lost, nor the council if the first one would have lived.
+void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath,
+                           const std::vector<Member>& first_council, Dice& dice);
+
+// All ranks call close, while one of them may pause or die. None may return before the rest call.
+void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice);
+
+}  // namespace holdfast::sim
