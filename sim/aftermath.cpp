@@ -131,16 +131,19 @@ void Aftermath::restart_the_dead() {
   }
 }
 
-void Aftermath::probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable) {
-  if (is_lost(range)) return;
+void Aftermath::probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted) {
+  if (wanted.expired()) return;
   const Answer answer = [=, this](std::optional<Outcome> outcome) {
+    const auto usable = wanted.lock();
     // A refusal for want of memory is replicated, so it too shows that the range serves.
-    if (outcome && (outcome->status == Status::kOk || outcome->status == Status::kFull)) {
+    if (usable && outcome && (outcome->status == Status::kOk || outcome->status == Status::kFull)) {
       (*usable)[range.value] = true;
     } else {
-      cluster_.agenda().after(kPollInterval, [=, this] { probe(range, usable); });
+      cluster_.agenda().after(kPollInterval, [=, this] { probe(range, wanted); });
     }
   };
+  // A promotion that is under way may yet save a range that looks lost.
+  if (is_lost(range)) return answer(std::nullopt);
   clients_.call(any_survivor(), {.op = Op::kAdd, .key = probe_keys_[range.value], .argument = 1},
                 answer);
 }

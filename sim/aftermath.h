@@ -37,7 +37,7 @@ class Aftermath {
 
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
-  void probe(RangeId range, const std::shared_ptr<std::vector<bool>>& usable);
+  void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   void recover(bool reset_lost);
   [[nodiscard]] Process& any_survivor();
 
