@@ -66,7 +66,9 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
   app.add_option("--ledger", plan.ledger_per_rank, "Ledger entries for each rank");
   app.add_option("--rate", plan.rate, "Ledger calls a second from each rank, 80% of them gets");
   app.add_option("--skew", plan.skew, "Zipf exponent of the ledger calls; 0 is uniform");
-  app.add_option("--blocks", plan.block_bytes, "Bytes in blocks of 64 KiB to 8 MiB, such as 8GiB")
+  app.add_option("--blocks", plan.block_bytes, "Bytes in blocks, such as 8GiB")
+      ->transform(CLI::AsSizeValue(true));
+  app.add_option("--largest-block", plan.largest_block, "Blocks range from 64 KiB to this")
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--storing-rate", plan.storing_rate, "Bytes of them a second that the job stores")
       ->transform(CLI::AsSizeValue(true));

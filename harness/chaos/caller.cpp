@@ -61,6 +61,7 @@ void Caller::expect(std::vector<Incident> incidents) {
 
 void Caller::start(Errand errand) {
   if (flights_.size() >= kMostInFlight) {
+    const std::scoped_lock lock(sample_mutex_);
     ++findings().shed_calls;
     return;
   }
@@ -146,9 +147,10 @@ void Caller::verify(const Flight& flight, const Result& result, const Response& 
   };
   const std::string& key = flight.errand.call.key;
   if (key.starts_with(kControlPrefix)) return;
-  if (result.value().size() > sizeof(int64_t) && !is_valid_value(result.value(), key)) {
-    report(Flaw::kWrong, "returned bytes that nobody wrote there");
-  }
+  const bool is_valid =
+      result.value().size() <= sizeof(int64_t) || is_valid_value(result.value(), key);
+  const std::scoped_lock lock(sample_mutex_);
+  if (!is_valid) report(Flaw::kWrong, "returned bytes that nobody wrote there");
   if (flight.record != 0) return;
   if (response.status == core::Status::kNotFound && !key.starts_with(kBurstPrefix)) {
     report(flight.errand.audit ? Flaw::kLost : Flaw::kStale, "missed a key that is never erased");
@@ -161,6 +163,7 @@ void Caller::verify(const Flight& flight, const Result& result, const Response& 
 
 void Caller::measure(const Flight& flight, const Response& response) {
   const core::Call& call = flight.errand.call;
+  const std::scoped_lock lock(sample_mutex_);
   Tick& tick = sample_.tick;
   if (!is_error(response.status)) ++tick.calls;
   if (response.status == core::Status::kOk) tick.written_bytes += call.value.size();
@@ -175,6 +178,10 @@ void Caller::measure(const Flight& flight, const Response& response) {
   }
 }
 
-Sample Caller::take_sample() { return std::exchange(sample_, {}); }
+void Caller::take_measurements(Sample& sample) {
+  const std::scoped_lock lock(sample_mutex_);
+  sample.tick.merge(std::exchange(sample_.tick, {}));
+  sample.findings.merge(std::exchange(sample_.findings, {}));
+}
 
 }  // namespace holdfast::harness

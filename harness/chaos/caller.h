@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "harness/chaos/plan.h"
@@ -22,7 +23,7 @@ struct Errand {
   std::function<void(const core::Call&, const Response&)> done;
 };
 
-// Makes a worker's calls through the public API, and records, checks and measures each.
+// Makes one thread's calls through the public API, and records, checks and measures each.
 class Caller {
  public:
   // `stem` is the path of this process's files, without an extension.
@@ -37,8 +38,9 @@ class Caller {
 
   // Calls are measured as a healthy rank's unless one of these touches this rank.
   void expect(std::vector<Incident> incidents);
-  Sample take_sample();
-  Findings& findings() { return sample_.findings; }
+  // Moves what was measured since the last time into `sample`. Any thread may call this.
+  void take_measurements(Sample& sample);
+  Findings& findings() { return sample_.findings; }  // Only while no other thread takes them.
   HistoryWriter& history() { return history_; }
 
  private:
@@ -68,6 +70,7 @@ class Caller {
   std::multimap<Time, uint64_t> waiting_;  // Tags to send, and when.
   uint64_t last_tag_ = 0;
   std::vector<Result> results_;
+  std::mutex sample_mutex_;
   Sample sample_;
 };
 

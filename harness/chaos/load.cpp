@@ -1,6 +1,7 @@
 // The worker's open-loop load: calls are made when they are due, whatever became of earlier ones.
 #include <algorithm>
 #include <cmath>
+#include <future>
 
 #include "harness/chaos/observer.h"
 #include "harness/chaos/worker.h"
@@ -12,14 +13,52 @@ using namespace std::chrono_literals;
 using core::Op;
 
 constexpr Duration kBurstInterval = 5s;
-constexpr size_t kBurstBytes = size_t{8} << 20;
 // A rank that was paused does not make up for the calls that it missed.
 constexpr Duration kMostLateness = 1s;
 
-struct Stream {
-  std::function<Duration()> gap;
-  std::function<void(Time due)> act;
-  Time due;
+// The things that one thread does over and over.
+class Schedule {
+ public:
+  using Act = std::function<void(Time due)>;
+
+  Schedule(Time start, Random& random) : start_(start), random_(random) {}
+
+  void every(Duration gap, Duration offset, Act act) {
+    streams_.push_back({[gap] { return gap; }, std::move(act), start_ + offset});
+  }
+
+  void at_random(double rate, Act act) {
+    if (rate < kLowestRate) return;
+    const auto gap = [this, rate] {
+      return Duration(std::llround(-std::log1p(-random_.fraction()) * 1e6 / rate));
+    };
+    streams_.push_back({gap, std::move(act), start_ + gap()});
+  }
+
+  void follow(Caller& caller, Time end) {
+    while (true) {
+      Stream& next = *std::ranges::min_element(streams_, {}, &Stream::due);
+      if (next.due >= end) break;
+      if (next.due > wall_time()) caller.work_until(next.due);
+      if (next.due + kMostLateness > wall_time()) next.act(next.due);
+      next.due += next.gap();
+    }
+    caller.work_until(end);
+    caller.work_down_to(0);
+  }
+
+  static constexpr double kLowestRate = 1e-9;
+
+ private:
+  struct Stream {
+    std::function<Duration()> gap;
+    Act act;
+    Time due;
+  };
+
+  Time start_;
+  Random& random_;
+  std::vector<Stream> streams_;
 };
 
 }  // namespace
@@ -29,44 +68,43 @@ void Worker::offer_load() {
   for (const Strike& strike : script_.strikes) incidents.push_back(strike.incident(start_));
   // A restarted rank is healthy no sooner than it has opened.
   if (self_.incarnation.value > 0) incidents.push_back({{}, {self_.rank}, true, {}, wall_time()});
-  caller_.expect(std::move(incidents));
-
-  std::vector<Stream> streams;
-  const auto at_random = [&](double rate, std::function<void(Time)> act) {
-    if (rate < 1e-9) return;
-    const auto gap = [this, rate] {
-      return Duration(std::llround(-std::log1p(-random_.fraction()) * 1e6 / rate));
-    };
-    streams.push_back({gap, std::move(act), start_ + gap()});
-  };
-  at_random(plan_.rate, [&](Time due) { offer(ledger_, due); });
-  at_random(plan_.has_blocks() ? plan_.block_rate : 0, [&](Time due) { offer(blocks_, due); });
-  at_random(plan_.hot_rate(), [&](Time due) { offer(hot_, due); });
-  if (plan_.probe_rate > 1e-9) {
-    const Duration gap(std::llround(1e6 / plan_.probe_rate));
-    streams.push_back({[=] { return gap; },
-                       [=, this](Time due) { probe((due - start_) / gap, due); },
-                       start_ + Duration(random_.below(gap.count()))});
-  }
-  streams.push_back({[] { return kBurstInterval; }, [&](Time due) { burst(due); }, start_});
-  const auto last_tick = static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick());
-  streams.push_back({[&] { return plan_.tick(); },
-                     [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); },
-                     start_ + plan_.tick()});
+  caller_.expect(incidents);
+  block_caller_.expect(incidents);
 
   caller_.work_until(start_);
   write_sample(Sample::kNoTick);  // What storing the data cost is no part of any tick.
-  const Time end = start_ + plan_.length();
-  while (true) {
-    Stream& next = *std::ranges::min_element(streams, {}, &Stream::due);
-    if (next.due >= end) break;
-    if (next.due > wall_time()) caller_.work_until(next.due);
-    if (next.due + kMostLateness > wall_time()) next.act(next.due);
-    next.due += next.gap();
+  std::future<void> blocks = std::async(std::launch::async, [this] { offer_blocks(); });
+  offer_small_calls();
+  blocks.get();
+  write_sample(static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick()));
+}
+
+void Worker::offer_small_calls() {
+  Schedule schedule(start_, random_);
+  schedule.at_random(plan_.rate, [&](Time due) { offer(ledger_, due); });
+  schedule.at_random(plan_.hot_rate(), [&](Time due) { offer(hot_, due); });
+  if (plan_.probe_rate >= Schedule::kLowestRate) {
+    const Duration gap(std::llround(1e6 / plan_.probe_rate));
+    schedule.every(gap, Duration(random_.below(gap.count())),
+                   [this, gap](Time due) { probe((due - start_) / gap, due); });
   }
-  caller_.work_until(end);
-  caller_.work_down_to(0);
-  write_sample(last_tick);
+  schedule.every(plan_.tick(), plan_.tick(),
+                 [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); });
+  schedule.follow(caller_, start_ + plan_.length());
+}
+
+void Worker::offer_blocks() {
+  Random random(Random::mix(~plan_.seed) + Random::mix(client_));
+  Schedule schedule(start_, random);
+  schedule.at_random(plan_.has_blocks() ? plan_.block_rate : 0,
+                     [&](Time due) { block_caller_.start({.call = blocks_.next(), .due = due}); });
+  schedule.every(kBurstInterval, {}, [&](Time due) {
+    if (!bursts_at(due)) return;
+    core::Call call{.op = Op::kPut, .key = burst_key(plan_.shape.node_of(self_.rank))};
+    call.value = make_value(call.key, random.next(), plan_.largest_block);
+    block_caller_.start({.call = std::move(call), .due = due});
+  });
+  schedule.follow(block_caller_, start_ + plan_.length());
 }
 
 // A conditional write that conflicts tries once more with the version that it was told, as a rank
@@ -102,24 +140,20 @@ void Worker::probe(uint64_t turn, Time due) {
 }
 
 // One rank of each saturated node puts a block, all at the same moment.
-void Worker::burst(Time due) {
-  const Duration at = due - start_;
+bool Worker::bursts_at(Time due) const {
   const uint32_t seats = plan_.shape.ranks_per_node;
-  if (at / kBurstInterval % seats != self_.rank.value % seats) return;
-  const bool saturated = std::ranges::any_of(script_.strikes, [&](const Strike& strike) {
+  if ((due - start_) / kBurstInterval % seats != self_.rank.value % seats) return false;
+  return std::ranges::any_of(script_.strikes, [&](const Strike& strike) {
     const Incident incident = strike.incident(start_);
     return strike.fault.kind == FaultKind::kSaturate && incident.begin <= due &&
            due < incident.end && std::ranges::binary_search(strike.ranks, self_.rank);
   });
-  if (!saturated) return;
-  core::Call call{.op = Op::kPut, .key = burst_key(plan_.shape.node_of(self_.rank))};
-  call.value = make_value(call.key, random_.next(), kBurstBytes);
-  caller_.start({.call = std::move(call), .due = due});
 }
 
 void Worker::write_sample(uint32_t index) {
-  Sample sample = caller_.take_sample();
-  sample.index = index;
+  Sample sample{.index = index};
+  caller_.take_measurements(sample);
+  block_caller_.take_measurements(sample);
   sample.stats = own_stats(store_);
   samples_.append(sample);
 }

@@ -14,15 +14,15 @@ namespace holdfast::harness {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, shape, copies, links, faults, outside_faults,
                                    beyond_promises, seconds, seed, ledger_per_rank, rate, skew,
-                                   block_bytes, block_rate, storing_rate, probe_rate, sample,
-                                   start_at)
+                                   block_bytes, largest_block, block_rate, storing_rate, probe_rate,
+                                   sample, start_at)
 
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr size_t kSmallestBlock = size_t{64} << 10;
-constexpr size_t kLargestBlock = size_t{8} << 20;
+
 constexpr int kMostTicks = 200;
 constexpr std::string_view kHotPrefix = "hot/";
 
@@ -54,6 +54,8 @@ void Plan::validate() const {
           "a rank has from 1 to 1,000,000,000 ledger entries");
   require(storing_rate > 0 && block_bytes / storing_rate < 3000,
           "storing the blocks would take an hour; raise --storing-rate");
+  require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,
+          "the largest block is over 64 KiB and at most 64 MiB");
   require(sample >= 1, "the sample is one key in 1 or more");
   require(start_at >= 0 && start_at < 1e11, "the start is a Unix time in seconds");
   for (const auto* list : {&faults, &outside_faults}) {
@@ -80,13 +82,14 @@ WorkloadOptions Plan::ledger() const {
 }
 
 WorkloadOptions Plan::blocks() const {
-  const double mean = (kLargestBlock - kSmallestBlock) / std::log(kLargestBlock / kSmallestBlock);
+  const double spread = static_cast<double>(largest_block) / kSmallestBlock;
+  const double mean = kSmallestBlock * (spread - 1) / std::log(spread);
   return {.prefix = "block/",
           .keys = 1 + static_cast<uint64_t>(static_cast<double>(block_bytes) / mean),
           .skew = 0,
           .mix = {.get = 50, .put = 50},
           .min_value_bytes = kSmallestBlock,
-          .max_value_bytes = kLargestBlock};
+          .max_value_bytes = largest_block};
 }
 
 Duration Plan::storing_time() const {

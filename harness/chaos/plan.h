@@ -25,7 +25,8 @@ struct Plan {
   uint64_t ledger_per_rank = 2500;
   double rate = 47;
   double skew = 0.99;
-  uint64_t block_bytes = uint64_t{64} << 20;  // In the whole job, one copy.
+  uint64_t block_bytes = uint64_t{64} << 20;   // In the whole job, one copy.
+  uint64_t largest_block = uint64_t{8} << 20;  // Also the size of a burst's blocks.
   double block_rate = 0.05;
   // Bytes of blocks a second that the whole job stores before the load. The default suits one host.
   uint64_t storing_rate = uint64_t{512} << 20;

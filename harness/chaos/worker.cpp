@@ -51,6 +51,7 @@ Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
       self_{{static_cast<uint32_t>(store.rank())}, incarnation},
       client_(incarnation.value * plan_.shape.ranks() + self_.rank.value),
       caller_(store, plan_, self_, workshop_.stem(self_)),
+      block_caller_(store, plan_, self_, workshop_.stem(self_) + "-blocks"),
       samples_(workshop_.stem(self_) + std::string(kSamplesExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),

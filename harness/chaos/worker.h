@@ -37,9 +37,11 @@ class Worker {
 
   // In load.cpp.
   void offer_load();
+  void offer_small_calls();
+  void offer_blocks();
   void offer(Workload& workload, Time due);
   void probe(uint64_t turn, Time due);
-  void burst(Time due);
+  [[nodiscard]] bool bursts_at(Time due) const;
   core::Call probe_put(uint64_t range);
   void write_sample(uint32_t index);
 
@@ -56,6 +58,8 @@ class Worker {
   const core::Member self_;
   const uint32_t client_;  // Differs between all processes of the run.
   Caller caller_;
+  // Blocks have their own thread: making and checking one would delay the small calls' answers.
+  Caller block_caller_;
   EntryFile samples_;
   Workload ledger_;
   Workload blocks_;

@@ -10,6 +10,13 @@ namespace {
 
 constexpr uint64_t kTinyLinkBudget = 20;  // So that requests are forwarded.
 
+// A sanitizer takes seconds over the checksums of an 8 MiB value, so there the blocks shrink.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr uint64_t kLargestBlock = 256 << 10;
+#else
+constexpr uint64_t kLargestBlock = 8 << 20;
+#endif
+
 Plan small_plan(std::vector<std::string> faults, double seconds) {
   return {.shape = {.nodes = 12, .ranks_per_node = 1, .nodes_per_domain = 2},
           .links = kTinyLinkBudget,
@@ -17,7 +24,8 @@ Plan small_plan(std::vector<std::string> faults, double seconds) {
           .seconds = seconds,
           .ledger_per_rank = 100,
           .rate = 20,
-          .block_bytes = 4 << 20,
+          .block_bytes = kLargestBlock,
+          .largest_block = kLargestBlock,
           .probe_rate = 20};
 }
 
@@ -52,7 +60,7 @@ TEST(Detection, BulkTrafficAndComputationCauseNoCopying) {
   Plan plan = small_plan({"saturate:random=3@0+5.5"}, 6);
   plan.block_rate = 1;
   const Report report = survive(plan);
-  EXPECT_GT(report.whole.written_bytes, 40 << 20);
+  EXPECT_GT(report.whole.written_bytes, 5 * kLargestBlock);
   EXPECT_EQ(report.timeline.lost_bytes, 0);
   EXPECT_LT(report.whole.repair_bytes, report.whole.written_bytes) << to_text(report);
 }
@@ -90,7 +98,7 @@ TEST(Repair, CopiesStaySpreadAsNodesDieOneAfterAnother) {
 
 TEST(Repair, EndsUnderSteadyWritesAndCopiesEachByteAboutOnce) {
   Plan plan = small_plan({"kill:group=2@1"}, 7);
-  plan.block_bytes = 32 << 20;
+  plan.block_bytes = 4 * kLargestBlock;
   plan.rate = 150;
   plan.skew = 0;
   const Report report = survive(plan);

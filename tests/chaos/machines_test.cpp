@@ -47,11 +47,13 @@ class Machines : public testing::Test {
 };
 
 TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
-  ASSERT_EQ(holdfast("chaos --nodes 8 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 4 "
-                     "--first-node $((4 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --sample 10 "
-                     "--ledger 100 --blocks 4MiB --seconds 3 --fault kill:node=1,6@2",
-                     2),
-            0)
+  ASSERT_EQ(
+      holdfast(
+          "chaos --nodes 8 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 4 "
+          "--first-node $((4 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --sample 10 "
+          "--ledger 100 --blocks 1MiB --largest-block 256KiB --seconds 3 --fault kill:node=1,6@2",
+          2),
+      0)
       << output();
 
   ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --json --picture run.svg"), 0) << output();
