@@ -29,10 +29,6 @@ bool is_ipv4(const Address& address);
 bool is_loopback(const Address& address);
 inline bool has_ip(const Address& address) { return address.ip != Address{}.ip; }
 
-inline bool same_host(const Address& a, const Address& b) {
-  return a.ip == b.ip || (is_loopback(a) && is_loopback(b));
-}
-
 std::string host_name();
 
 // This host's addresses: fast fabrics first, container bridges late, loopback last.

@@ -18,34 +18,45 @@ Attendance::Attendance(Opening& opening, Meeting meeting)
                    .first_generation = config.first_generation,
                    .site = config.site,
                    .process = opening.process};
-  if (meeting_.host == host_name()) std::ranges::stable_partition(meeting_.addresses, is_loopback);
+  if (meeting_.host == host_name()) {
+    std::stable_partition(meeting_.addresses.begin(), meeting_.addresses.end(), is_loopback);
+  }
 }
 
 ViewPtr Attendance::run() {
-  while (true) {
-    std::optional<Progress> progress = await_parent({});
-    if (!progress) progress = register_once();
-    if (progress && progress->stage == Progress::Stage::kTaken) {
-      if (contest(*progress)) continue;
-      return nullptr;
-    }
-    if (progress ? progress->stage == Progress::Stage::kWaiting : parent_ != nullptr) {
-      if (progress) opening_.obstacle = progress->reason;
-      if (opening_.expired()) opening_.time_out();
-      progress = await_parent(opening_.scatter(opening_.poll_interval()));
-      if (!progress) continue;
-    }
-    if (!progress && prepared_) {
-      // The parent and rank 0 have both gone. The job's record tells whether it was launched.
-      const auto job = opening_.directory.read_job();
-      if (job && job->secret == secret()) progress = Progress{Progress::Stage::kLaunched};
-    }
-    if (!progress) return nullptr;
-    tree_.conclude(*progress);
-    if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
-    missed_launch_ = !tree_.view();
-    return tree_.view();
+  std::optional<Progress> progress = await_end();
+  if (!progress && prepared_) {
+    // The parent and rank 0 have both gone. The job's record tells whether it was launched.
+    const auto job = opening_.directory.read_job();
+    if (job && job->secret == secret()) progress = Progress{Progress::Stage::kLaunched};
   }
+  if (!progress) return nullptr;
+  tree_.conclude(*progress);
+  if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
+  missed_launch_ = !tree_.view();
+  return tree_.view();
+}
+
+// Registers again and again until the start has ended, or nobody is left to say that it has.
+std::optional<Progress> Attendance::await_end() {
+  std::optional<Progress> end = await_parent({});
+  while (!end) {
+    const std::optional<Progress> answer = register_once();
+    if (!answer) {
+      if (!parent_) return std::nullopt;
+    } else if (answer->stage == Progress::Stage::kWaiting) {
+      opening_.obstacle = answer->reason;
+    } else if (answer->stage != Progress::Stage::kTaken) {
+      return answer;
+    } else if (contest(*answer)) {
+      continue;
+    } else {
+      return std::nullopt;
+    }
+    if (opening_.expired()) opening_.time_out();
+    end = await_parent(opening_.scatter(opening_.poll_interval()));
+  }
+  return end;
 }
 
 ChannelPtr Attendance::reach_rank_zero() {

@@ -20,6 +20,7 @@ class Attendance {
   [[nodiscard]] bool missed_launch() const { return missed_launch_; }
 
  private:
+  std::optional<Progress> await_end();
   ChannelPtr reach_rank_zero();
   std::optional<Progress> register_once();
   bool contest(const Progress& holder);

@@ -4,8 +4,6 @@
 
 #include <cerrno>
 
-#include "net/experiment.h"
-
 namespace holdfast::core {
 namespace {
 
@@ -63,10 +61,7 @@ void Connection::on_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) hung_up_ = true;
   if ((events & EPOLLIN) != 0 || hung_up_) readable_ = true;
   if ((events & EPOLLOUT) != 0) writable_ = true;
-  if (!is_open()) {
-    readable_ = readable_ || experiment.asio;
-    greet();
-  }
+  if (!is_open()) greet();
   if (!is_open()) return;
   if (readable_ && !is_bulk()) read_some();
   if (readable_) plan_work();
@@ -102,7 +97,7 @@ size_t Connection::on_work() {
 size_t Connection::read_some() {
   if (!is_open() || !readable_) return 0;
   const std::span<char> buffer = reader_.next_buffer(reactor_.scratch());
-  const ssize_t result = reactor_.receive(socket_, buffer);
+  const ssize_t result = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (result < 0 && errno == EAGAIN) {
     readable_ = hung_up_ = false;
     return 0;
@@ -140,9 +135,7 @@ size_t Connection::write_some() {
   const ssize_t result = send_pieces(socket_, pieces);
   if (result < 0) {
     writable_ = false;
-    if (errno == EAGAIN) {
-      reactor_.await_room(socket_);
-    } else {
+    if (errno != EAGAIN) {
       // What the peer sent before it went is still to be read. The reading side ends it.
       readable_ = hung_up_ = true;
       plan_work();
@@ -153,7 +146,6 @@ size_t Connection::write_some() {
   last_moved_ = reactor_.now();
   writer_.consume(bytes);
   writable_ = bytes == wanted;
-  if (!writable_) reactor_.await_room(socket_);
   // The end of the stream tells the peer that all of its packets have been read.
   if (has_parted()) shutdown(socket_.get(), SHUT_WR);
   if (writable_ && !writer_.empty()) plan_work();

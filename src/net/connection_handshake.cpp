@@ -68,7 +68,7 @@ bool Connection::hear(T& message) {
   Introduction& state = *introduction_;
   while (readable_ && state.heard_bytes < sizeof message) {
     const size_t wanted = sizeof message - state.heard_bytes;
-    const ssize_t result = reactor_.receive(socket_, {&state.heard[state.heard_bytes], wanted});
+    const ssize_t result = recv(socket_.get(), &state.heard[state.heard_bytes], wanted, 0);
     if (result > 0) {
       state.heard_bytes += result;
     } else {

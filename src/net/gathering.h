@@ -18,7 +18,7 @@ class Gathering {
  private:
   bool answer_callers();
   Progress admit(const Registration& registration, const Channel& channel);
-  [[nodiscard]] std::string disagreement(const Registration& registration) const;
+  [[nodiscard]] std::string disagreement(const Registration& theirs) const;
   [[nodiscard]] std::string describe_missing() const;
   void check_meeting_is_ours() const;
   void settle_addresses();

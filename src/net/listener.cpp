@@ -23,7 +23,6 @@ Listener::Listener(Reactor& reactor, const Identity& identity, Descriptor socket
     throw StartError("cannot watch a socket (" + error_text(errno) +
                      "); raise fs.epoll.max_user_watches");
   }
-  reactor_.await_caller(socket_);
 }
 
 void Listener::set_paused(bool paused) {
@@ -44,7 +43,6 @@ size_t Listener::on_work() {
       reactor_.note_failure(error);
       // Out of descriptors, the edge is spent though connections still wait.
       if (error != EAGAIN) retry_.set_after(kRetryDelay);
-      reactor_.await_caller(socket_);
       return 0;
     }
     admit(std::move(socket));

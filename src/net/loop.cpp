@@ -1,10 +1,8 @@
 #include "net/loop.h"
 
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "net/errands.h"
-#include "net/experiment.h"
 #include "net/rank.h"
 
 namespace holdfast::core {
@@ -68,7 +66,7 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
 
   const Visit visit(*this);
-  submit(calls, {std::shared_ptr<void>(), &done}, false);
+  submit(calls, {std::shared_ptr<void>(), &done});
   const Time deadline = after(reactor_.now(), longest) + kBackstop;
   if (!await({[&] { return batch.left == 0; }, deadline})) {
     machine_.calls.give_up(&done, Status::kUnavailable);
@@ -78,7 +76,7 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
 void Loop::start(std::span<Call> calls, PendingCalls::Done done) {
   const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
   const Visit visit(*this);
-  submit(calls, shared, true);
+  submit(calls, shared);
 }
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
@@ -97,16 +95,8 @@ void Loop::shutdown() {
   std::call_once(joined_, [&] { background_.join(); });
 }
 
-void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
-                  bool may_defer) {
+void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done) {
   size_t next = 0;
-  if (experiment.background && !stopped_) {
-    if (handed_.empty()) reactor_.wake();
-    for (; next < calls.size(); ++next) {
-      handed_.emplace_back(machine_.calls.add(calls[next].op, done, next), Call{});
-      handed_.back().second = std::move(calls[next]);
-    }
-  }
   while (next < calls.size() && !stopped_) {
     guarded([&] {
       catch_up();
@@ -114,10 +104,7 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
         const CallId id = machine_.calls.add(calls[next].op, done, next);
         machine_.submit(id, std::move(calls[next++]));
       }
-      unflushed_ = experiment.defer && may_defer && next == calls.size() && parked_ &&
-                   callers_ == 1 && streak_.linger() >= 1ms;
-      if (!unflushed_) settle();
-      if (experiment.handoff && reactor_.has_work()) reactor_.wake();
+      settle();
     });
   }
   for (; next < calls.size(); ++next) (*done)(next, {.status = Status::kClosed});
@@ -129,7 +116,7 @@ bool Loop::await(Waiter waiter) {
   while (!waiter.ready()) {
     if (stopped_) return false;
     const bool expired = reactor_.now() >= waiter.deadline;
-    if (leader_ == nullptr && !experiment.background && !experiment.handoff) {
+    if (leader_ == nullptr) {
       leader_ = &waiter;
       turn(!expired);
     } else if (expired) {
@@ -157,14 +144,13 @@ void Loop::hand_over() {
   // Read after the count has dropped: if the watchdog went off and found a caller, this sees it.
   const Time now = read_clock();
   streak_.leave(now);
-  const Duration linger = experiment.eager ? Duration{} : streak_.linger();
-  if (experiment.background || experiment.handoff) return;
+  const Duration linger = streak_.linger();
   if (stopped_ || leader_ != nullptr) return;
   if (!followers_.empty()) {
     followers_.front()->woken->notify_one();
   } else if (!parked_) {
     if (reactor_.has_work()) reactor_.wake();
-  } else if (last && (watchdog_at_ > now + linger || watchdog_at_ <= now + linger / 2)) {
+  } else if (last && (watchdog_at_ <= now + linger / 2 || watchdog_at_ > now + linger)) {
     watchdog_at_ = now + linger;
     set_alarm(watchdog_, watchdog_at_);
   }
@@ -173,19 +159,9 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
-  if (experiment.slice) {
-    struct {
-      uint32_t size = 48, policy = 0;
-      uint64_t flags = 0;
-      int32_t nice = 0;
-      uint32_t priority = 0;
-      uint64_t runtime = 300'000, deadline = 0, period = 0;
-    } attributes;
-    syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
-    if (callers_ > 0 && !experiment.background && !experiment.handoff) {
+    if (callers_ > 0) {
       park();
     } else {
       turn(true);
@@ -216,33 +192,23 @@ void Loop::park() {
 }
 
 void Loop::turn(bool block) {
-  const bool leading = leader_ != nullptr;
-  block = block && !reactor_.has_work() && !unflushed_;
-  const bool spins = leading && block && parked_ && experiment.spin_microseconds > 0 &&
-                     reactor_.now() >= spin_from_;
-  if (!leading && block) reactor_.postpone(due_);
-  if (leading && block) reactor_.arm(leader_->deadline);
+  const Waiter* const caller = leader_;
+  const Time now = reactor_.now();
+  block = block && !reactor_.has_work();
+  if (block && caller != nullptr) reactor_.arm(caller->deadline);
+  if (block && caller == nullptr) reactor_.postpone(due_);
+  // With the background thread in epoll, a packet would wake it instead of the spinning caller.
+  const bool spin = block && parked_ && streak_.is_hurried(now) && !spinner_.is_resting(now);
   Reactor::Events events;
   mutex_.unlock();
-  if (spins) spin(events);
+  if (spin) spinner_.spin(reactor_, events);
   if (events.count == 0) reactor_.wait(events, block);
   mutex_.lock();
-  if (leading) leader_ = nullptr;
+  if (caller != nullptr) leader_ = nullptr;
   guarded([&] {
     absorb(events);
-    settle();
+    settle(caller);
   });
-}
-
-void Loop::spin(Reactor::Events& events) {
-  Time now = read_clock();
-  for (const Time end = now + Duration(experiment.spin_microseconds); now < end;) {
-    reactor_.wait(events, false);
-    if (events.count > 0) return;
-    std::this_thread::yield();
-    const Time before = std::exchange(now, read_clock());
-    if (now - before > 1ms) spin_from_ = now + std::min<Duration>((now - before) * 50, 1s);
-  }
 }
 
 // Brings the machine up to the present for a caller that may not get to poll otherwise.
@@ -277,12 +243,10 @@ void Loop::flush() {
   reactor_.send_all();
 }
 
-// Small messages go out before any bulk work is done.
-void Loop::settle() {
-  unflushed_ = false;
-  for (auto& [id, call] : std::exchange(handed_, {})) machine_.submit(id, std::move(call));
+// Small messages go out before any bulk work is done, and a caller that has its answer does none.
+void Loop::settle(const Waiter* driver) {
   flush();
-  if (reactor_.has_work()) {
+  if (reactor_.has_work() && (driver == nullptr || !driver->ready())) {
     reactor_.work();
     flush();
   }

@@ -7,6 +7,7 @@
 
 #include "net/pending_calls.h"
 #include "net/reactor.h"
+#include "net/spinner.h"
 #include "net/streak.h"
 
 namespace holdfast::core {
@@ -62,8 +63,7 @@ class Loop {
   };
   class Visit;
 
-  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
-              bool may_defer);
+  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done);
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
@@ -71,11 +71,10 @@ class Loop {
   void park();
 
   void turn(bool block);
-  void spin(Reactor::Events& events);
   void catch_up();
   void absorb(const Reactor::Events& events);
   void flush();
-  void settle();
+  void settle(const Waiter* driver = nullptr);
   void wake_waiters();
   template <class Step>
   void guarded(Step step);
@@ -90,9 +89,7 @@ class Loop {
   Time due_;
   Time last_poll_;
   Streak streak_;
-  Time spin_from_;
-  bool unflushed_ = false;
-  std::vector<std::pair<CallId, Call>> handed_;
+  Spinner spinner_;           // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
 

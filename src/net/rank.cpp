@@ -22,9 +22,11 @@ constexpr Duration kLastWords = 500ms;
 constexpr Duration kTidyInterval = 1s;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
+  const Address& own = view.state(self).address;
   uint32_t count = 0;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    if (same_host(view.state(rank).address, view.state(self).address)) ++count;
+    const Address& address = view.state(rank).address;
+    if (address.ip == own.ip || (is_loopback(address) && is_loopback(own))) ++count;
   }
   return count;
 }

@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 #include <sys/eventfd.h>
-#include <sys/socket.h>
 
 #include <cerrno>
 
-#include "net/experiment.h"
 #include "net/rank.h"
 
 namespace holdfast::core {
@@ -14,8 +12,8 @@ namespace {
 
 // Deferred work in one turn. Small messages wait no longer than it takes to move this much.
 constexpr size_t kTurnBytes = size_t{256} << 10;
-constexpr Duration kPostponeInterval = 20ms;
 constexpr size_t kSliceOverheadBytes = size_t{8} << 10;
+constexpr Duration kPostponeInterval = 20ms;
 
 }  // namespace
 
@@ -28,15 +26,6 @@ Reactor::Reactor()
     throw StartError(
         fmt::format("cannot make an event loop ({}); raise `ulimit -n`", error_text(errno)));
   }
-  if (experiment.asio) {
-    asio_ = std::make_unique<AsioPoller>();
-    asio_->watch(alarm_.get());
-    asio_->receive(alarm_.get(), scratch());
-  }
-}
-
-Reactor::~Reactor() {
-  if (asio_) asio_->forget(alarm_.get());
 }
 
 bool Reactor::add(const Descriptor& descriptor, uint32_t events) const {
@@ -45,11 +34,7 @@ bool Reactor::add(const Descriptor& descriptor, uint32_t events) const {
 }
 
 bool Reactor::watch(const Descriptor& socket, Watcher& watcher) {
-  if (asio_) {
-    asio_->watch(socket.get());
-    asio_->await_room(socket.get());
-  } else if (!add(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP))
-    return false;
+  if (!add(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP)) return false;
   const auto index = static_cast<size_t>(socket.get());
   if (watchers_.size() <= index) watchers_.resize(index + 1);
   watchers_[index] = &watcher;
@@ -61,23 +46,13 @@ void Reactor::forget(const Descriptor& socket) {
   if (watcher_of(socket.get()) == nullptr) return;
   watchers_[socket.get()] = nullptr;
   --socket_count_;
-  if (asio_) asio_->forget(socket.get());
 }
 
 Watcher* Reactor::watcher_of(int socket) const {
   return static_cast<size_t>(socket) < watchers_.size() ? watchers_[socket] : nullptr;
 }
 
-ssize_t Reactor::receive(const Descriptor& socket, std::span<char> buffer) {
-  if (asio_) return asio_->receive(socket.get(), buffer);
-  return recv(socket.get(), buffer.data(), buffer.size(), 0);
-}
-
 void Reactor::wait(Events& events, bool block) const {
-  if (asio_) {
-    events.count = asio_->wait(events.list, block);
-    return;
-  }
   const int count = epoll_wait(epoll_.get(), events.list.data(),
                                static_cast<int>(events.list.size()), block ? -1 : 0);
   events.count = std::max(count, 0);
@@ -86,10 +61,6 @@ void Reactor::wait(Events& events, bool block) const {
 void Reactor::dispatch(const Events& events) {
   retired_.clear();
   for (const epoll_event& event : std::span(events.list).first(events.count)) {
-    if (asio_ && event.data.fd == alarm_.get()) {
-      alarm_at_ = kNever;
-      asio_->receive(alarm_.get(), scratch());
-    }
     if (Watcher* watcher = watcher_of(event.data.fd)) watcher->on_events(event.events);
   }
 }
@@ -141,10 +112,7 @@ void Reactor::poll_all() {
   }
 }
 
-void Reactor::wake() const {
-  if (asio_) return asio_->wake();
-  eventfd_write(bell_.get(), 1);
-}
+void Reactor::wake() const { eventfd_write(bell_.get(), 1); }
 
 bool Reactor::run_until(absl::FunctionRef<bool()> ready, Time until) {
   Events events;

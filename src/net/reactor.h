@@ -10,7 +10,6 @@
 #include <span>
 #include <vector>
 
-#include "net/asio_poller.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
 
@@ -37,7 +36,6 @@ class Reactor {
   };
 
   Reactor();  // Throws StartError.
-  ~Reactor();
 
   // The time that tick() last read.
   [[nodiscard]] Time now() const { return now_; }
@@ -65,14 +63,6 @@ class Reactor {
 
   // Moves an alarm that has become too early, so that an idle rank does not wake for nothing.
   void postpone(Time when);
-
-  ssize_t receive(const Descriptor& socket, std::span<char> buffer);
-  void await_room(const Descriptor& socket) {
-    if (asio_) asio_->await_room(socket.get());
-  }
-  void await_caller(const Descriptor& socket) {
-    if (asio_) asio_->receive(socket.get(), {});
-  }
 
   // Has every watcher look at its socket, after events were dropped.
   void poll_all();
@@ -102,7 +92,6 @@ class Reactor {
   Descriptor epoll_;
   Descriptor alarm_;
   Descriptor bell_;
-  std::unique_ptr<AsioPoller> asio_;
   Time now_ = read_clock();
   Time postponed_;
   Time alarm_at_ = kNever;

@@ -1,15 +1,14 @@
 #include "net/record_keeper.h"
 
-#include "net/address.h"
-
 namespace holdfast::core {
 
 bool RecordKeeper::is_keeper(const View& view) const {
   const Rank self = identity_.self.rank;
+  const std::vector<Site>& sites = view.layout().sites();
   const bool shared = config_.rendezvous.empty();
   for (Rank rank; rank < self; rank = rank.next()) {
     if (!view.is_up(rank)) continue;
-    if (shared || same_host(view.state(rank).address, view.state(self).address)) return false;
+    if (shared || sites[rank.value].node == sites[self.value].node) return false;
   }
   return view.is_up(identity_.self);
 }

@@ -8,7 +8,7 @@
 namespace holdfast::core {
 
 // Keeps the job's record current, so that guests and restarts find ranks that still live. The
-// first rank that is up writes it: in the job, or on each host if they share no directory.
+// first rank that is up writes it: in the job, or on each node if they share no directory.
 class RecordKeeper {
  public:
   RecordKeeper(const RankConfig& config, const Identity& identity, Errands& errands)

@@ -24,8 +24,9 @@ Search::Search(Reactor& reactor, JobRecord job, const Address& source,
       guest_{.secret = job_.secret, .source = source},
       found_(std::move(found)) {
   for (const Contact& contact : job_.contacts) attempts_.push_back({contact});
-  std::ranges::shuffle(attempts_, std::minstd_rand(random_number()));
-  std::ranges::stable_partition(attempts_, [](const Attempt& each) { return each.contact.up; });
+  std::shuffle(attempts_.begin(), attempts_.end(), std::minstd_rand(random_number()));
+  std::stable_partition(attempts_.begin(), attempts_.end(),
+                        [](const Attempt& each) { return each.contact.up; });
   widen();
 }
 

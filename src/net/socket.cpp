@@ -7,7 +7,6 @@
 #include <cerrno>
 
 #include "net/address.h"
-#include "net/experiment.h"
 
 namespace holdfast::core {
 namespace {
@@ -42,7 +41,7 @@ Descriptor tcp_socket(const Address& address) {
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMilliseconds);
-  if (!experiment.has("bbr")) avoid_pacing(made);
+  avoid_pacing(made);
   return made;
 }
 
