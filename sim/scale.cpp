@@ -33,7 +33,9 @@ Job job_for(const ScaleOptions& options) {
                     .wake_cost = 2us,
                     .packet_cost = 3us,
                     .message_cost = 500ns,
-                    .nanoseconds_per_byte = 0.25},
+                    .nanoseconds_per_byte = 0.25,
+                    .hiccup_chance = options.drop_share,
+                    .hiccup = 400ms},
           .first_generation = Stock::kGeneration.next()};
 }
 

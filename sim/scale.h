@@ -17,7 +17,8 @@ struct ScaleOptions {
   uint32_t nodes_per_domain = 64;
   uint32_t copies = 0;
   uint32_t links = 384;
-  double gigabits = 25;  // A second, for a node, each way.
+  double gigabits = 25;   // A second, for a node, each way.
+  double drop_share = 0;  // Of messages. TCP resends each, which holds its connection up to 400 ms.
 
   // What each rank holds one copy of at the start. Block bytes are counted and not stored.
   uint64_t block_megabytes = 250;
