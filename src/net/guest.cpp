@@ -165,7 +165,9 @@ void Guest::forward(CallId id) {
         std::max<Duration>(pending.deadline - kCallDeadline - reactor_.now(), 1ms);
   } else if (request.call.op == Op::kSettle) {
     const auto ticket = tickets_.find(request.call.argument);
-    if (ticket == tickets_.end() || ticket->second.gateway != gateway_->peer()) return give_up(id);
+    if (ticket == tickets_.end() || ticket->second.gateway != gateway_->peer()) {
+      return finish(id, {Status::kInvalid});  // Nobody is left who could say.
+    }
     request.call.argument = ticket->second.number;
   }
   pending.sent = true;

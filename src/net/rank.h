@@ -93,7 +93,7 @@ struct GuestConfig {
 
 // Attaches to the job in config.dir without storing anything. Calls pass through one live rank,
 // and move to another if it dies; a write that was under way then ends kUnknown, with a ticket
-// that cannot be settled. Throws StartError.
+// whose kSettle ends kInvalid. Throws StartError.
 std::unique_ptr<Endpoint> attach(const GuestConfig& config);
 inline std::unique_ptr<Endpoint> attach(std::string dir) {
   return attach(GuestConfig{.dir = std::move(dir)});

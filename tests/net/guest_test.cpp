@@ -62,13 +62,13 @@ TEST_F(GuestOfRankZero, AWaitOutlivesItsGateway) {
   EXPECT_EQ(waiting.get().value.bytes(), "value");
 }
 
-TEST_F(GuestOfRankZero, AWriteWhoseGatewayFallsSilentStaysUnknown) {
+TEST_F(GuestOfRankZero, AWriteWhoseGatewayFallsSilentCannotBeSettled) {
   zero.pause();
   const Outcome outcome = put(*guest, "key", "lost");
   ASSERT_EQ(outcome.status, Status::kUnknown);
   EXPECT_TRUE(stores(*guest, "key", "through another rank"));
   // The next gateway numbers its own writes, and must not be asked about this one.
-  EXPECT_EQ(guest->run({.op = Op::kSettle, .argument = outcome.ticket}).status, Status::kUnknown);
+  EXPECT_EQ(guest->run({.op = Op::kSettle, .argument = outcome.ticket}).status, Status::kInvalid);
 }
 
 TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {
