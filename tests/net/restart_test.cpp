@@ -9,12 +9,13 @@ namespace {
 
 using testing::HasSubstr;
 
-// Every rank is up, and holds all that it held at launch.
+// The last death has left no trace in the copies or the council, so the next is a first again.
 bool is_whole(LocalRank& rank) {
   bool whole = true;
   rank.inspect([&](const Peer& peer) {
     const View& view = peer.view();
     whole = view.suspended().empty();
+    for (const Member seat : view.council()) whole = whole && view.is_up(seat);
     for (RangeId range; range.value < view.layout().size(); range = range.next()) {
       whole = whole && view.range(range).holders.size() >= view.layout().copies();
     }
