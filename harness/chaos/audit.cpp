@@ -1,6 +1,7 @@
 // The final audit. Ranks draw their shares from counters, so it does not matter which have died.
 #include <fmt/core.h>
 
+#include "harness/chaos/ledger_index.h"
 #include "harness/chaos/worker.h"
 
 namespace holdfast::harness {
@@ -8,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kGetsInFlight = 16;
+constexpr size_t kGetsInFlight = 16;  // To as many different ranges.
 constexpr Duration kAuditPatience = 30s;
 
 }  // namespace
@@ -22,12 +23,8 @@ void Worker::audit() {
     return static_cast<uint64_t>(number) <= shares ? number : 0;
   };
 
-  const uint64_t shares = plan_.shape.ranks();
-  while (const uint64_t share = draw("audit", shares)) {
-    for (uint64_t index = share - 1; index < plan_.audited_keys(); index += shares) {
-      audit_key(audited_key(index), [&](const Response&) { ++caller_.findings().audited_keys; });
-    }
-    caller_.work_down_to(0);
+  while (const uint64_t share = draw("audit", plan_.shape.ranks())) {
+    audit_share({static_cast<uint32_t>(share - 1)});
   }
 
   // The history checks the answers for the keys that it holds. For the others, the writers left
@@ -38,13 +35,26 @@ void Worker::audit() {
   while (const uint64_t share = draw(counter, notes.size())) audit_writes(notes[share - 1]);
 }
 
-std::string Worker::audited_key(uint64_t index) const {
+// One range's ledger entries, and as large a part of the other keys.
+void Worker::audit_share(core::RangeId range) {
+  const auto count = [&](const Response&) { ++caller_.findings().audited_keys; };
+  const uint64_t others = plan_.audited_keys() - plan_.ledger().keys;
+  for (uint64_t index = range.value; index < others; index += plan_.shape.ranks()) {
+    audit_key(key_beside_ledger(index), 1, count);
+  }
+  for (const uint32_t index : read_ledger_index(workshop_.ledger(), range)) {
+    audit_key(ledger_.key(index), kEntriesInFlight, count);
+  }
+  caller_.work_down_to(0);
+}
+
+std::string Worker::key_beside_ledger(uint64_t index) const {
   const auto within = [&](uint64_t count) {
     if (index < count) return true;
     index -= count;
     return false;
   };
-  if (within(plan_.ledger().keys)) return ledger_.key(index);
+
   if (plan_.has_blocks() && within(plan_.blocks().keys)) return blocks_.key(index);
   if (within(plan_.hot().keys)) return hot_.key(index);
   if (within(plan_.hot().counters)) return hot_.counter(index);
@@ -68,7 +78,7 @@ void Worker::audit_writes(const std::filesystem::path& file) {
   }
   for (const Newest& entry : newest) {
     const std::string& key = notes.key(entry.write->key);
-    audit_key(key, [&](const Response& response) {
+    audit_key(key, kGetsInFlight, [&](const Response& response) {
       caller_.findings().audited_writes += entry.writes;
       if (response.version < entry.write->response.version) {
         caller_.findings().add({Flaw::kLost, key, "the audit missed " + describe(*entry.write)});
@@ -79,7 +89,8 @@ void Worker::audit_writes(const std::filesystem::path& file) {
 }
 
 // One key that stays unusable ends this rank's part, which leaves the audit short.
-void Worker::audit_key(std::string key, std::function<void(const Response&)> answered) {
+void Worker::audit_key(std::string key, size_t window,
+                       std::function<void(const Response&)> answered) {
   if (audit_failed_) return;
   caller_.start(
       {.call = {.key = std::move(key)},
@@ -89,7 +100,7 @@ void Worker::audit_key(std::string key, std::function<void(const Response&)> ans
          audit_failed_ |= is_error(response.status);
          if (!is_error(response.status)) answered(response);
        }});
-  if (caller_.in_flight() >= kGetsInFlight) caller_.work_down_to(kGetsInFlight / 2);
+  caller_.keep_within(window);
 }
 
 }  // namespace holdfast::harness

@@ -34,7 +34,10 @@ class Caller {
   void work_until(Time deadline);
   void work_down_to(size_t in_flight);
   Response run(core::Call call, Time retry_until);
-  [[nodiscard]] size_t in_flight() const { return flights_.size(); }
+  // Empties half of a full window at a time, so that the calls that refill it share packets.
+  void keep_within(size_t window) {
+    if (flights_.size() >= window) work_down_to(window / 2);
+  }
 
   // Calls are measured as a healthy rank's unless one of these touches this rank.
   void expect(std::vector<Incident> incidents);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "harness/chaos/gather.h"
+#include "harness/chaos/ledger_index.h"
 #include "harness/chaos/worker.h"
 #include "harness/interrupts.h"
 
@@ -91,6 +92,7 @@ class Director {
                        .own_network = timeline().drops_packets = decide_on_network(),
                        .first_node = machine_.first_node,
                        .local_nodes = machine_.nodes};
+    write_ledger_index(plan_, workshop_.ledger());
     options.command.push_back(workshop_.directory);
     options.environment["HOLDFAST_COPIES"] = plan_.copies == 0 ? "" : std::to_string(plan_.copies);
     options.environment["HOLDFAST_LINKS"] = plan_.links == 0 ? "" : std::to_string(plan_.links);

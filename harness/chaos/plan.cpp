@@ -50,8 +50,8 @@ void Plan::validate() const {
     require(each >= 0 && each <= 1e6, "a rate is from 0 to 1,000,000 calls a second");
   }
   require(skew >= 0 && skew <= 10, "the skew is from 0 to 10");
-  require(ledger_per_rank >= 1 && ledger_per_rank <= 1'000'000'000,
-          "a rank has from 1 to 1,000,000,000 ledger entries");
+  require(ledger_per_rank >= 1 && ledger_per_rank <= 1'000'000'000 / shape.ranks(),
+          "the ledger has from one entry for each rank to 1,000,000,000 in all");
   require(storing_rate > 0 && block_bytes / storing_rate < 3000,
           "storing the blocks would take an hour; raise --storing-rate");
   require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,

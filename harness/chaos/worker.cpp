@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "harness/chaos/ledger_index.h"
 #include "harness/chaos/observer.h"
 
 namespace holdfast::harness {
@@ -12,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 using core::Op;
 
-constexpr size_t kEntriesInFlight = 32;
 constexpr Duration kStoringPatience = 120s;
 constexpr Duration kStartPatience = 1h;
 constexpr Duration kClosePatience = 120s;
@@ -83,24 +83,22 @@ void Worker::store_share() {
   // Ranks that share cores cannot all fill their memory at once and still keep their deadlines.
   const Time begin = wall_time();
   const uint64_t blocks = plan_.has_blocks() ? plan_.blocks().keys : 0;
-  store_all(blocks, 1, [&](uint64_t index) {
+  for (uint64_t index = self_.rank.value; index < blocks; index += plan_.shape.ranks()) {
     caller_.work_until(begin + Duration(plan_.storing_time() * index / blocks));
-    return blocks_.put(index);
-  });
-  store_all(plan_.ledger().keys, kEntriesInFlight, [&](uint64_t n) { return ledger_.put(n); });
-  store_all(plan_.shape.ranks(), 1, [&](uint64_t range) { return probe_put(range); });
+    store(blocks_.put(index), 1);
+  }
+  const core::RangeId own_range{self_.rank.value};
+  for (const uint32_t index : read_ledger_index(workshop_.ledger(), own_range)) {
+    store(ledger_.put(index), kEntriesInFlight);
+  }
+  store(probe_put(own_range.value), 1);
 }
 
-void Worker::store_all(uint64_t count, size_t window,
-                       const std::function<core::Call(uint64_t)>& put) {
-  for (uint64_t index = self_.rank.value; index < count; index += plan_.shape.ranks()) {
-    caller_.start({.call = put(index),
-                   .retry_until = wall_time() + kStoringPatience,
-                   .done = require_success});
-    // Refilling half a window at a time lets the calls share system calls.
-    if (caller_.in_flight() >= window) caller_.work_down_to(window / 2);
-  }
-  caller_.work_down_to(0);
+void Worker::store(core::Call put, size_t window) {
+  caller_.start({.call = std::move(put),
+                 .retry_until = wall_time() + kStoringPatience,
+                 .done = require_success});
+  caller_.keep_within(window);
 }
 
 // Counts from 1; 0 if the counter could not be reached.

@@ -12,6 +12,7 @@ struct Workshop {
   std::filesystem::path directory;
 
   [[nodiscard]] std::filesystem::path plan() const { return directory / "plan.json"; }
+  [[nodiscard]] std::filesystem::path ledger() const { return directory / "ledger.index"; }
   [[nodiscard]] std::filesystem::path views() const { return directory / "observer.views"; }
   // Add an extension to get one of the process's files.
   [[nodiscard]] std::string stem(core::Member process) const;
@@ -30,8 +31,10 @@ class Worker {
   void run();
 
  private:
+  static constexpr size_t kEntriesInFlight = 256;
+
   void store_share();
-  void store_all(uint64_t count, size_t window, const std::function<core::Call(uint64_t)>& put);
+  void store(core::Call put, size_t window);
   Time agree_on_start();
   int64_t draw_number(std::string_view counter, Time give_up);
 
@@ -48,8 +51,9 @@ class Worker {
   // In audit.cpp.
   void audit();
   void audit_writes(const std::filesystem::path& file);
-  void audit_key(std::string key, std::function<void(const Response&)> answered);
-  [[nodiscard]] std::string audited_key(uint64_t index) const;
+  void audit_share(core::RangeId range);
+  void audit_key(std::string key, size_t window, std::function<void(const Response&)> answered);
+  [[nodiscard]] std::string key_beside_ledger(uint64_t index) const;
 
   Workshop workshop_;
   Store& store_;
