@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `holdfast chaos` through each fault of docs/faults.md, and tabulates the worst of each.
 
-    bench/faults.py --out results                   # everything: about four hours
+    bench/faults.py --out results                   # everything: about three hours
     bench/faults.py --out results --runs 1 kill     # one row, once
     bench/faults.py --out results --runs 0          # only the table of what is there
 
@@ -108,7 +108,8 @@ def main() -> int:
     )
     parser.add_argument("names", nargs="*", metavar="scenario", help=", ".join(SCENARIOS))
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--runs", type=int, default=5, help="to add to those in --out")
+    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--seed", type=int, default=1, help="of the first run")
     parser.add_argument("--route", choices=ROUTES, action="append")
     parser.add_argument("--holdfast", type=Path, default=Path("build/bin/holdfast"))
     arguments = parser.parse_args()
@@ -122,8 +123,7 @@ def main() -> int:
     for name in arguments.names or SCENARIOS:
         for route in arguments.route or ROUTES:
             pattern = f"{name}.{route}.*.json"
-            earlier = len(list(arguments.out.glob(pattern)))
-            for seed in range(earlier + 1, earlier + 1 + arguments.runs):
+            for seed in range(arguments.seed, arguments.seed + arguments.runs):
                 stem = arguments.out / f"{name}.{route}.{seed}"
                 run(arguments.holdfast, SCENARIOS[name], f"{ROUTES[route]} --seed {seed}", stem)
             if reports := [json.loads(path.read_text()) for path in arguments.out.glob(pattern)]:
