@@ -33,6 +33,10 @@ class Shape:
     memory_mib: int = 1024
     # Further HOLDFAST_* variables, without the prefix.
     settings: dict[str, str] = field(default_factory=dict)
+    more_in_first_domain: int = 0
+
+    def domain_of(self, node: int) -> int:
+        return max(0, node - self.more_in_first_domain) // self.nodes_per_domain
 
 
 @dataclass
@@ -67,7 +71,7 @@ class Job:
         return [node * each + place for node in nodes for place in range(each)]
 
     def nodes_in(self, domain: int) -> list[int]:
-        return [n for n in range(self.shape.nodes) if n // self.shape.nodes_per_domain == domain]
+        return [node for node in range(self.shape.nodes) if self.shape.domain_of(node) == domain]
 
     def start(self, ranks: Iterable[int]) -> None:
         """A rank below 0 is a guest."""
@@ -79,7 +83,7 @@ class Job:
                 "RANK": rank,
                 "SIZE": self.size,
                 "NODE": f"node{node}",
-                "DOMAIN": f"chassis{node // self.shape.nodes_per_domain}",
+                "DOMAIN": f"chassis{self.shape.domain_of(node)}",
                 "ADDRESS": address_of(node),
                 "MEMORY": f"{self.shape.memory_mib}MiB",
                 **self.shape.settings,

@@ -75,6 +75,21 @@ def lopsided(trial: Trial) -> None:
 
 
 @scenario
+def largest_domain(trial: Trial) -> None:
+    """A domain with most of the job's ranks dies, rank 0 among them, and restarts at once."""
+    job = trial.launch(Shape(13, nodes_per_domain=2, ranks_per_node=8, more_in_first_domain=7))
+    trial.load({**EVERYTHING, "block": 0}, threads=1, steps_a_second=500)
+    trial.nap(2)
+    victims = job.ranks_on(job.nodes_in(0))
+    job.kill(victims)
+    job.start(victims)
+    trial.demand_recovery(hurt=victims)
+    trial.carry_on(victims)
+    trial.nap(2)
+    trial.end()
+
+
+@scenario
 def tiny_jobs(trial: Trial) -> None:
     """Too small to carry on without a rank, but all is there again once that has restarted."""
     for nodes in (2, 3, 4):

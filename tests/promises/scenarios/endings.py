@@ -102,6 +102,9 @@ def snapshot_and_restore(trial: Trial) -> None:
     trial.load()
     trial.nap(2)
     trial.end(also=keys)
+    newest = max(call.version for call in calls if call.end < snapshot.begin)
+    if any(c.sent and c.status == "ok" and c.version <= newest for c in second.calls()):
+        trial.breaches.append("the restored job gave out a version that is not above the old job's")
 
 
 def _as_written(read: Call) -> Call:
