@@ -12,3 +12,6 @@ endif()
 
 add_executable(startup_bench startup_bench.cpp)
 target_link_libraries(startup_bench PRIVATE holdfast_tools)
+
+add_executable(snapshot_bench snapshot_bench.cpp)
+target_link_libraries(snapshot_bench PRIVATE holdfast)
