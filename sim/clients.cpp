@@ -49,7 +49,8 @@ void Clients::timed(Process& process, const Call& call, Answer answer) {
 }
 
 void Clients::call(Process& process, Call call, Answer answer, bool audit) {
-  if (call.key.empty()) return timed(process, call, std::move(answer));
+  if (!answer) answer = [](const std::optional<Outcome>& /*outcome*/) {};
+  if (call.op > Op::kSettle) return timed(process, call, std::move(answer));
   const size_t record = history_.begin(process.member(), call, history_time(cluster_.now()));
   history_.records[record].request.audit = audit;
   const std::string key = call.key;
@@ -63,7 +64,7 @@ void Clients::call(Process& process, Call call, Answer answer, bool audit) {
         settle_later(process, key, settled != 0 ? settled : outcome->ticket);
       }
     }
-    if (answer) answer(std::move(outcome));
+    answer(std::move(outcome));
   });
 }
 

@@ -18,7 +18,7 @@ class Clients {
   void act(Process& process);
   // A recorded call. A write that ends unknown is settled later, by the same process.
   void call(Process& process, Call call, Answer answer = nullptr, bool audit = false);
-  // Runs the job until the answer comes. Calls that name no key are not recorded.
+  // Runs the job until the answer comes. Only reads and writes of keys are recorded.
   Outcome call_and_wait(Process& process, Call call, bool audit = false);
   // Pages through every range, and records the scan if it meets no error.
   void scan(Process& process);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sim/describe.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -43,6 +44,20 @@ void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& afte
   if (must_carry_on && aftermath.council_is_lost()) {
     throw Violation("promise 5", "the council is seated worse than at launch, and has died");
   }
+}
+
+void check_lookup(Cluster& cluster, Clients& clients, Dice& dice) {
+  const Layout& layout = cluster.layout();
+  const std::string key = std::to_string(dice.next());
+  Process& asker = *cluster.find(cluster.view().member({dice.below(layout.size())}));
+  const Outcome outcome = clients.call_and_wait(asker, {.op = Op::kLocate, .key = key});
+  const Ranks found = decode_value<Location>(outcome.value).value_or(Location{}).closest;
+  Ranks closest;
+  layout.walk(layout.id_of(layout.range_of(key)), [&](Rank rank) {
+    closest.push_back(rank);
+    return closest.size() < std::max<size_t>(found.size(), layout.copies());
+  });
+  if (found != closest) throw Violation("lookup", "it missed a close rank");
 }
 
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice) {

@@ -10,6 +10,9 @@ namespace holdfast::sim {
 void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath,
                            const std::vector<Member>& first_council, Dice& dice);
 
+// A lookup finds the ranks that really are closest, whatever the buckets have been through.
+void check_lookup(Cluster& cluster, Clients& clients, Dice& dice);
+
 // All ranks call close, while one of them may pause or die. None may return before the rest call.
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice);
 

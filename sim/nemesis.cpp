@@ -51,6 +51,9 @@ void Nemesis::repeat(Span mean_gap, const std::function<void()>& action) {
 
 void Nemesis::call_on(Process& process) {
   if (stopped_ || !process.live() || clients_.in_flight() >= kMostCallsInFlight) return;
+  if (dice_.chance(plan_.scan_chance)) {
+    clients_.call(process, {.op = Op::kLocate, .key = std::to_string(dice_.next())});
+  }
   dice_.chance(plan_.scan_chance) ? clients_.scan(process) : clients_.act(process);
 }
 

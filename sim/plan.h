@@ -37,7 +37,7 @@ struct Plan {
   Job job;
   harness::WorkloadOptions workload;
   double calls_per_second = 0;
-  double scan_chance = 0;
+  double scan_chance = 0;  // And that of a lookup.
   bool short_of_memory = false;
 
   Span storm{};  // How long faults go on.

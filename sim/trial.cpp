@@ -109,6 +109,7 @@ class Trial final : Observer {
     check_copies_agree(cluster_);
     if (!plan_.short_of_memory)
       check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));
+    check_lookup(cluster_, clients_, dice_);
     if (plan_.closes) close_job(cluster_, injector_, clients_, dice_);
   }
 
