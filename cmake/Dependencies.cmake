@@ -1,6 +1,6 @@
 # Third-party libraries, as the one target holdfast_dependencies. They are linked statically where
 # an archive is installed, so that what we build runs on compute nodes that lack them.
-# Abseil is the exception: Debian's archives of it cannot go into a shared library.
+# Debian has no usable archive of Abseil or fmt, so Install.cmake copies those along.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
@@ -13,8 +13,7 @@ find_path(HOLDFAST_SODIUM_INCLUDE sodium.h REQUIRED)
 add_library(holdfast_dependencies INTERFACE)
 target_include_directories(holdfast_dependencies SYSTEM INTERFACE
   ${HOLDFAST_XXHASH_INCLUDE} ${HOLDFAST_SODIUM_INCLUDE})
-# fmt comes without an archive, so it is used as headers.
 target_link_libraries(holdfast_dependencies INTERFACE
   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
-  absl::function_ref absl::strings fmt::fmt-header-only nlohmann_json::nlohmann_json
+  absl::function_ref absl::strings fmt::fmt nlohmann_json::nlohmann_json
   Threads::Threads ${HOLDFAST_XXHASH} ${HOLDFAST_SODIUM})

@@ -1,7 +1,7 @@
 # What `cmake --install` puts in place, and the .deb that CPack makes of it.
 include(CMakePackageConfigHelpers)
 
-# Abseil's libraries go into a folder of our own. An RPATH, unlike a RUNPATH, also finds what they
+# Shared dependencies go into a folder of our own. An RPATH, unlike a RUNPATH, also finds what they
 # need of each other.
 file(RELATIVE_PATH bin_to_private
   ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/holdfast)
@@ -13,7 +13,7 @@ target_link_options(holdfast_cli PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS holdfast EXPORT Holdfast RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS holdfast_cli RUNTIME_DEPENDENCY_SET needed)
 install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfast
-  PRE_INCLUDE_REGEXES libabsl libxxhash libsodium PRE_EXCLUDE_REGEXES .)
+  PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium PRE_EXCLUDE_REGEXES .)
 install(DIRECTORY include/holdfast TYPE INCLUDE)
 install(FILES LICENSE TYPE DOC)
 

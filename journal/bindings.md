@@ -15,7 +15,7 @@ allocates nothing. The price is that they name the limit but not the offending k
 
 ## What a binding costs
 
-`python3 bench/languages/compare.py` times the same calls from each language. The figures are in
+`python3 bench/languages/costs.py` times the same calls from each language. The figures are in
 [docs/api.md](../docs/api.md#what-a-language-costs).
 
 - Python's methods are written in Python, over one native `run`, so that they can be typed and
@@ -61,6 +61,8 @@ a second. Cutting them into short calls from Python would have turned a pushed w
   The first rule for "from `srun`" forgot that `srun` can set PMI's variables too; a test caught that.
 - **Static Abseil.** Debian's archives are not position-independent, so they cannot go into a shared library.
   The few that are needed are copied beside it instead.
+- **fmt as headers**, to save one more shared library, added 3 to 4 s to each of the two files timed, and 93
+  files include it. It is now copied along like Abseil.
 
 ## Building a wheel
 

@@ -8,6 +8,8 @@ list(REMOVE_DUPLICATES suites)
 # The other suites start real threads and processes, so `ctest -j` leaves them room.
 set(deterministic_suites kademlia membership peer replication sim storage wire)
 set(real_properties PROCESSORS 4 LABELS real)
+add_custom_target(real_tests)
+add_dependencies(real_tests ring_c ring_cpp tidewater)
 
 foreach(suite IN LISTS suites)
   file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
@@ -19,6 +21,8 @@ foreach(suite IN LISTS suites)
   set(properties ${real_properties})
   if(suite IN_LIST deterministic_suites)
     set(properties LABELS deterministic)
+  else()
+    add_dependencies(real_tests ${suite}_test)
   endif()
   gtest_discover_tests(${suite}_test TEST_PREFIX ${suite}. DISCOVERY_MODE PRE_TEST
     DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})

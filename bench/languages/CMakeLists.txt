@@ -1,4 +1,4 @@
-# What compare.py times.
+# What costs.py times.
 add_executable(calls_c calls.c)
 add_executable(calls_cpp calls.cpp)
 target_link_libraries(calls_c PRIVATE holdfast)

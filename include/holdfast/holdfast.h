@@ -24,7 +24,7 @@ extern "C" {
 #define HOLDFAST_MAX_KEY_SIZE 1024
 #define HOLDFAST_MAX_VALUE_SIZE (64 << 20)
 #define HOLDFAST_MAX_BATCH (1 << 17)     /* Calls in one batch, task or submit. */
-#define HOLDFAST_MAX_IN_FLIGHT (1 << 20) /* Uncollected calls in one queue. */
+#define HOLDFAST_MAX_IN_FLIGHT (1 << 17) /* Uncollected calls in one queue. */
 #define HOLDFAST_FOREVER HUGE_VAL        /* A timeout that never ends. */
 
 /* ---- Results ---- */

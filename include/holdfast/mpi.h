@@ -1,5 +1,6 @@
 /* Opening a store from an MPI communicator, in C and C++. It is all in this header, so the library
- * links no MPI and works with any. MPI is used only during open, as it may not outlive a failure. */
+ * links no MPI and works with any. MPI is used only during open, as it may not outlive a failure.
+ */
 #ifndef HOLDFAST_MPI_H
 #define HOLDFAST_MPI_H
 

@@ -66,7 +66,7 @@ void Queue::submit(const Session::Work& work, std::span<const holdfast_call> cal
   }
   if (uncollected_ + calls.size() > HOLDFAST_MAX_IN_FLIGHT) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
-                  "more than 1048576 calls would be in flight; collect some, or start fewer");
+                  "more than 131072 calls would be in flight; collect some, or start fewer");
   }
   const auto group = std::make_shared<Group>();
   group->work.emplace(work);

@@ -40,7 +40,8 @@ class Install(PageTest):
 
     @unittest.skipUnless(os.environ.get("HOLDFAST_TEST_FROM_GIT"), "it compiles everything again")
     def test_pip_builds_from_a_git_url(self):
-        venv, env = self.scratch / "venv", {"PYTHONPATH": ""}
+        # It compiles sooner without optimization.
+        venv, env = self.scratch / "venv", {"PYTHONPATH": "", "CMAKE_BUILD_TYPE": "None"}
         shell(sys.executable, "-m", "venv", venv)
         url = f"git+file://{SOURCE}"
         shell(venv / "bin/pip", "install", "--no-index", url, env=env, timeout=1500)
