@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kFarewellWait = milliseconds(250);
 constexpr uint32_t kMaxNeighboursTried = 6;
-constexpr uint32_t kMaxSilentTold = 16;
+constexpr uint32_t kMaxSuspendedTold = 16;
 constexpr size_t kMaxKnowing = 64;
 constexpr size_t kMaxPending = 1024;
 
@@ -52,7 +52,7 @@ void Closer::advance(Walk& walk, bool forward) {
     const Member next = view.member(forward ? view.ring().after(self, walk.steps)
                                             : view.ring().before(self, walk.steps));
     // A paused rank finds this in its socket when it wakes, however long the others are gone.
-    if (view.is_up(next) || (!view.is_dead(next) && walk.steps <= kMaxSilentTold)) {
+    if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) {
       context_.send(next, Farewell{});
     }
     if (!view.is_up(next)) continue;

@@ -28,14 +28,16 @@ void Comebacks::on_view() {
     ++strikes_;
     strikes_lapse_ = ask_at_ + kStrikeMemory;
   }
-  if (ask_at_ != kNever && ask_at_ > now && is_needed()) {
+  if (ask_at_ != kNever && ask_at_ > now && must_hurry()) {
     context_.count("hold_off_waived");
     ask_at_ = now;
   }
 }
 
-bool Comebacks::is_needed() const {
+bool Comebacks::must_hurry() const {
   const View& view = *context_.view;
+  // Nothing waits for a rank that is taken for dead: not repair, and not close.
+  if (view.is_dead(context_.self)) return true;
   // A range keeps a suspended holder on its list only if it cannot serve without it.
   return !view.ranges_of(context_.self).empty();
 }

@@ -16,7 +16,7 @@ class Comebacks {
   Time tick();
 
  private:
-  [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool must_hurry() const;
 
   Context& context_;
   Petitions& petitions_;

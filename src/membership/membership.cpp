@@ -40,7 +40,7 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
-    if (!news.down.empty()) patience_.on_suspensions();
+    patience_.on_view(news);
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
       inquiries_.on_view();
@@ -221,6 +221,7 @@ void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;
   roles.heartbeats_.on_heard(from);
   roles.inquiries_.on_heard(from);
+  roles.roll_call_.on_heard();
   if (epoch > roles.context_.view->epoch()) {
     roles.spread_.want(from, epoch);
     roles.changed_ = true;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "membership/context.h"
+#include "membership/false_alarms.h"
 #include "membership/timing.h"
 
 namespace holdfast::core {
 
 // Lengthens the detector's timeouts while silence is more likely to mean overload than failure:
-// when this rank's own timers have lately run late, or very many nodes have just been suspended.
+// when this rank's own timers have lately run late, very many nodes have just been suspended,
+// or suspensions around the job keep proving needless.
 class Patience {
  public:
   explicit Patience(const Context& context) : context_(context) {}
@@ -24,18 +26,25 @@ class Patience {
     return absent;
   }
 
-  void on_suspensions() {
-    if (context_.view->mass_suspicion()) wary_until_ = context_.now + kWaryFor;
+  void on_view(const ViewNews& news) {
+    false_alarms_.on_view(news);
+    if (!news.down.empty() && context_.view->mass_suspicion())
+      wary_until_ = context_.now + kWaryFor;
   }
 
   [[nodiscard]] Duration stretch(Duration timeout) const {
-    return (context_.now < wary_until_ ? 3 * timeout : timeout) + strain();
+    const Duration wariness = context_.now < wary_until_ ? 2 * timeout : Duration::zero();
+    const auto repeats = static_cast<int64_t>(std::max<size_t>(false_alarms_.recent(), 1) - 1);
+    return timeout +
+           std::max({strain(), wariness, std::min(repeats * kPerFalseAlarm, kMostLearned)});
   }
 
  private:
   static constexpr Duration kOrdinaryLateness = milliseconds(15);
   static constexpr Duration kMostLateness = milliseconds(400);
   static constexpr Duration kStrainHalfLife = seconds(1);
+  static constexpr Duration kPerFalseAlarm = milliseconds(100);
+  static constexpr Duration kMostLearned = milliseconds(450);
   static constexpr Duration kWaryFor = seconds(5);
 
   [[nodiscard]] Duration strain() const {
@@ -45,6 +54,7 @@ class Patience {
   }
 
   const Context& context_;
+  FalseAlarms false_alarms_{context_};
   Duration strain_{};
   Time strained_at_;
   Time wary_until_ = Time::min();

@@ -116,6 +116,7 @@ void Proposer::on_promise(Member from, Promise&& promise) {
     context_.count("accepted_change_adopted");
   } else if (std::optional<Change> change = draft_()) {
     change_ = std::move(*change);
+    change_.author = context_.self;
   } else {
     return stop();
   }

@@ -49,7 +49,8 @@ void Recoveries::begin(std::optional<CallId> id, Change change, std::vector<Rank
   for (const Rank rank : attempt_->dead) to_probe_.push_back(view.member(rank));
   // If the list is too long to probe whole, the ranks that are up come first. Any other that
   // lives would have asked to come back.
-  std::ranges::stable_partition(to_probe_, [&](Member who) { return view.is_up(who); });
+  std::stable_partition(to_probe_.begin(), to_probe_.end(),
+                        [&](Member who) { return view.is_up(who); });
 }
 
 void Recoveries::on_probe_answer(Member from, Time sent) {

@@ -13,13 +13,15 @@ constexpr uint32_t kRoundsUntilGone = kExpectedBack / kRound;
 }  // namespace
 
 void RollCall::start() {
-  if (!entries_.empty() || context_.layout().size() > context_.settings.link_budget) return;
-  entries_.resize(context_.layout().size());
+  if (due_ != kNever) return;
+  const uint32_t size = context_.layout().size();
+  if (size <= context_.settings.link_budget) entries_.resize(size);
   due_ = context_.now + kFirstRoundAfter;
 }
 
 void RollCall::stop() {
   entries_.clear();
+  lonely_rounds_ = 0;
   due_ = kNever;
 }
 
@@ -46,6 +48,7 @@ bool RollCall::council_is_missing(uint32_t rounds) const {
 }
 
 bool RollCall::nobody_left_to_serve() const {
+  if (lonely_rounds_ > kRoundsUntilGone) return true;
   if (entries_.empty() || !council_is_missing(kRoundsUntilGone)) return false;
   for (Rank rank; rank.value < entries_.size(); rank = rank.next()) {
     const Member who = context_.view->member(rank);
@@ -64,13 +67,16 @@ void RollCall::ask(Member who) {
 Time RollCall::tick() {
   if (context_.now < due_) return due_;
   const View& view = *context_.view;
+  ++lonely_rounds_;
+  due_ = context_.now + kRound;
+  if (entries_.empty()) return due_;
   if (council_is_missing(1)) {
     context_.count("roll_called");
     for (Rank rank; rank.value < entries_.size(); rank = rank.next()) ask(view.member(rank));
   } else {
     for (const Member seat : view.council()) ask(seat);
   }
-  return due_ = context_.now + kRound;
+  return due_;
 }
 
 }  // namespace holdfast::core

@@ -9,13 +9,15 @@ namespace holdfast::core {
 // Lets a job close when its council is gone, as after the loss of one of two domains. A rank that
 // waits in close checks on the seats now and then. If most are missing it asks every rank, and may
 // leave once each has finished, died or long been silent. That takes a link to every rank, so a
-// job larger than the link budget waits for `holdfast recover` instead.
+// job larger than the link budget waits for `holdfast recover` instead. In a job of any size,
+// a rank may leave once it has long heard from nobody: the job has ended without it.
 class RollCall {
  public:
   explicit RollCall(Context& context) : context_(context) {}
 
   void start();
   void stop();
+  void on_heard() { lonely_rounds_ = 0; }
   void on_answer(Member from, bool finished);
   void on_refused(Member peer);
   Time tick();
@@ -34,7 +36,8 @@ class RollCall {
   void ask(Member who);
 
   Context& context_;
-  std::vector<Entry> entries_;  // By rank; empty unless started.
+  std::vector<Entry> entries_;  // By rank; empty unless started in a job that is small enough.
+  uint32_t lonely_rounds_ = 0;
   Time due_ = kNever;
 };
 

@@ -17,13 +17,10 @@ constexpr size_t kMaxInformed = 1024;
 }  // namespace
 
 void Spread::decide(const Change& change) {
-  const Outage before = outage_of(*context_.view);
   const Epoch epoch = context_.view->epoch().next();
   context_.count("view_decided");
   owed_ = Decided{epoch, change, 0};
   advance({&change, 1});
-  const std::string line = describe_change(change, before, *context_.view);
-  if (!line.empty()) context_.host.log(line);
 }
 
 void Spread::on_decided(Member from, Decided&& decided) {
@@ -79,7 +76,11 @@ void Spread::advance(std::span<const Change> changes) {
     for (const Join& join : change.joins) note(join.replaces.rank);
     for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
     reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
+    const bool own = change.author == context_.self;
+    const Outage outage = own ? outage_of(*context_.view) : Outage{};
     context_.view = View::advance(std::move(context_.view), change);
+    const std::string line = own ? describe_change(change, outage, *context_.view) : "";
+    if (!line.empty()) context_.host.log(line);
   }
   publish(before, reset);
 }

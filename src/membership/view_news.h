@@ -6,7 +6,7 @@
 
 namespace holdfast::core {
 
-// How a new view differs from the one before it.
+// How a new view differs from the one before it. The lists are sorted.
 struct ViewNews {
   std::vector<Rank> down;  // Newly suspended, or replaced by a restart.
   std::vector<Rank> up;    // Newly resumed or restarted.

@@ -89,8 +89,10 @@ struct Change {
   std::vector<Recovery> recoveries;  // Each also lowers the floor to what the survivors span.
   std::vector<Member> council;       // The next view's council; empty keeps it.
   bool closing = false;
+  Member author;  // Drafted it, and so is the one to log it, whoever gets it decided.
   bool operator==(const Change&) const = default;
-  HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing)
+  HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
+                  author)
 };
 
 // A whole view, for a process that has no earlier one to advance.

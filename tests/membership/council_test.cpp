@@ -57,6 +57,7 @@ TEST_F(Decisions, RivalProposersAgreeUnderLossAndReordering) {
   EXPECT_GT(job.count("ballot_outbid"), 0U);
   EXPECT_GT(job.count("accepted_change_adopted"), 0U);
   EXPECT_GT(job.view().epoch().value, 20U);
+  EXPECT_EQ(std::set(job.log.begin(), job.log.end()).size(), job.log.size());
 }
 
 TEST_F(Decisions, AreReachedHoweverSlowTheVotes) {

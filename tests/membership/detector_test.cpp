@@ -192,6 +192,33 @@ TEST_F(Detector, AFlappingRankStaysOutLongerEachTime) {
   EXPECT_TRUE(std::ranges::is_sorted(waits));
 }
 
+TEST_F(Detector, LearnsPatienceFromFalseAlarmsAndUnlearnsIt) {
+  for (uint32_t turn = 0; turn < 16; ++turn) {
+    const Rank victim{turn * 10 % 32};
+    job.fate = [=](const Letter& letter) {
+      return letter.from.rank == victim ? Fate::kHold : Fate::kDeliver;
+    };
+    job.run(620ms);  // Two lost packets in a row, for TCP.
+    job.fate = nullptr;
+    job.release_held();
+    job.run(400ms);
+  }
+  EXPECT_LE(job.ever_suspended.size(), 4U);
+  job.run(31s);
+  job.set({{1}}, State::kSilent);
+  EXPECT_LT(settle({{1}}), 350ms);
+}
+
+TEST_F(Detector, OneDomainThatPausesBrieflyTeachesNoPatience) {
+  job.set(job.domain_of({0}), State::kPaused);
+  job.run(1s);
+  job.set(job.domain_of({0}), State::kRunning);
+  settle({});
+  job.run(8s);
+  job.set({{20}}, State::kSilent);
+  EXPECT_LT(settle({{20}}), 350ms);
+}
+
 TEST_F(Detector, ASilentRankThatThenDiesIsKnownDead) {
   job.set({{11}}, State::kPaused);
   settle({{11}});

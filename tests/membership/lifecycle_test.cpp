@@ -81,6 +81,16 @@ TEST(Close, EndsForARankThatWakesAfterTheOthersHaveGone) {
   EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
 }
 
+TEST(Close, EndsForARankThatWasCutOffWhileTheOthersLeft) {
+  Troupe job(16, 2, 4, 8);
+  job.run(1s);
+  job.fate = [](const Letter& letter) {
+    return letter.to.rank == Rank{30} || letter.from.rank == Rank{30} ? Fate::kDrop
+                                                                      : Fate::kDeliver;
+  };
+  EXPECT_LT(time_to_succeed(job, close_running(job)), 34s);
+}
+
 TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
   for (const uint32_t ranks : {2U, 3U, 8U}) {
     Troupe job(ranks, 1, 0);
