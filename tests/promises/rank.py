@@ -10,7 +10,8 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Sized
+from functools import partial
 from pathlib import Path
 
 import holdfast
@@ -104,14 +105,19 @@ class Rank:
         self.client.record([{"op": op}], lambda: run(lambda: store.put_many(pairs)))
         self.client.record([{"op": op}], lambda: run(lambda: store.get_many(names)))
 
-    def fill_queue(self, batches: int, size: int) -> None:
+    def fill_queues(self, count: int, size: int) -> None:
         """Keeps very many gets in flight. Only the time of each step counts."""
-        queue = self.client.store.queue()
+        queues = [self.client.store.queue() for _ in range(count)]
         calls = [holdfast.Call.get(f"flood/{index}") for index in range(size)]
-        for _ in range(batches):
-            self.client.record([{"op": "submit"}], lambda: [len(queue.submit(calls))])
-        while self.client.record([{"op": "collect"}], lambda: [len(queue.collect())])[0]["number"]:
-            pass
+
+        def timed(op: str, step: Callable[[], Sized]) -> int:
+            return int(self.client.record([{"op": op}], lambda: [len(step())])[0]["number"])
+
+        for queue in queues:
+            timed("submit", partial(queue.submit, calls))
+        for queue in queues:
+            while timed("collect", queue.collect):
+                pass
 
     def erase_prefix(self, prefix: str) -> None:
         store = self.client.store

@@ -88,12 +88,12 @@ def floods(trial: Trial) -> None:
 
 @scenario
 def full_queue(trial: Trial) -> None:
-    """A rank has the most calls in flight that the header allows, and others to make besides."""
+    """A rank fills eight queues to the limit, and has other calls to make besides."""
     job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
     trial.load(steps_a_second=300)
-    job.ask([4], "fill_queue", batches=8, size=1 << 17)
+    job.ask([4], "fill_queues", count=8, size=1 << 17)
     job.pause([0, 1, 2, 3])
-    job.ask([4], "fill_queue", batches=8, size=1 << 17)
+    job.ask([4], "fill_queues", count=8, size=1 << 17)
     job.resume([0, 1, 2, 3])
     trial.demand_recovery()
     trial.end()
