@@ -50,12 +50,15 @@ class Bench:
             command = [f"{self.programs}/bench_tcp"]
         else:
             command = [f"{self.programs}/holdfast", "bench"]
-            command += ["--copies", "3"] if system == "hf3" else []
+            command += [] if system == "hf" else ["--copies", "3"]
         command += [*CASES[case].split(), "--json", f"--ranks={self.clients}"]
         command += [f"--seconds={self.seconds}", f"--warm-up={self.seconds / 4}"]
         command += [{"b": "--batches", "s": "--split"}[flag] for flag in setup.rpartition("/")[2]]
         limit = 60 + 2 * self.seconds
-        finished = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=limit)
+        settings = os.environ | {"HOLDFAST_READS": "leased" if system == "lease" else "confirmed"}
+        finished = subprocess.run(
+            command, stdout=subprocess.PIPE, text=True, timeout=limit, env=settings
+        )
         if finished.returncode != 0:
             sys.exit(f"{case} failed on {system}: {finished.stdout}")
         load = json.loads(finished.stdout)["load"]
@@ -80,7 +83,7 @@ class Bench:
         for case in cases:
             shape, _, variant = best[case, PEER].partition("/")
             yield from list(self.run_peer(shape, [(case, variant)]))
-            for system in ("hf3", "hf"):
+            for system in ["hf3", "hf"] + (["lease"] if case.startswith("small") else []):
                 yield self.run(case, system, best.get((case, "hf3"), ""))
             if case.startswith("get"):
                 yield self.run(case, "tcp", "")
@@ -106,7 +109,10 @@ def level_the_network() -> None:
 def parse_arguments() -> argparse.Namespace:
     cores = len(os.sched_getaffinity(0))
     root = Path(__file__).resolve().parent.parent
-    shapes = sorted({max(cores * eighths // 8, 1) for eighths in (1, 2, 3, 4, 6, 8)})
+    sizes = ((4, 1), (8, 1), (16, 1), (32, 1), (2, 8), (4, 4), (8, 2))  # For 32 cores.
+    shapes = dict.fromkeys(
+        f"{max(shards * cores // 32, 1)}x{min(threads, cores)}" for shards, threads in sizes
+    )
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--build", type=Path, default=root / "build", help="Holdfast's build folder")
@@ -119,7 +125,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--shapes",
         nargs="+",
-        default=[f"{shards}x1" for shards in shapes] + [f"{shapes[0]}x4"],
+        default=list(shapes),
         help="Valkey's SHARDSxTHREADS to sweep",
     )
     return parser.parse_args()

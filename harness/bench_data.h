@@ -15,8 +15,9 @@ struct Stamp {
   bool operator==(const Stamp&) const = default;
 };
 
-// Values of one size: incompressible bytes with the stamp at the head of every page, so that a
-// value pieced together from two puts is noticed.
+// Values of one size. Every page starts with the stamp and its own place, so a value pieced
+// together wrongly is noticed. The rest repeats one random page, so a check reads little but the
+// value.
 class ValuePattern {
  public:
   explicit ValuePattern(size_t size);  // At least sizeof(Stamp).
@@ -25,10 +26,11 @@ class ValuePattern {
   void fill(std::string& value, Stamp stamp) const;
   // Compares every byte. Returns nothing unless fill() could have made `value`.
   [[nodiscard]] std::optional<Stamp> check(std::string_view value) const;
-  [[nodiscard]] size_t size() const { return bytes_.size(); }
+  [[nodiscard]] size_t size() const { return size_; }
 
  private:
-  std::string bytes_;
+  size_t size_;
+  std::string page_;
 };
 
 inline constexpr size_t kKeyBytes = 16;

@@ -96,7 +96,7 @@ TEST(Client, OpenLoopChargesAStallToEveryCallThatWasDue) {
   EXPECT_GT(tally.latency.quantile_us(0.5), 10'000);
 }
 
-TEST(ValuePattern, RefusesAValueMadeOfTwoPuts) {
+TEST(ValuePattern, RefusesAValueThatIsPiecedTogether) {
   const ValuePattern pattern(10'000);
   std::string first;
   std::string second;
@@ -105,6 +105,7 @@ TEST(ValuePattern, RefusesAValueMadeOfTwoPuts) {
   EXPECT_EQ(pattern.check(second), (Stamp{1, 2, 4}));
   EXPECT_FALSE(pattern.check(first.substr(0, 5000) + second.substr(5000)));
   EXPECT_FALSE(pattern.check(first.substr(0, 5000)));
+  EXPECT_FALSE(pattern.check(first.replace(4096, 4096, first.substr(0, 4096))));
 }
 
 TEST(Histogram, QuantilesAreAtMostTwoPercentHigh) {
