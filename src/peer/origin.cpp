@@ -7,7 +7,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr size_t kMaxPending = size_t{1} << 20;
+// More than this could not be done within one deadline, and expiring it would hold up the rank.
+constexpr size_t kMaxPending = size_t{1} << 17;
+constexpr size_t kMaxPendingBytes = size_t{2} << 30;
 // A failure ends in a view, which wakes the calls that it concerns. So the timer is only for what
 // no view reports, and it is longer than a silent failure takes to detect.
 constexpr Duration kPatience = milliseconds(400);
@@ -38,7 +40,10 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (pending_.size() >= kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  if (pending_.size() >= kMaxPending || pending_bytes_ + call.value.size() > kMaxPendingBytes) {
+    return context_.host.complete(id, {Status::kUnavailable});
+  }
+  pending_bytes_ += call.value.size();
   if (is_user_call(op)) ++(is_write(op) ? context_.stats.writes : context_.stats.reads);
 
   call.timeout = std::clamp(call.timeout, {}, kLongestTimeout);
@@ -64,6 +69,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   const View& view = *context_.view;
   const Call& call = pending.call;
   pending.retry_at = kNever;
+  pending.streaming = false;
   if (goes_to_rank(call.op)) {
     pending.target = Rank{call.target};
   } else {
@@ -118,6 +124,7 @@ void Origin::on(Reply&& reply) {
     // The reply's epoch fetches the view that this rank lacks.
     retry_by(pending, context_.now + kPatienceAfterSetback);
   } else if (reply.verdict == Verdict::kStreaming) {
+    pending.streaming = true;
     pending.retry_at = kNever;
     retry_by(pending, context_.now + context_.settings.call_deadline);
   } else if (pending.call.op == Op::kWait && reply.outcome.status == Status::kTimeout) {
@@ -147,8 +154,8 @@ void Origin::on_view(const ViewNews& news) {
     if (pending.queued) continue;
     const bool moved = !goes_to_rank(pending.call.op) &&
                        view.range(pending.range).generation != pending.generation;
-    const bool has_unseen_hops =
-        pending.first_hop != pending.target && (router_.hops() > 2 || pending.detours > 0);
+    const bool has_unseen_hops = pending.streaming || (pending.first_hop != pending.target &&
+                                                       (router_.hops() > 2 || pending.detours > 0));
     if (moved || (has_unseen_hops && !news.down.empty()) ||
         std::ranges::count(news.down, pending.first_hop) > 0) {
       pending.detours = 0;
@@ -209,6 +216,7 @@ void Origin::expire(uint64_t number, Pending& pending) {
     return finish(number, {not_yet ? Status::kTimeout : failure});
   }
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
+  pending_bytes_ -= pending.call.value.size();
   pending.call = {Op::kSettle};
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;
@@ -226,6 +234,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   } else if (outcome.status != Status::kUnknown) {
     tickets_.resolve(number, outcome);
   }
+  pending_bytes_ -= found->second.call.value.size();
   pending_.erase(found);
   if (!takes_window(op)) return;
   windows_[queue].leave(number);

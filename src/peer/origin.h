@@ -43,6 +43,7 @@ class Origin {
     Generation generation;  // Of the last attempt, like the next two.
     Rank target;
     Rank first_hop;
+    bool streaming = false;  // Its answer is on the way, through ranks that are not known here.
     Time heard_not_yet = Time::min();  // For a wait.
   };
 
@@ -67,6 +68,7 @@ class Origin {
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;
   absl::flat_hash_map<Queue, Window> windows_;
+  size_t pending_bytes_ = 0;
   Time due_at_ = kNever;
   Time unsettled_until_ = Time::min();
 };

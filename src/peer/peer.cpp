@@ -60,7 +60,8 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next = std::min({router.tick(), relay_.tick(), origin_.tick(), ranges.flush()});
+      next =
+          std::min({router.tick(), relay_.tick(), origin_.tick(), ranges.flush(), replier.tick()});
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());

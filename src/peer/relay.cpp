@@ -69,6 +69,7 @@ void Relay::send_next(Group& group) {
 }
 
 void Relay::on(Reply&& reply) {
+  if (!reply.onward.empty()) replier_.spread(std::exchange(reply.onward, {}), reply.outcome);
   const auto found = reply.path.share == 0 ? groups_.end() : groups_.find(reply.path.share);
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
@@ -83,6 +84,7 @@ void Relay::on(Reply&& reply) {
     }
     if (is_merged && reply.verdict == Verdict::kStreaming) {
       group.overdue_at = context_.now + context_.settings.call_deadline;
+      group.next_hop = context_.self.rank;  // Any rank may be the one to bring the value.
       return;
     }
     group.sharers.clear();

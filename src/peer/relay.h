@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "peer/origin.h"
-#include "replication/services.h"
+#include "replication/replier.h"
 
 namespace holdfast::core {
 

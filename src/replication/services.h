@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <functional>
-#include <vector>
 
 #include "membership/membership.h"
+#include "replication/replier.h"
 
 namespace holdfast::core {
 
@@ -30,21 +30,6 @@ class Backoff {
   static constexpr Duration kFirst = std::chrono::seconds(2);
   static constexpr Duration kLongest = std::chrono::seconds(16);
   Duration wait_{};
-};
-
-// Sends answers back along the path that their requests took.
-class Replier {
- public:
-  explicit Replier(Context& context) : context_(context) {}
-
-  void answer(ReturnPath path, Outcome outcome);
-  void pass_back(Reply&& reply);
-
-  // Replies to this rank's own requests, for the peer to pick up.
-  std::vector<Reply> own;
-
- private:
-  Context& context_;
 };
 
 // What all the ranges of one rank share.

@@ -44,7 +44,8 @@ struct Reply {
   ReturnPath path;
   Verdict verdict = Verdict::kAnswered;
   Outcome outcome;
-  HOLDFAST_FIELDS(path, verdict, outcome)
+  std::vector<ReturnPath> onward;  // Others whom the receiver is to pass a large answer to.
+  HOLDFAST_FIELDS(path, verdict, outcome, onward)
 };
 
 }  // namespace holdfast::core

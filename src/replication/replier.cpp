@@ -1,0 +1,98 @@
+#include "replication/replier.h"
+
+#include <algorithm>
+
+namespace holdfast::core {
+namespace {
+
+// An answer this large may queue for longer than its origin waits before it asks again.
+constexpr size_t kAnnouncedBytes = size_t{1} << 20;
+// Demand for one value above this rate is more than a port should be asked to carry.
+constexpr size_t kBytesPerMicrosecond = 2000;
+constexpr int64_t kBranches = 3;
+constexpr size_t kMaxTransfers = 64;
+constexpr size_t kMaxWaiting = size_t{1} << 14;
+
+Duration sending_time(const Value& value) { return Duration(value.size() / kBytesPerMicrosecond); }
+
+}  // namespace
+
+void Replier::answer(ReturnPath path, Outcome outcome) {
+  if (!outcome.value.large() || (path.origin == context_.self && path.hops.empty())) {
+    return pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
+  }
+  // Hops never carry large values, but must learn that the read which they forwarded is over.
+  if (!path.hops.empty() || outcome.value.size() >= kAnnouncedBytes) {
+    pass_back({path, Verdict::kStreaming});
+  }
+  path.hops.clear();
+
+  const Time now = context_.now;
+  const Duration one_send = sending_time(outcome.value);
+  const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& other) {
+    return other.bytes == outcome.value.bytes().data() && other.version == outcome.version;
+  });
+  if (transfer == transfers_.end()) {
+    if (transfers_.size() < kMaxTransfers) {
+      transfers_.push_back({outcome.value.bytes().data(), outcome.version, now + one_send});
+    }
+  } else if (transfer->waiting.empty() && transfer->busy_until < now + kBranches * one_send) {
+    transfer->busy_until = std::max(transfer->busy_until, now) + one_send;
+  } else if (transfer->waiting.size() < kMaxWaiting) {
+    transfer->outcome = std::move(outcome);
+    transfer->waiting.push_back(std::move(path));
+    return;
+  }
+  pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
+}
+
+void Replier::spread(std::vector<ReturnPath> paths, const Outcome& outcome) {
+  // A rank that is not up may be gone, so nobody is made to depend on it.
+  std::erase_if(paths, [&](const ReturnPath& path) {
+    if (path.origin.rank.value >= context_.layout().size()) return true;
+    if (context_.view->is_up(path.origin) && path.origin != context_.self) return false;
+    pass_back({path, Verdict::kAnswered, outcome});
+    return true;
+  });
+  const auto count = std::ssize(paths);
+  for (int64_t branch = 0; branch < kBranches; ++branch) {
+    const auto first = paths.begin() + count * branch / kBranches;
+    const auto last = paths.begin() + count * (branch + 1) / kBranches;
+    if (first == last) continue;
+    if (last - first > 1) context_.count("block_sent_down_a_tree");
+    pass_back({*first, Verdict::kAnswered, outcome, {first + 1, last}});
+  }
+}
+
+Time Replier::tick() {
+  Time next = kNever;
+  for (Transfer& transfer : transfers_) {
+    if (transfer.waiting.empty()) continue;
+    if (context_.now < transfer.busy_until) {
+      next = std::min(next, transfer.busy_until);
+      continue;
+    }
+    const int64_t sends = std::min(kBranches, std::ssize(transfer.waiting));
+    transfer.busy_until = context_.now + sends * sending_time(transfer.outcome.value);
+    spread(std::exchange(transfer.waiting, {}), std::exchange(transfer.outcome, {}));
+  }
+  std::erase_if(transfers_, [&](const Transfer& transfer) {
+    return transfer.waiting.empty() && transfer.busy_until <= context_.now;
+  });
+  return next;
+}
+
+void Replier::pass_back(Reply&& reply) {
+  auto& hops = reply.path.hops;
+  if (!hops.empty()) {
+    const Rank hop = hops.back();
+    hops.pop_back();
+    if (hop.value < context_.layout().size()) context_.send(hop, std::move(reply));
+  } else if (const Member origin = reply.path.origin; origin == context_.self) {
+    own.push_back(std::move(reply));
+  } else {
+    context_.send(origin, std::move(reply));
+  }
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+// Sends answers back along the path that their requests took. Large values go directly, and one
+// that many ranks want at once goes down a tree of those ranks, so that no one port carries it all.
+class Replier {
+ public:
+  explicit Replier(Context& context) : context_(context) {}
+
+  void answer(ReturnPath path, Outcome outcome);
+  void pass_back(Reply&& reply);
+  // Gets a large answer to all of `paths`, sending it only a few times from here.
+  void spread(std::vector<ReturnPath> paths, const Outcome& outcome);
+  Time tick();
+
+  // Replies to this rank's own requests, for the peer to pick up.
+  std::vector<Reply> own;
+
+ private:
+  // A large value that was sent a moment ago.
+  struct Transfer {
+    const char* bytes;
+    Version version;
+    Time busy_until;  // An estimate.
+    Outcome outcome;  // Kept only while anyone waits.
+    std::vector<ReturnPath> waiting;
+  };
+
+  Context& context_;
+  std::vector<Transfer> transfers_;
+};
+
+}  // namespace holdfast::core
