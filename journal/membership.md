@@ -56,7 +56,7 @@ about to be suspended. It now waits 130 ms.
 | Fault | Found by | Rule now |
 |---|---|---|
 | A rank that was two views behind fetched from a rank that was one behind, and its part of the spread waited 80 ms | The stall test | Fetch from whoever showed the newest view |
-| A restarted seat was refilled a second late, as the one probe came before the process listened. A second restart in that time found no majority | A scripted rolling restart | Probe again after 20 ms |
+| A restarted rank got its seat back only in a later view, so three quick restarts among five seats left no majority. Reseating sooner only narrowed the window | Rolling restarts, scripted and then real | The join itself passes the seat on |
 | A rank that was away while all its contacts restarted could address nobody | The simulator | Heartbeats carry an address, and the suspended get one a second |
 | A process decided the view that replaced it, and then fell silent with the only copy | The simulator | A replaced process still hands out its view |
 | Accusations expired after 400 ms, so a council with slower rounds could suspend nobody | Reading | The life doubles with each expiry |

@@ -44,7 +44,7 @@ void Steward::on_view(bool standings_changed) {
     unconfirmed_.clear();
   }
   closing_ = false;
-  if (standings_changed) calm_at_ = context_.now + kCalm;
+  if (standings_changed && context_.now >= calm_at_) calm_at_ = context_.now + kCalm;
   review_at_ = steward ? context_.now : kNever;
 }
 

@@ -78,6 +78,8 @@ std::vector<Member> View::apply_standings(const Change& change) {
                                         .address = join.address,
                                         .nonce = join.nonce,
                                         .since = epoch_};
+    // Votes are about one view only, so the new process can take the seat from the next one on.
+    std::ranges::replace(council_, join.replaces, member(join.replaces.rank));
   }
   if (!was_up.empty() || !change.joins.empty()) index_suspended();
 

@@ -134,6 +134,15 @@ TEST(Join, WorksForEveryRankOfASmallJob) {
   }
 }
 
+TEST(Join, KeepsUpWithSeatsThatRestartInQuickSuccession) {
+  Troupe job(5, 1, 0);
+  job.run(1s);
+  for (uint32_t turn = 0; turn < 15; ++turn) {
+    job.set({{turn % 5}}, State::kKilled);
+    ASSERT_EQ(job.restart({turn % 5}, {(turn + 1) % 5}), Status::kOk) << turn;
+  }
+}
+
 TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
   Troupe job(2, 1, 0);
   job.run(1s);
