@@ -41,9 +41,9 @@ ViewPtr Attendance::run() {
 std::optional<Progress> Attendance::await_end() {
   std::optional<Progress> end = await_parent({});
   while (!end) {
-    const std::optional<Progress> answer = register_once();
+    std::optional<Progress> answer = register_once();
     if (!answer) {
-      if (!parent_) return std::nullopt;
+      if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       opening_.obstacle = answer->reason;
     } else if (answer->stage != Progress::Stage::kTaken) {
@@ -62,13 +62,16 @@ std::optional<Progress> Attendance::await_end() {
 ChannelPtr Attendance::reach_rank_zero() {
   abandoned_ = true;
   for (auto address = meeting_.addresses.begin(); address != meeting_.addresses.end(); ++address) {
-    ChannelPtr channel = opening_.connect(secret(), Purpose::kStart, Member{}, *address);
+    ChannelPtr channel = opening_.dial(secret(), Purpose::kStart, Member{}, *address);
+    opening_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
+                  kAnswerTimeout);
     if (channel->is_open()) {
       std::rotate(meeting_.addresses.begin(), address, address + 1);
       abandoned_ = false;
       return channel;
     }
     if (!channel->refused()) abandoned_ = false;
+    if (heard_from_parent()) return nullptr;
   }
   std::vector<std::string> tried;
   std::ranges::transform(meeting_.addresses, std::back_inserter(tried), address_text);
@@ -110,8 +113,7 @@ bool Attendance::contest(const Progress& holder) {
 }
 
 bool Attendance::heard_from_parent() const {
-  return (parent_ && parent_->has_news()) ||
-         std::ranges::any_of(opening_.callers, &Channel::has_news);
+  return (parent_ && parent_->has_news()) || opening_.callers_have_news();
 }
 
 // Returns how the start ended, if the parent says so in time.

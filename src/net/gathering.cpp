@@ -40,10 +40,12 @@ ViewPtr Gathering::run(absl::FunctionRef<bool()> called_off) {
   Identity& identity = opening_.station.identity;
   identity.secret = meeting_.secret;
   identity.self = opening_.launch_self;
+  opening_.answer_callers = [this] { answer_callers(); };
   opening_.directory.write(meeting_);
   for (bool complete = false; !complete;) {
     opening_.obstacle = describe_missing();
-    complete = opening_.wait([&] { return answer_callers(); }, kReviewInterval);
+    complete = opening_.wait([&] { return arrived_ == config_.size || !meeting_.failure.empty(); },
+                             kReviewInterval);
     check_meeting_is_ours();
     if (called_off()) {
       opening_.directory.remove_meeting();
@@ -56,8 +58,7 @@ ViewPtr Gathering::run(absl::FunctionRef<bool()> called_off) {
   return launch();
 }
 
-// Returns whether there is nothing more to wait for.
-bool Gathering::answer_callers() {
+void Gathering::answer_callers() {
   std::erase_if(opening_.callers, [&](const ChannelPtr& caller) {
     const auto registration = caller->take<Registration>();
     if (!registration) return caller->has_news();
@@ -65,7 +66,6 @@ bool Gathering::answer_callers() {
     opening_.station.reactor.send_all();
     return true;
   });
-  return arrived_ == config_.size || !meeting_.failure.empty();
 }
 
 Progress Gathering::admit(const Registration& registration, const Channel& channel) {
@@ -158,6 +158,8 @@ void Gathering::settle_addresses() {
 
 ViewPtr Gathering::launch() {
   settle_addresses();
+  opening_.obstacle =
+      "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
   LaunchTree tree(opening_);
   const Progress progress = tree.prepare({encode_value(roster_)});
   if (progress.stage != Progress::Stage::kReady) {
@@ -175,11 +177,7 @@ ViewPtr Gathering::launch() {
 // Stays until each waiting rank has asked once more, so that all of them learn the reason.
 void Gathering::fail() {
   opening_.directory.write(meeting_);
-  const auto keep_answering = [&] {
-    answer_callers();
-    return false;
-  };
-  opening_.wait(keep_answering, 2 * opening_.poll_interval());
+  opening_.sleep(2 * opening_.poll_interval());
   throw StartError(meeting_.failure);
 }
 

@@ -8,6 +8,9 @@ namespace holdfast::core {
 class Gathering {
  public:
   explicit Gathering(Opening& opening);
+  Gathering(const Gathering&) = delete;
+  Gathering& operator=(const Gathering&) = delete;
+  ~Gathering() { opening_.answer_callers = nullptr; }
 
   [[nodiscard]] const Meeting& meeting() const { return meeting_; }
 
@@ -16,7 +19,7 @@ class Gathering {
   ViewPtr run(absl::FunctionRef<bool()> called_off);
 
  private:
-  bool answer_callers();
+  void answer_callers();
   Progress admit(const Registration& registration, const Channel& channel);
   [[nodiscard]] std::string disagreement(const Registration& theirs) const;
   [[nodiscard]] std::string describe_missing() const;

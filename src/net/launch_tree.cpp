@@ -57,9 +57,8 @@ std::string LaunchTree::attend(Child& child, const EncodedRoster& encoded, bool 
   const Rank rank = child.member.rank;
   const Address& address = view_->state(rank).address;
   if (!child.channel) {
-    Station& station = opening_.station;
-    child.channel = std::make_unique<Channel>(Connection::dial(
-        station.reactor, station.identity, Purpose::kStart, child.member, address));
+    child.channel =
+        opening_.dial(opening_.station.identity.secret, Purpose::kStart, child.member, address);
     child.channel->send(encoded);
   } else if (auto progress = child.channel->take<Progress>()) {
     child.ready = progress->stage == Progress::Stage::kReady;

@@ -73,7 +73,11 @@ Opening::Opening(const RankConfig& config, Station& station)
 Opening::~Opening() { station.listener->on_connection = nullptr; }
 
 bool Opening::wait(absl::FunctionRef<bool()> ready, Duration longest) {
-  return wait_interruptibly(station.reactor, ready, station.reactor.tick() + longest,
+  const auto answer_and_check = [&] {
+    if (answer_callers) answer_callers();
+    return ready();
+  };
+  return wait_interruptibly(station.reactor, answer_and_check, station.reactor.tick() + longest,
                             config.interrupted);
 }
 
@@ -88,14 +92,11 @@ std::string Opening::timeout_text() const {
 
 void Opening::time_out() const { throw StartError(timeout_text()); }
 
-ChannelPtr Opening::connect(const Secret& secret, Purpose purpose, Member to,
-                            const Address& address, Duration longest) {
+ChannelPtr Opening::dial(const Secret& secret, Purpose purpose, Member to, const Address& address) {
   station.reactor.tick();
   const Identity identity{secret, launch_self, station.identity.source};
-  auto channel =
-      std::make_unique<Channel>(Connection::dial(station.reactor, identity, purpose, to, address));
-  wait([&] { return channel->is_open() || channel->ended(); }, longest);
-  return channel;
+  return std::make_unique<Channel>(
+      Connection::dial(station.reactor, identity, purpose, to, address));
 }
 
 Opening::Presence Opening::probe(const Secret& secret, Member who, const Address& address) {
@@ -105,7 +106,8 @@ Opening::Presence Opening::probe(const Secret& secret, Member who, const Address
     const std::vector<Address> own = has_ip(source) ? std::vector{source} : host_addresses();
     if (std::ranges::count(own, address.ip, &Address::ip) > 0) return Presence::kGone;
   }
-  const ChannelPtr channel = connect(secret, Purpose::kProbe, who, address, kProbeTimeout);
+  const ChannelPtr channel = dial(secret, Purpose::kProbe, who, address);
+  wait([&] { return channel->is_open() || channel->ended(); }, kProbeTimeout);
   if (channel->is_open()) return Presence::kAlive;
   return channel->refused() ? Presence::kGone : Presence::kSilent;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <random>
 
 #include "net/channel.h"
@@ -37,6 +38,9 @@ class Opening {
   void sleep(Duration length) {
     wait([] { return false; }, length);
   }
+  [[nodiscard]] bool callers_have_news() const {
+    return std::ranges::any_of(callers, &Channel::has_news);
+  }
   // Between half of `length` and all of it, so that ranks do not act in step.
   Duration scatter(Duration length);
   [[nodiscard]] bool expired() const { return station.reactor.now() >= deadline_; }
@@ -44,9 +48,7 @@ class Opening {
   [[noreturn]] void time_out() const;
   [[nodiscard]] std::string timeout_text() const;
 
-  // Returns once the channel is open, has ended, or has taken too long.
-  ChannelPtr connect(const Secret& secret, Purpose purpose, Member to, const Address& address,
-                     Duration longest = kAnswerTimeout);
+  ChannelPtr dial(const Secret& secret, Purpose purpose, Member to, const Address& address);
 
   enum class Presence : uint8_t { kAlive, kSilent, kGone };
   // Whether another process that is `who` listens at `address`.
@@ -64,8 +66,9 @@ class Opening {
   const std::optional<Meeting> arranged;  // Given by the settings instead of a file.
   const Member launch_self{{config.rank}, {}};
   const uint64_t process = random_number() | 1;
-  std::vector<ChannelPtr> callers;  // Other ranks that have dialed this one to start the job.
-  std::string obstacle;             // What the start waits for now, and what to do about it.
+  std::vector<ChannelPtr> callers;       // Other ranks that have dialed this one to start the job.
+  std::function<void()> answer_callers;  // If set, runs throughout every wait.
+  std::string obstacle;                  // What the start waits for now, and what to do about it.
 
  private:
   Time deadline_;

@@ -159,8 +159,13 @@ void Startup::rest() {
     }
     opening_.time_out();
   }
-  opening_.wait([&] { return gateway_ || directory_is_free() != was_free; },
-                opening_.scatter(pause_));
+  const bool attending = attendance_ && !attendance_->abandoned();
+  opening_.wait(
+      [&] {
+        return gateway_ || directory_is_free() != was_free ||
+               (attending && opening_.callers_have_news());
+      },
+      opening_.scatter(pause_));
   pause_ = std::min(2 * pause_, opening_.poll_interval() / 4);
 }
 

@@ -23,8 +23,10 @@ bool shell(const std::string& command) { return std::system(command.c_str()) == 
 class TwoHosts : public testing::Test {
  protected:
   void SetUp() override {
-    std::jthread([&] { possible_ = unshare(CLONE_NEWNET) == 0 && shell("ip link set lo up"); });
-    if (!possible_) GTEST_SKIP() << "needs network namespaces, and so root and iproute2";
+    auto possible = std::async(std::launch::async, [] {
+      return unshare(CLONE_NEWNET) == 0 && shell("ip link set lo up");
+    });
+    if (!possible.get()) GTEST_SKIP() << "needs network namespaces, and so root and iproute2";
   }
 
   // Ranks 0 and 1 open on the first host, and ranks 2 and 3 on the second.
@@ -60,7 +62,6 @@ class TwoHosts : public testing::Test {
   Duration timeout = kLong;
 
  private:
-  bool possible_ = false;
   TestJob job_{4};
 };
 
