@@ -64,7 +64,7 @@ None was a wrong answer or a lost write. F1, F2, F3, F5 and F7 were first suspec
 | F4 | 12 | A guest whose rank died got a ticket for which `settle` said "ask again" for ever: 1.3 million times in 130 s | 3402e79 makes that answer final. The outcome is still unknowable, as the header now says, and the check excuses guests alone |
 | F5 | 4 | Batches of 2^20 calls, which the header allowed, took 3.2 and 4.7 s | Fixed in 3c85286, by a limit of 2^17 |
 | F6 | 19 | A live rank whose connections had been reset counted as dead. The job closed without telling it, and its `close` hung to its timeout | Fixed in ea90b0c and c65d8b0 |
-| F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | **Reduced**, by a limit of 2^17 in 88f6e5c and 15004ff. In the one run since, one call took 2.2 s; the machine was starved, so this may be F8 |
+| F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | **Reduced, but open.** 88f6e5c and 15004ff set a limit of 2^17. In both runs since, on a starved machine, one call still took 2.1 or 2.2 s |
 | F8 | 4 | At a load of 130 on 32 cores, ten batches of 30 MiB took 2.0 to 3.3 s, in 2 of 5 runs, and again in the run above. In 14 more bursts the time followed the wait for a processor; the worst took 2.75 s, with 0.57 s of CPU a rank | **Open.** The bound holds only for a rank that gets processor time. The check has no excuse for it, so it can fail on a starved machine |
 
 ## Can the checks fail?
