@@ -33,7 +33,7 @@ def ratio(figure: float, base: float) -> float:
 # Heading: how to get the figure from a report. Higher is always worse.
 FIGURES: dict[str, Callable[[Report], float]] = {
     "Violations": lambda r: sum(r["violations"].values()) + len(r["troubles"]),
-    "Stall ms": lambda r: r["stall_ms"],
+    "Stall ms": lambda r: r["fault_stall_ms"],
     "Small ms": lambda r: r["small_stall_ms"],
     "Calm ms": lambda r: r["calm_stall_ms"],
     "Errors": lambda r: r["healthy_errors"],

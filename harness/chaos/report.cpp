@@ -34,6 +34,7 @@ void Report::measure_load() {
     recent_requests += tick.requests_sent;
     if (index >= window) recent_requests -= timeline.ticks[index - window].requests_sent;
     if (begin + step > Time(calm_end)) {
+      struck.merge(tick);
       peak_requests_per_second =
           std::max(peak_requests_per_second, per_second(recent_requests, window));
     } else if (begin >= Time(1s)) {

@@ -21,6 +21,7 @@ struct Report {
 
   Tick whole;
   Tick calm;
+  Tick struck;  // From the first fault on.
   Tick repair;  // The ticks in which copies moved.
   double calm_requests_per_second = 0;
   double peak_requests_per_second = 0;  // In any one second from the first fault on.

@@ -14,6 +14,11 @@ std::string times(double figure, double base) {
   return base > 0 && figure > 0 ? fmt::format(" ({:.2f} times)", figure / base) : "";
 }
 
+std::string stall_line(const Tick& tick) {
+  return fmt::format("stall {}, or {} without blocks", to_text(tick.stall),
+                     to_text(tick.small_stall));
+}
+
 std::string p99_line(const Report& report) {
   std::string calm = to_text(p99(report.calm)) + " while calm";
   if (report.repair.repair_bytes == 0) return calm;
@@ -70,10 +75,9 @@ std::string to_text(const Report& report) {
                              : stopped_instead ? ", with no packets dropped"
                                                : ""));
   }
-  row("Stall", fmt::format("{}, or {} without blocks; while calm {} and {}",
-                           to_text(report.verdict.stall), to_text(report.whole.small_stall),
-                           to_text(report.calm.stall), to_text(report.calm.small_stall)));
+  row("Calm", stall_line(report.calm));
   if (!report.script.strikes.empty()) {
+    row("After faults", stall_line(report.struck));
     row("Requests",
         fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,
                     report.calm_requests_per_second,
@@ -112,7 +116,8 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["keys_to_audit"] = report.plan.audited_keys();
   json["unrecorded_writes"] = timeline.findings.unrecorded_writes;
   json["unrecorded_writes_audited"] = timeline.findings.audited_writes;
-  json["small_stall_ms"] = milliseconds(report.whole.small_stall);
+  json["fault_stall_ms"] = milliseconds(report.struck.stall);
+  json["small_stall_ms"] = milliseconds(report.struck.small_stall);
   json["calm_stall_ms"] = milliseconds(report.calm.stall);
   json["calm_p50_ms"] = milliseconds(report.calm.latencies.quantile(0.5));
   json["calm_p99_ms"] = milliseconds(p99(report.calm));
