@@ -44,20 +44,38 @@ std::string_view short_name(std::string_view host) {
   return host.find_first_not_of("0123456789.") == host.npos ? host : host.substr(0, host.find('.'));
 }
 
+// With each run of blanks as one space.
+std::string spelling_of(std::string_view domain) {
+  std::vector<std::string_view> words = split_outside_brackets(domain, " \t");
+  std::erase(words, "");
+  return lower_case(fmt::format("{}", fmt::join(words, " ")));
+}
+
+// The letters and numbers of a name, the same for "Rack-07", "rack 7" and "rack7".
+std::string skeleton_of(std::string_view spelling) {
+  std::string skeleton;
+  bool in_number = false;
+  for (const char c : spelling) {
+    const bool digit = c >= '0' && c <= '9';
+    if (digit && !in_number) skeleton += '#';
+    in_number = digit;
+    const bool mark = !digit && static_cast<uint8_t>(c) < 'a';
+    if (!mark && (c != '0' || skeleton.back() != '#')) skeleton += c;
+  }
+  return skeleton;
+}
+
 }  // namespace
 
 Topology::Topology(const std::filesystem::path& file)
     : label_(fmt::format("topology file {:?}", file.string())) {
   try {
-    // Taking "C1" and "c1" for two domains could put all copies in one.
-    absl::flat_hash_map<std::string, size_t> known_domains;
     size_t room = kMaxHosts;
     for (const TopologyRow& row : topology_rows(read_text(file))) {
-      const auto [domain, added] = known_domains.emplace(lower_case(row.domain), domains_.size());
-      if (added) domains_.push_back(row.domain);
       try {
+        const Entry entry{number_of(row.domain, row.line), row.line};
         for (const std::string& host : expand_hosts(row.hosts, room)) {
-          add(canonical(host), {domain->second, row.line});
+          add(canonical(host), entry);
           --room;
         }
       } catch (const std::invalid_argument& error) {
@@ -70,6 +88,20 @@ Topology::Topology(const std::filesystem::path& file)
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("{}: {}", label_, error.what()));
   }
+}
+
+// Taking two spellings of one domain for two domains could put all copies in one.
+size_t Topology::number_of(const std::string& domain, size_t line) {
+  const std::string spelling = spelling_of(domain);
+  const auto [known, added] =
+      by_skeleton_.try_emplace(skeleton_of(spelling), Entry{domains_.size(), line});
+  if (added) domains_.push_back(domain);
+  const Entry first = known->second;
+  if (spelling_of(domains_[first.domain]) == spelling) return first.domain;
+  throw std::invalid_argument(
+      fmt::format("domain {:?} is too like {:?} of line {}; spell them the same, or give them "
+                  "different letters or numbers",
+                  domain, domains_[first.domain], first.line));
 }
 
 void Topology::require_same(std::string_view host, Entry first, Entry second) const {

@@ -26,12 +26,14 @@ class Topology {
     size_t line = 0;
   };
 
+  size_t number_of(const std::string& domain, size_t line);
   void add(const std::string& host, Entry entry);
   void require_same(std::string_view host, Entry first, Entry second) const;
 
   std::string label_;
   std::vector<std::string> hosts_;
   std::vector<std::string> domains_;
+  absl::flat_hash_map<std::string, Entry> by_skeleton_;  // Domains.
   absl::flat_hash_map<std::string, Entry> by_name_;
   // The entries of full names, by their short name: the first, and one that disagrees if any does.
   absl::flat_hash_map<std::string, std::pair<Entry, Entry>> by_short_name_;

@@ -21,8 +21,8 @@ constexpr auto kDomainNames =
     std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
                                      "domain", "rack", "cabinet", "switch", "block"});
 
-constexpr auto kPlaceholders =
-    std::to_array<std::string_view>({"-", "?", "n/a", "nan", "null", "none", "unknown", "tbd"});
+constexpr auto kPlaceholders = std::to_array<std::string_view>(
+    {"-", "?", "n/a", "nan", "inf", "infinity", "null", "none", "unknown", "tbd"});
 
 struct Line {
   size_t number = 0;
@@ -41,12 +41,29 @@ struct Columns {
       fmt::format("line {}: {:?} {}", line.number, line.text.substr(0, 80), why));
 }
 
-// Makes plain what editors add unseen: byte order marks, no-break spaces and line endings.
+// Makes plain what editors add unseen: marks of no width, odd spaces, line endings, and the
+// full-width forms of ASCII that East Asian keyboards type.
 std::string plain(std::string_view text) {
-  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kChanges{
-      {{"\xEF\xBB\xBF", ""}, {"\xC2\xA0", " "}, {"\r\n", "\n"}, {"\r", "\n"}}};
+  constexpr auto kChanges =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{"\uFEFF", ""},
+                                                                    {"\u200B", ""},
+                                                                    {"\u00A0", " "},
+                                                                    {"\u202F", " "},
+                                                                    {"\u3000", " "},
+                                                                    {"\u2013", "-"},
+                                                                    {"\u2212", "-"},
+                                                                    {"\u201C", "\""},
+                                                                    {"\u201D", "\""},
+                                                                    {"\r\n", "\n"},
+                                                                    {"\r", "\n"}});
   std::string result;
   while (!text.empty()) {
+    if (const std::string_view wide = text.substr(0, 3);
+        wide.size() == 3 && wide >= "\uFF01" && wide <= "\uFF5E") {
+      result += static_cast<char>(' ' + ((wide[1] & 1) << 6 | (wide[2] & 0x3F)));
+      text.remove_prefix(3);
+      continue;
+    }
     const auto* change =
         std::ranges::find_if(kChanges, [&](const auto& c) { return text.starts_with(c.first); });
     result += change == kChanges.end() ? text.substr(0, 1) : change->second;
@@ -105,6 +122,10 @@ Fields filled_fields_of(std::string_view text, std::string_view separators) {
   return fields;
 }
 
+std::string_view stem(std::string_view name) {
+  return name.substr(0, name.find_first_of("[0123456789"));
+}
+
 std::string_view separators_of(std::string_view text) {
   for (const std::string_view separators : {";", "|", "\t"}) {
     if (filled_fields_of(text, separators).size() > 1) return separators;
@@ -112,9 +133,6 @@ std::string_view separators_of(std::string_view text) {
   // The comma of "n1,n2 c1" joins hosts; that of "n1,Chassis 1" separates columns.
   const Fields words = filled_fields_of(text, " \t");
   const Fields listed = filled_fields_of(words.empty() ? "" : words[0], ",");
-  const auto stem = [](std::string_view name) {
-    return name.substr(0, name.find_first_of("[0123456789"));
-  };
   const bool lists_hosts =
       words.size() == 2 && listed.size() > 1 &&
       (listed.size() > 2 || stem(listed[0]) == stem(listed[1]) || listed[1].ends_with(']'));
@@ -180,6 +198,8 @@ TopologyRow table_row(const Line& line, const std::optional<Columns>& header) {
   if (std::ranges::find(kPlaceholders, domain) != kPlaceholders.end()) {
     refuse(line, "has a placeholder for its domain; fill it in, or remove the line");
   }
+  if (domain.find("</") != std::string::npos)
+    refuse(line, "has HTML in its domain; remove the tags");
   std::string_view hosts = cells[columns.host];
   if (hosts.ends_with(':')) hosts.remove_suffix(1);
   if (cells[columns.domain].find('[') != std::string_view::npos) {
@@ -211,9 +231,34 @@ std::optional<TopologyRow> slurm_row(const Line& line) {
       refuse(line, fmt::format("has {:?}, which is no key of topology.conf", words[i]));
     }
   }
+  if (words.size() == 2 && !row.domain.empty()) refuse(line, "needs Nodes= or Switches=");
   if (row.hosts.empty()) return std::nullopt;
   if (row.domain.empty()) refuse(line, "needs a SwitchName or BlockName for its nodes");
   return row;
+}
+
+bool is_total(const Line& line) {
+  const Fields words = filled_fields_of(line.text, " \t,;|:");
+  const std::string first = words.empty() ? "" : lower_case(words[0]);
+  return first == "total" || first == "totals" || first == "subtotal" || first == "sum";
+}
+
+// With no header, "Cluster map" reads as a host in a domain. Such a row stands out: the others
+// follow a pattern, and it shares neither that nor its domain with any of them.
+void refuse_if_title(const TopologyRow& suspect, std::span<const TopologyRow> others) {
+  if (suspect.hosts.find('[') != std::string::npos) return;
+  bool numbered = false;
+  for (const TopologyRow& row : others) {
+    if (lower_case(stem(row.hosts)) == lower_case(stem(suspect.hosts)) ||
+        lower_case(stem(row.domain)) == lower_case(stem(suspect.domain))) {
+      return;
+    }
+    numbered = numbered || stem(row.hosts).size() < row.hosts.size();
+  }
+  if (!numbered) return;
+  refuse({suspect.line, suspect.hosts + ' ' + suspect.domain},
+         "looks like a title or a note; start it with #, or if it is a host, add the header \"host "
+         "domain\"");
 }
 
 }  // namespace
@@ -239,11 +284,15 @@ std::vector<TopologyRow> topology_rows(std::string_view text) {
       if (auto row = slurm_row(*line)) rows.push_back(std::move(*row));
     } else if (const auto found = header_of(line->text)) {
       header = found;
-    } else if (line->text.starts_with("sep=")) {
-      continue;  // Excel's hint.
+    } else if (line->text.starts_with("sep=") || is_total(*line)) {
+      continue;  // A spreadsheet's additions.
     } else if (first_header == titles_end || line > first_header) {
       rows.push_back(table_row(*line, header));
     }
+  }
+  if (!header && rows.size() > 1 && std::ranges::none_of(lines, is_slurm_line)) {
+    refuse_if_title(rows.front(), std::span(rows).subspan(1));
+    refuse_if_title(rows.back(), std::span(rows).first(rows.size() - 1));
   }
   return rows;
 }

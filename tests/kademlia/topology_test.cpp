@@ -45,6 +45,7 @@ TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
            "\"n08,n09\",\"a\"\n'n10','b'\n",
            "n[08,09],a\nn10,b\nn10,B\n",
            "N08.hpc.example.org a\nn09.hpc.example.org. a\nn10.hpc.example.org b\n",
+           "n\uFF10\uFF18\u3000\uFF41\nn09 a\u200B\nn10 b\nTotal 3\n",
            "host domain\nn[08-09] a\nn10 b\n",
            "Cluster map, 2nd floor\n\nRack;Chassis;Host Name\n1;a;n08\n;a;n09\n1;b;n10\n",
            "chassis\tnote\thostname\na\t\tn[08-09]\nb\tnew fans\tn10\n",
@@ -74,6 +75,15 @@ TEST_F(TopologyFile, KeepsWholeDomainNames) {
   EXPECT_EQ(topology.domain_of("n5"), "Rack #5");
 }
 
+TEST_F(TopologyFile, TellsDomainsApartByWhatAReaderSees) {
+  const Topology topology =
+      read("host,domain\nn1,rack 1\nn2,rack \uFF11\nn3,rack\t1\nn4,1-11\nn5,11-1\nlogin,hall\n");
+  EXPECT_EQ(topology.domain_of("n2"), "rack 1");
+  EXPECT_EQ(topology.domain_of("n3"), "rack 1");
+  EXPECT_EQ(topology.domain_of("n5"), "11-1");
+  EXPECT_EQ(topology.domain_of("login"), "hall");
+}
+
 TEST_F(TopologyFile, NamesTheLineOfAMistake) {
   const std::vector<std::pair<std::string_view, std::string>> mistakes{
       {"n1 a\nn2\n", "line 2: \"n2\" needs a host and its domain"},
@@ -93,6 +103,11 @@ TEST_F(TopologyFile, NamesTheLineOfAMistake) {
       {"SwitchName=a Node=n1\n", "no key of topology.conf"},
       {"Nodes=n1\n", "needs a SwitchName"},
       {"n1,a\nn2,N/A\n", "placeholder"},
+      {"Cluster map\nn1 a\nn2 b\n", "line 1: \"Cluster map\" looks like a title"},
+      {"n[1-8],a\nExported,2024-05-01\n", "line 2: \"Exported 2024-05-01\" looks like a title"},
+      {"n1,rack 7\nn2,Rack-07\n", "line 2: domain \"Rack-07\" is too like \"rack 7\" of line 1"},
+      {"n1,<b>a</b>\n", "has HTML"},
+      {"SwitchName=a\n", "needs Nodes="},
       {"# nothing\n", "lists no hosts"},
       {"n\x1b[2J a\n", "\\x1b"},
       {"\xFF\xFEn\0 \0a\0"sv, "save it as UTF-8"},
