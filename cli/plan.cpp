@@ -119,7 +119,14 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
   }
   const uint32_t usual_budget = core::Settings{}.link_budget;
   const uint32_t usual_hops = core::Digits::choose(layout, usual_budget).hops();
-  if (core::Digits::choose(layout, link_budget).hops() > usual_hops) {
+  const core::Digits digits = core::Digits::choose(layout, link_budget);
+  if (digits.links > link_budget) {
+    advice.push_back(
+        fmt::format("A budget of {} links cannot be kept: routing alone takes about {}, and a rank "
+                    "closes only idle links.",
+                    link_budget, digits.links));
+  }
+  if (digits.hops() > usual_hops) {
     advice.push_back(fmt::format("With the default of {} links, routes take at most {} hop{}.",
                                  usual_budget, usual_hops, usual_hops == 1 ? "" : "s"));
   }

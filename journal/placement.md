@@ -79,6 +79,11 @@ Raising the share to 2 at 4 copies would also spread the load, but a lost chassi
 leaves 3. So the default takes more copies when they shrink the fullest rank by a factor of 1.5 or
 more. It costs a quarter more traffic on each write. Explicit copies are left alone.
 
+With one of four domains down, `place` used to walk every rank before it raised the share. It now walks at most 128,
+and then asks only the ranks of domains that have room. Those are the ranks that are down, and as eligibility is the
+caller's function, each has to be asked once. At 16,384 ranks
+that took a call from 239 to 16 µs of CPU time; with every rank up it stays at 0.1 µs.
+
 Still weak: with two very unequal domains, the small one holds half of the copies. One copy there
 would halve its load, but losing the large domain would then leave a single holder. And the default
 is chosen from the count of groups, so a lopsided job, which has more sets, can be above the 1 in

@@ -105,11 +105,14 @@ std::string describe_survival(const Layout& layout) {
   std::string line = fmt::format("{} copies on {}", copies, counted(layout.node_count(), unit));
   if (layout.on_one_host()) line += " of one host";
   if (grouped) line += " in " + counted(layout.domain_count(), "domain");
-  line += ": data survives the loss of any " + counted(copies - 1, unit);
+  // After a failure or a pause, a range serves on fewer holders until it has been copied.
+  const uint32_t always = std::min(copies, kHoldersToServe) - 1;
+  line += ": data survives the loss of any " + counted(always, unit);
+  if (copies - 1 > always) line += fmt::format(" ({} while all copies are in place)", copies - 1);
   if (grouped) {
     line += odds.copies_after_domain_loss > 0 ? " or any one domain" : ", but not of the domain";
   } else {
-    line += layout.on_one_host() ? ", but not of the host" : " (no failure domains are known)";
+    line += layout.on_one_host() ? ", but not of the host" : "; no failure domains are known";
   }
   if (!odds.outvotes_two_nodes) {
     line += fmt::format("; losing half of the {}s needs `holdfast recover`", unit);

@@ -36,7 +36,7 @@ struct Odds {
 Odds odds_of(const Layout& layout);
 
 // One line that says what the job survives, such as "5 copies on 2000 nodes in 32 domains:
-// survives any 4 nodes or any one domain; ...".
+// data survives the loss of any 2 nodes (4 while all copies are in place) or any one domain; ...".
 std::string describe_survival(const Layout& layout);
 
 // "0", "1 in 9,000" for small chances, or a percentage.

@@ -145,7 +145,9 @@ TEST(Odds, AreSaidInOneLine) {
   const auto line = [](uint32_t nodes, uint32_t per_domain) {
     return describe_survival(Layout(uniform_sites(nodes, 8, per_domain), 0));
   };
-  EXPECT_THAT(line(2000, 64), HasSubstr("any 4 nodes or any one domain"));
+  EXPECT_THAT(line(2000, 64),
+              HasSubstr("any 2 nodes (4 while all copies are in place) or any one domain"));
+  EXPECT_THAT(line(3, 1), HasSubstr("any 2 nodes;"));
   EXPECT_THAT(line(2000, 64), HasSubstr("1 in 8,800"));
   EXPECT_THAT(line(16, 16), HasSubstr("but not of the domain"));
   EXPECT_THAT(line(16, 8), HasSubstr("holdfast recover"));

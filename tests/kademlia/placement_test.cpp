@@ -112,6 +112,24 @@ RC_GTEST_PROP(Placement, LosingARankDisplacesNoOther, ()) {
   }
 }
 
+TEST(Placement, AsksOnlyTheDomainsWithRoomWhenOneIsDown) {
+  const Layout layout(uniform_sites(128, 8, 32), 4);
+  // With no survivor the share must rise; with one, a short walk will seldom meet it.
+  for (const uint32_t first_up : {256, 255}) {
+    std::set<Rank> eligible;
+    for (Rank rank{first_up}; rank.value < layout.size(); rank = rank.next()) eligible.insert(rank);
+    for (RangeId range; range.value < layout.size(); range = {range.value + 7}) {
+      size_t asked = 0;
+      const Placement placed = place(layout, range, [&](Rank rank) {
+        ++asked;
+        return eligible.contains(rank);
+      });
+      EXPECT_EQ(std::vector(placed.begin(), placed.end()), naive_place(layout, range, eligible));
+      EXPECT_LE(asked, 256 + 128);
+    }
+  }
+}
+
 TEST(Layout, CountsRanksAsNodesOnOneHost) {
   const Layout layout(uniform_sites(1, 6, 0), 0);
   EXPECT_EQ(layout.node_count(), 6);
