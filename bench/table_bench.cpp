@@ -223,7 +223,7 @@ void warm_shapes(benchmark::internal::Benchmark* bench) {
 void block_shapes(benchmark::internal::Benchmark* bench) {
   for (const int64_t passes : {0, 10}) {
     bench->Args({65'600, 65'600, passes})->Args({8 << 20, 8 << 20, passes});
-    bench->Args({64 << 10, 8 << 20, passes});
+    bench->Args({64 << 10, 8 << 20, passes})->Args({2'100, 32'000, passes});
   }
   bench->Iterations(1)->Unit(benchmark::kMillisecond);
 }

@@ -31,7 +31,7 @@ void Arena::resize(size_t size) {
   reserve(size);
   size_ = static_cast<uint32_t>(size);
   // The margin keeps a leaf that is overwritten and compacted in turn from trading pages.
-  if (shrinks && capacity_for(size + size / 8) < capacity_) set_capacity(size);
+  if (shrinks && capacity_for(size + size / (paged() ? 64 : 8)) < capacity_) set_capacity(size);
 }
 
 void Arena::set_capacity(size_t size) {

@@ -10,13 +10,13 @@ namespace {
 
 constexpr size_t kMaxRows = 2048;  // Bounds the slots that an insertion shifts.
 constexpr uint32_t kOffsetMask = Arena::kMaxBytes - 1;
-constexpr size_t kHoleShare = 16;  // Holes may take up one part in this many.
+constexpr size_t kHoleShare = 64;  // Holes may take up one part in this many.
+constexpr size_t kMaxHoles = 64;   // Bounds the search for one that fits.
 constexpr size_t kHeapOverheadBytes = 16;
 
 size_t memory_of_shared(size_t value_size) {
   constexpr size_t kBlockBytes = 32 + kHeapOverheadBytes;
-  const bool large = value_size >= kLargeValueBytes;
-  return kBlockBytes + (large ? round_up(value_size, BlockPool::kGranuleBytes) : value_size);
+  return kBlockBytes + round_up(value_size, BlockPool::kGranuleBytes);
 }
 
 template <class T>
@@ -28,6 +28,12 @@ size_t memory_of(const std::vector<T>& list) {
 template <class T>
 void reserve_one_more(std::vector<T>& list) {
   if (list.size() == list.capacity()) list.reserve(list.size() + list.size() / 8 + 4);
+}
+
+void move_slots(std::vector<uint32_t>& slots, uint32_t after, uint32_t back) {
+  for (uint32_t& slot : slots) {
+    slot -= static_cast<int32_t>(slot & kOffsetMask) > static_cast<int32_t>(after) ? back : 0;
+  }
 }
 
 }  // namespace
@@ -43,9 +49,13 @@ bool Leaf::store(uint64_t position, std::string_view key, Version version, const
   // Built first, because `key` may point into the arena.
   const Row::Record built = Row::record_of(key, version, value);
   const std::string_view record(built.data(), built.size());
-  if (place.found && row_at(place.index).record().size() == record.size()) {
+  const size_t old_size = place.found ? row_at(place.index).record().size() : 0;
+  if (record.size() <= old_size) {
+    const uint32_t offset = index_[place.index] & kOffsetMask;
+    add_hole(offset + record.size(), old_size - record.size());
     forget(row_at(place.index));
-    write(index_[place.index] & kOffsetMask, record, value);
+    write(offset, record, value);
+    tidy();
     return true;
   }
   if (arena_.size() + record.size() > Arena::kMaxBytes) return false;
@@ -116,7 +126,13 @@ Row Leaf::row_at(size_t index) const {
 
 // Tags are uniform, so the guess is usually within one cache line of the answer.
 size_t Leaf::first_with(Slot tag) const {
+  // Restores and copies store rows in order, and then the guess would be far too low.
+  if (index_.empty() || index_.back() < tag) return size();
   size_t index = (uint64_t{tag} * size()) >> 32;
+  constexpr size_t kNear = 64;
+  if (index + kNear < size() && index_[index + kNear] < tag) {
+    return std::ranges::lower_bound(index_, tag) - index_.begin();
+  }
   while (index > 0 && index_[index - 1] >= tag) --index;
   while (index < size() && index_[index] < tag) ++index;
   return index;
@@ -134,6 +150,15 @@ Leaf::Place Leaf::locate(uint64_t position, std::string_view key) const {
 }
 
 uint32_t Leaf::make_room(size_t size) {
+  const auto best = std::ranges::min_element(
+      holes_, {}, [&](Hole hole) { return hole.size < size ? UINT32_MAX : hole.size; });
+  if (best != holes_.end() && best->size >= size) {
+    hole_bytes_ -= size;
+    best->size -= size;
+    const uint32_t offset = best->offset + best->size;
+    if (best->size == 0) holes_.erase(best);
+    return offset;
+  }
   const auto offset = static_cast<uint32_t>(arena_.size());
   arena_.resize(offset + size);
   return offset;
@@ -167,16 +192,19 @@ void Leaf::forget(const Row& row) {
   shared_memory_bytes_ -= memory_of_shared(row.value_size());
 }
 
+void Leaf::add_hole(size_t offset, size_t size) {
+  if (size == 0) return;
+  holes_.push_back({static_cast<uint32_t>(offset), static_cast<uint32_t>(size)});
+  hole_bytes_ += size;
+}
+
 void Leaf::make_hole(const Row& row) {
-  const std::string_view record = row.record();
-  holes_.push_back(
-      {static_cast<uint32_t>(record.data() - arena_.data()), static_cast<uint32_t>(record.size())});
-  hole_bytes_ += holes_.back().size;
+  add_hole(row.record().data() - arena_.data(), row.record().size());
   forget(row);
 }
 
 void Leaf::tidy() {
-  if (hole_bytes_ * kHoleShare <= arena_.size()) return;
+  if (hole_bytes_ * kHoleShare <= arena_.size() && holes_.size() < kMaxHoles) return;
   compact();
   if (index_.capacity() > size() + size() / 4 + 4) index_.shrink_to_fit();
 }
@@ -190,12 +218,11 @@ void Leaf::compact() {
     const size_t end = index + 1 < holes.size() ? holes[index + 1].offset : arena_.size();
     shift += holes[index].size;
     std::memmove(arena_.data() + begin - shift, arena_.data() + begin, end - begin);
-    holes[index].size = shift;  // From here on: how far the records after it have moved.
   }
-  for (Slot& slot : index_) {
-    const auto after = std::ranges::upper_bound(holes, slot & kOffsetMask, {}, &Hole::offset);
-    if (after != holes.begin()) slot -= std::prev(after)->size;
-  }
+  // From the last hole back, since a slot that has moved stays behind all earlier holes. This
+  // loop has no branch to mispredict, and is several times faster than a search for each slot.
+  for (auto hole = holes.rbegin(); hole != holes.rend(); ++hole)
+    move_slots(index_, hole->offset, hole->size);
   hole_bytes_ = 0;
   arena_.resize(arena_.size() - shift);
 }

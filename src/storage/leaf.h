@@ -57,6 +57,7 @@ class Leaf {
   uint32_t make_room(size_t size);
   void write(uint32_t offset, std::string_view record, const Value& value);
   void forget(const Row& row);
+  void add_hole(size_t offset, size_t size);
   void make_hole(const Row& row);
   void tidy();
   void compact();

@@ -23,6 +23,14 @@ namespace {
 constexpr size_t kFrameBytes = size_t{2} << 20;  // One huge page.
 constexpr size_t kMappingBytes = size_t{128} << 20;
 
+size_t experiment(const char* name, size_t otherwise) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? otherwise : std::strtoul(text, nullptr, 10);
+}
+const bool kHuge = experiment("POOL_HUGE", 1) != 0;
+const bool kPopulate = experiment("POOL_POPULATE", 0) != 0;
+const size_t kSpare = experiment("POOL_SPARE", 72) << 20;
+
 // NOLINTNEXTLINE(performance-no-int-to-ptr): extents are addresses.
 char* pointer(uintptr_t address) { return reinterpret_cast<char*>(address); }
 
@@ -101,6 +109,8 @@ char* BlockPool::allocate(size_t size) {
   if (!room && (room = cold_.best_fit(rounded))) source = &cold_;
   const uintptr_t begin = room ? room->begin : extend(rounded).begin;
   source->remove({begin, begin + rounded});
+  if (kPopulate && use_ == Use::kDense && source == &cold_)
+    advise(outer({begin, begin + rounded}, page_bytes()), MADV_POPULATE_WRITE);
   used_bytes_ += rounded;
   least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());
   ASAN_UNPOISON_MEMORY_REGION(pointer(begin), size);
@@ -114,12 +124,12 @@ void BlockPool::free(char* block, size_t size) {
   used_bytes_ -= extent.size();
   // A cold sliver fits no block, and would keep its warm neighbours apart.
   for (const auto& sliver : {cold_.ending_at(extent.begin), cold_.starting_at(extent.end)}) {
-    if (!sliver || sliver->size() >= kLargeValueBytes) continue;
+    if (!sliver || sliver->size() >= std::min(size, kLargeValueBytes)) continue;
     cold_.remove(*sliver);
     warm_.add(*sliver);
   }
   warm_.add(extent);
-  shrink_to(use_ == Use::kDense ? kSpareBytes + used_bytes_ / 32 : 0);
+  shrink_to(use_ == Use::kDense ? std::max(kSpare, used_bytes_ / 32) : 0);
 }
 
 void BlockPool::release_idle() {
@@ -140,9 +150,11 @@ Extent BlockPool::extend(size_t size) {
   if (needed > untouched_.size()) {
     needed = round_up(size, kFrameBytes);
     unmap(std::exchange(untouched_, map_frames(std::max(needed, kMappingBytes))));
-    advise(untouched_, use_ == Use::kDense ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    advise(untouched_, use_ == Use::kDense && kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
   untouched_.begin += needed;
+  if (kPopulate && use_ == Use::kDense)
+    advise({untouched_.begin - needed, untouched_.begin}, MADV_POPULATE_WRITE);
   return warm_.add({untouched_.begin - needed, untouched_.begin});
 }
 
@@ -163,7 +175,7 @@ void BlockPool::release(Extent extent) {
   const Extent hole = cold_.add(extent);
   const Extent frames = inner(hole, kFrameBytes);
   // Without this the kernel would in time fill the hole again, to make a huge page.
-  if (use_ == Use::kDense) advise(outer(extent, kFrameBytes), MADV_NOHUGEPAGE);
+  if (use_ == Use::kDense && kHuge) advise(outer(extent, kFrameBytes), MADV_NOHUGEPAGE);
   const Extent pages = outer(extent, page_bytes());
   const uintptr_t begin = std::max(pages.begin, hole.begin);
   discard(pointer(begin), std::min(pages.end, hole.end) - begin);

@@ -19,7 +19,8 @@ class BlockPool {
     kSparse,  // Blocks fill slowly: only the pages that are touched may take memory.
   };
 
-  static constexpr size_t kGranuleBytes = 1024;
+  static constexpr size_t kGranuleBytes = 64;
+  static constexpr size_t kLeastBlockBytes = 2049;  // Smaller values are packed into their table.
   // Freed memory that a dense pool keeps while busy, beyond 1/32 of what is in use.
   static constexpr size_t kSpareBytes = size_t{72} << 20;
 

@@ -21,7 +21,7 @@ struct Value::Block {
   static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
 
   static Value make(size_t size, size_t kept, uint32_t checksum) {
-    const bool apart = kept >= kLargeValueBytes;
+    const bool apart = kept >= BlockPool::kLeastBlockBytes;
     auto* memory = static_cast<char*>(::operator new(sizeof(Block) + (apart ? 0 : kept)));
     Value value;
     value.block_ = new (memory) Block{1, checksum, size, 0, memory + sizeof(Block)};
@@ -44,7 +44,7 @@ Value& Value::operator=(Value other) noexcept {
 
 Value::~Value() {
   if (block_ == nullptr || block_->owners.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  if (block_->kept >= kLargeValueBytes) Block::pool().free(block_->data, block_->kept);
+  if (block_->kept >= BlockPool::kLeastBlockBytes) Block::pool().free(block_->data, block_->kept);
   ::operator delete(block_);
 }
 
