@@ -35,20 +35,36 @@ unrelated new value. So each primary reports its range's generation, and the new
 highest. The asker's own view would not do, as it may be behind. `RestoresAtOtherSizesAndVersionsNeverGoBack`
 builds this case on real processes.
 
-## Restoring: a barrier that leaves nothing
+## Restoring: the view says when it is over
 
-No rank may return from `open` before all keys are loaded, or it would be told "not found".
-A counter under a reserved name would show in scans, and erasing it afterwards races with slow ranks
-that have yet to read it. Turning it round removes the race: the *absence* of the key is the signal.
-Each rank adds one to the empty key, which users cannot name, the last erases it, and all wait to see it gone.
+No caller may be answered before all keys are loaded, or it would be told "not found". No loader's write may
+land afterwards, or it could bring back a key that the user has erased.
 
-- A rank that finds damage overwrites the counter with its message, so every rank reports the same file.
-  All then close the job together; had the finder just exited, it could take the message with it.
-- An `unknown` write is settled, never simply repeated. The first attempt could land after the
-  barrier and bring back a key that the user has erased meanwhile.
-- "A rejoining rank does not restore" was first taken to mean that it does nothing. Then a rank that died
-  while loading and was restarted would open a half-loaded store. Now every rank creates the counter
-  before it loads, and a rejoining rank waits for it to be gone.
+The first design (in the tree up to 963aed6) was a counter under the empty key. Each rank added one, the last erased it, and
+the key's *absence* meant "done", so that nothing was left to show in scans. It had four faults, which share a cause:
+
+- absence also meant "not begun", so a rank that restarted early enough opened a partly loaded store, and guests never looked;
+- a count cannot say *whose* share is missing, so one death failed the restore, by timeout;
+- nothing fenced a paused loader, so nobody could have taken over its share anyway;
+- the fact lived in one range, so while that range was lost no rank could restart.
+
+| Where to keep "finished" | Why not, or why |
+|---|---|
+| A hidden key that stays | Scans, counts and exports must all hide it; it is lost with its range; it fences only that range |
+| A hidden key in every range | Fences, but needs a second barrier to write them all, and a reset range has none |
+| **The view** | Every rank, restart and primary already has it; it survives all that the job survives; no table holds anything |
+
+The first two were weighed on paper. The launch view lists one share for each rank. Ranks report shares to the council
+as they report `close`, and the share of a rank that is not up falls to one that is. Two rules at the primary do the rest:
+
+1. While its view has shares left, it refuses everything but loaders' writes.
+2. Once it has none, a loader's write has no effect. This is checked when the write is *ordered*, not when it
+   arrives, as a large value may wait in staging while the view changes.
+
+A later primary has a later view, so in each range's log every effective load comes before every user's write. Loading is
+therefore idempotent, which made the loader shorter: it repeats an `unknown` write where it used to settle it.
+
+- A failure goes into the view too, and the first is final. So all ranks name the same file, and none opens.
 - A bad manifest is reported only after the ranks have met. A rank does not know earlier whether it is
   rejoining, and a job that keeps only its latest snapshot has deleted the one it started from.
 
@@ -62,11 +78,9 @@ A real full disk (a 4 MiB tmpfs) and a read-only one each gave an error naming t
 
 ## Still weak
 
-- A rank that dies before it has loaded its share fails the restore, and only by timeout. Others could
-  take its files over, but would have to fence its writes in case it was only paused.
-- A rank that dies and rejoins before *any* rank has created the counter would see no restore under way.
-  Creating it is each rank's first call, so the restart would have to beat all of them.
-- While the counter's range is lost, a restarted rank of a restored job cannot open, as it cannot see that the restore ended.
+- A share that is taken over is loaded again from its start, by one rank.
+- A rank that stays up but is stuck on the file system keeps its share, and the others time out.
+- The simulator does not restore, so the two rules are tested only on real processes.
 - A failed primary's file is written again from the start.
 - The rate of 128 MiB/s a rank is fixed, and there is no limit on how many ranks write at once.
 - Only a local file system has been tested, not Lustre, GPFS or NFS.

@@ -67,8 +67,8 @@ std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& rest
     if (restore.problem().empty()) throw;
     throw StartError(restore.problem());
   }
-  restore.run(
-      *rank, {config.rank, config.size, rank->rejoined(), config.open_timeout, config.interrupted});
+  restore.run(*rank, *rank->layout(),
+              {config.rank, rank->rejoined(), config.open_timeout, config.interrupted});
   return rank;
 }
 

@@ -2,141 +2,160 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
+#include <map>
+#include <set>
 #include <thread>
 
 #include "client/snapshot_patience.h"
+#include "membership/restoring.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kBatchCalls = 1024;
+constexpr size_t kBatchItems = size_t{1} << 14;
 constexpr size_t kBatchBytes = size_t{4} << 20;
 
-// This rank cannot tell the others why it stops, or need not.
+// Small items of one range travel as one write, which is then one entry of its log.
+std::vector<Call> calls_for(std::vector<Item>&& items, const Layout& layout) {
+  struct Parcel {
+    std::vector<Item> items;
+    size_t bytes = 0;
+  };
+  constexpr size_t kMostParcelBytes = kLargeValueBytes - 16;  // The rest is for the list's length.
+  std::vector<Call> calls;
+  const auto send = [&](Parcel parcel) {
+    calls.push_back({Op::kRestore, parcel.items.front().key, encode_value(parcel.items)});
+  };
+  std::map<RangeId, Parcel> parcels;
+  for (Item& item : items) {
+    const size_t bytes = encoded_size(item);
+    if (bytes > kMostParcelBytes / 4) {
+      calls.push_back({Op::kRestore, std::move(item.key), std::move(item.value), item.version});
+      continue;
+    }
+    Parcel& parcel = parcels[layout.range_of(item.key)];
+    if (parcel.bytes + bytes > kMostParcelBytes) send(std::exchange(parcel, {}));
+    parcel.bytes += bytes;
+    parcel.items.push_back(std::move(item));
+  }
+  for (auto& [range, parcel] : parcels) send(std::move(parcel));
+  return calls;
+}
+
+// This rank stops for a reason that is not the snapshot's, so another may load its share.
 class Abandoned : public SnapshotError {
  public:
   using SnapshotError::SnapshotError;
 };
 
-// One rank's part in a restore.
-//
-// Ranks meet at the empty key, which no user can name. It counts the ranks that have loaded their
-// share, and the last one erases it, so whoever sees it gone has a full store with no trace of the
-// barrier. A rank that fails replaces the count with its reason.
+// The restore has ended, well or badly, while this rank was still loading.
+class Overtaken : public std::exception {};
+
+// One rank's part in a restore. Loading a key twice changes nothing, and primaries refuse to load
+// any once they serve users. So a write can simply be repeated, and a share loaded by two ranks.
 class Loader {
  public:
-  Loader(Endpoint& endpoint, const RestoreRole& role) : endpoint_(endpoint), role_(role) {}
+  Loader(Endpoint& endpoint, const Layout& layout, const RestoreRole& role)
+      : endpoint_(endpoint), layout_(layout), role_(role) {}
 
-  // The key exists throughout, so that a rank that restarts meanwhile finds the restore under way.
-  void begin() { run_surely({.op = Op::kAdd, .argument = 0}); }
+  // `read_share` hands each item of a share to load().
+  void run(absl::FunctionRef<void(Rank)> read_share) {
+    std::set<Rank> tried;
+    Patience patience(role_.timeout);
+    for (uint32_t left = 0;;) {
+      const LoadOrders orders = ask();
+      if (!orders.failure.empty()) {
+        // Leaving at once could take the view with the reason away from the others.
+        endpoint_.run({.op = Op::kClose, .timeout = role_.timeout});
+        throw SnapshotError(orders.failure);
+      }
+      if (orders.shares_left == 0) return;
+      if (std::exchange(left, orders.shares_left) != left) patience.renew_limit();
+      const auto share =
+          std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
+      if (share == orders.shares.end()) {
+        rest(patience, fmt::format("only {} of {} shares of the snapshot were loaded",
+                                   layout_.size() - left, layout_.size()));
+      } else {
+        load_share(*share, read_share);
+        patience.renew();
+      }
+    }
+  }
 
   void load(std::vector<Item>&& items) {
     for (Item& item : items) {
       batch_bytes_ += item.value.size();
-      batch_.push_back({Op::kRestore, std::move(item.key), std::move(item.value), item.version});
-      if (batch_.size() == kBatchCalls || batch_bytes_ >= kBatchBytes) flush();
-    }
-  }
-
-  void arrive() {
-    flush();
-    const Outcome count = run_surely({.op = Op::kAdd, .argument = 1});
-    if (count.status == Status::kOk && count.number == role_.size) run_surely({.op = Op::kErase});
-  }
-
-  void fail(std::string_view reason) {
-    const std::string text = fmt::format("the restore failed on rank {}: {}", role_.rank, reason);
-    if (run_surely({.op = Op::kPut, .value = Value::copy_of(text)}).status == Status::kOk) return;
-    throw Abandoned(text);
-  }
-
-  void wait_for_all() {
-    Patience patience(role_.timeout);
-    for (Version seen = 0;;) {
-      const Outcome barrier = run_surely({.op = Op::kGet});
-      if (barrier.status == Status::kNotFound) return;
-      int64_t arrived = 0;
-      if (barrier.value.size() != sizeof arrived) {
-        // Leaving at once would take the reason away from the ranks that have yet to read it.
-        endpoint_.run({.op = Op::kClose, .timeout = role_.timeout});
-        throw SnapshotError(std::string(barrier.value.bytes()));
-      }
-      std::memcpy(&arrived, barrier.value.bytes().data(), sizeof arrived);
-      if (std::exchange(seen, barrier.version) != barrier.version) patience.renew_limit();
-      rest(patience, fmt::format("only {} of {} ranks loaded their share of the snapshot", arrived,
-                                 role_.size));
+      batch_.push_back(std::move(item));
+      if (batch_.size() == kBatchItems || batch_bytes_ >= kBatchBytes) flush();
     }
   }
 
  private:
+  void load_share(Rank share, absl::FunctionRef<void(Rank)> read_share) {
+    LoadReport report{share};
+    try {
+      read_share(share);
+      flush();
+    } catch (const Overtaken&) {
+      return;
+    } catch (const Abandoned&) {
+      throw;
+    } catch (const SnapshotError& error) {
+      report.failure = fmt::format("the restore failed on rank {}: {}", role_.rank, error.what());
+    }
+    ask(encode_value(report));
+  }
+
+  LoadOrders ask(Value report = {}) {
+    if (role_.interrupted && role_.interrupted()) throw Abandoned("the restore was interrupted");
+    const Outcome outcome = endpoint_.run({.op = Op::kLoaded, .value = std::move(report)});
+    const std::optional<LoadOrders> orders = decode_value<LoadOrders>(outcome.value);
+    if (!orders || (outcome.status != Status::kOk && !has_ended(*orders))) {
+      throw Abandoned("the job closed during the restore, or a restart replaced this rank");
+    }
+    return *orders;
+  }
+
+  static bool has_ended(const LoadOrders& orders) {
+    return orders.shares_left == 0 || !orders.failure.empty();
+  }
+
   void flush() {
-    for (const Outcome& outcome : run_surely(batch_)) {
-      if (outcome.status == Status::kOk) continue;
-      throw SnapshotError(outcome.status == Status::kFull
-                              ? "the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY"
-                              : "the store refused a key of the snapshot");
-    }
-    batch_.clear();
+    std::vector<Call> open = calls_for(std::exchange(batch_, {}), layout_);
     batch_bytes_ = 0;
-  }
-
-  Outcome run_surely(const Call& call) { return run_surely(std::span(&call, 1))[0]; }
-
-  // Retries until each call has a definite outcome. An unknown write is settled, never just sent
-  // again: the first might land after the barrier, on top of the user's newer value.
-  std::vector<Outcome> run_surely(std::span<const Call> calls) {
-    std::vector<Outcome> results(calls.size(), {.status = Status::kUnavailable});
     for (Patience patience(role_.timeout);; rest(patience, "the store stayed unavailable")) {
-      check_interrupt();
-      std::vector<size_t> open;
-      std::vector<Call> tries;
-      for (size_t index = 0; index < calls.size(); ++index) {
-        const Outcome& result = results[index];
-        if (is_definite(result)) continue;
-        open.push_back(index);
-        const bool unsettled = result.status == Status::kUnknown;
-        tries.push_back(unsettled ? Call{.op = Op::kSettle, .argument = result.ticket}
-                                  : calls[index]);
-      }
-      std::vector<Outcome> outcomes(tries.size());
-      if (!tries.empty()) endpoint_.run(tries, outcomes);
+      if (has_ended(ask())) throw Overtaken();
+      std::vector<Call> calls = open;
+      std::vector<Outcome> outcomes(calls.size());
+      endpoint_.run(calls, outcomes);
+      calls.clear();
       for (size_t index = 0; index < open.size(); ++index) {
-        if (is_definite(outcomes[index])) patience.renew();
-        update(results[open[index]], std::move(outcomes[index]));
+        if (outcomes[index].status == Status::kFull) {
+          throw SnapshotError("the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY");
+        }
+        if (outcomes[index].status != Status::kOk) calls.push_back(std::move(open[index]));
       }
-      if (std::ranges::all_of(results, is_definite)) return results;
+      if (calls.empty()) return;
+      if (calls.size() < open.size()) patience.renew();
+      open = std::move(calls);
     }
   }
 
-  static bool is_definite(const Outcome& outcome) {
-    return outcome.status != Status::kUnavailable && outcome.status != Status::kUnknown &&
-           outcome.status != Status::kCancelled;
-  }
-
-  static void update(Outcome& result, Outcome&& outcome) {
-    if (outcome.status == Status::kClosed) throw Abandoned("the job closed during the restore");
-    const bool still_unknown = result.status == Status::kUnknown && !is_definite(outcome) &&
-                               outcome.status != Status::kCancelled;
-    if (!still_unknown) result = std::move(outcome);
-  }
-
-  void rest(Patience& patience, std::string_view trouble) const {
+  static void rest(Patience& patience, std::string_view trouble) {
     if (patience.exhausted()) {
       throw Abandoned(fmt::format(
-          "the restore timed out: {}; start the job again, with a longer timeout if no rank died",
+          "the restore timed out: {}; see `holdfast status`, or start again with a longer timeout",
           trouble));
     }
     std::this_thread::sleep_for(patience.rest());
   }
 
-  void check_interrupt() const {
-    if (role_.interrupted && role_.interrupted()) throw Abandoned("the restore was interrupted");
-  }
-
   Endpoint& endpoint_;
+  const Layout& layout_;
   const RestoreRole& role_;
-  std::vector<Call> batch_;
+  std::vector<Item> batch_;
   size_t batch_bytes_ = 0;
 };
 
@@ -150,23 +169,17 @@ Restore::Restore(std::string path) : path_(std::move(path)) {
   }
 }
 
-void Restore::run(Endpoint& endpoint, const RestoreRole& role) const {
-  Loader loader(endpoint, role);
-  if (role.rejoined) return loader.wait_for_all();
-  try {
+void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
+  // The ranks have agreed on the first generation, so none of them could read the manifest.
+  if (!problem_.empty() && !role.rejoined) throw SnapshotError(problem_);
+  Loader loader(endpoint, layout, role);
+  loader.run([&](Rank share) {
     if (!problem_.empty()) throw SnapshotError(problem_);
-    loader.begin();
-    for (size_t index = role.rank; index < manifest_.parts.size(); index += role.size) {
+    for (size_t index = share.value; index < manifest_.parts.size(); index += layout.size()) {
       read_part(path_, manifest_.parts[index],
                 [&](std::vector<Item>&& items) { loader.load(std::move(items)); });
     }
-    loader.arrive();
-  } catch (const Abandoned&) {
-    throw;
-  } catch (const SnapshotError& error) {
-    loader.fail(error.what());
-  }
-  loader.wait_for_all();
+  });
 }
 
 }  // namespace holdfast::core

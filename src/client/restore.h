@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "kademlia/layout.h"
 #include "net/endpoint.h"
 #include "storage/snapshot_file.h"
 
@@ -10,17 +11,17 @@ namespace holdfast::core {
 
 struct RestoreRole {
   uint32_t rank = 0;
-  uint32_t size = 1;
-  bool rejoined = false;  // Such a rank loads nothing, and only waits for a restore under way.
+  bool rejoined = false;  // Such a rank needs the snapshot only if the restore is still under way.
   Duration timeout = std::chrono::seconds(300);  // For any wait in which nothing advances.
   std::function<bool()> interrupted;             // Optional; polled on the calling thread.
 };
 
-// Loads a snapshot into a job of any size, as it opens.
+// Loads a snapshot into a job of any size, as it opens. Its files are dealt into one share for each
+// rank, and the view says which shares are left and who should load them (membership/restoring.h).
 class Restore {
  public:
   // Reads the manifest. A failure is kept for run(), because a rank learns only later whether it
-  // is rejoining, and then it needs no snapshot: the job may have deleted it since.
+  // is rejoining, and then it may need no snapshot: the job may have deleted it since.
   explicit Restore(std::string path);
 
   // For RankConfig: new versions are above all that the saved job had given out.
@@ -29,8 +30,8 @@ class Restore {
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
   // Every rank calls this before its first other call. It returns when all keys are in the store.
-  // If any rank fails, all close the job and throw SnapshotError with that rank's reason.
-  void run(Endpoint& endpoint, const RestoreRole& role) const;
+  // If a share cannot be loaded, all ranks close the job and throw SnapshotError with the reason.
+  void run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const;
 
  private:
   std::string path_;

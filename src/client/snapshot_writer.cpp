@@ -129,8 +129,6 @@ std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
     }
     std::optional<Page> page = decode_value<Page>(outcome.value);
     if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
-    // The one key that is not a user's: the barrier of a restore.
-    std::erase_if(page->items, [](const Item& item) { return item.key.empty(); });
     file.add(page->items);
     if (page->last) return file.finish();
     position = page->next;

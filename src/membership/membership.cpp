@@ -8,9 +8,11 @@
 #include "membership/joins.h"
 #include "membership/petitions.h"
 #include "membership/recoveries.h"
+#include "membership/restoring.h"
 #include "membership/roll_call.h"
 #include "membership/spread.h"
 #include "membership/witness.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 
@@ -148,6 +150,13 @@ class Membership::Roles {
 
   [[nodiscard]] bool trusts(Member from) const { return !acceptor_.excludes(from.rank); }
 
+  void on_loaded(CallId id, const Call& call) {
+    if (auto report = decode_value<LoadReport>(call.value))
+      petitions_.request({.loads = {*report}});
+    context_.host.complete(id, {active() ? Status::kOk : Status::kClosed, 0, 0,
+                                encode_value(orders_for(context_.self.rank, *context_.view))});
+  }
+
   void notice_own_absence() {
     if (due_ == kNever || context_.now <= due_) return;
     if (!patience_.note_lateness(context_.now - due_)) return;
@@ -254,6 +263,7 @@ void Membership::on_call(CallId id, Call&& call) {
   Roles& roles = *roles_;
   roles.changed_ = true;
   if (call.op == Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call.timeout);
+  if (call.op == Op::kLoaded && !roles.replaced()) return roles.on_loaded(id, call);
   if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
   if (call.op == Op::kRecover) return roles.recoveries_.on_call(id, call);

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "membership/restoring.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -69,6 +71,8 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.comebacks, from.comebacks, bound,
          [&](const Comeback& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
+  append(into.loads, from.loads, bound,
+         [&](const LoadReport& each) { return exists({each.share}); });
   append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
   append(into.promotions, from.promotions, bound,
          [&](const Promotion& each) { return each.range.value < layout.size(); });
@@ -85,6 +89,8 @@ void prune(Requests& requests, const View& view) {
   });
   prune_list(requests.finished, std::identity{},
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
+  prune_list(requests.loads, &LoadReport::share,
+             [&](const LoadReport& each) { return is_stale(each, view.restore()); });
   prune_list(requests.joins, &Join::replaces,
              [&](const Join& each) { return !view.is_current(each.replaces); });
   prune_list(requests.promotions, &Promotion::range, [&](const Promotion& each) {
@@ -128,7 +134,7 @@ bool is_partial(const std::vector<Accusation>& accusations, const View& view, Ep
 }
 
 Change change_for(const Requests& requests, const View& view) {
-  Change change{.finished = requests.finished, .joins = requests.joins};
+  Change change{.finished = requests.finished, .joins = requests.joins, .loads = requests.loads};
   add_suspensions(change, requests.accusations);
   for (const Comeback& comeback : requests.comebacks) change.resumed.push_back(comeback.member);
   const auto add_promotions = [&](bool urgent) {

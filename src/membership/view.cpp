@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "kademlia/placement.h"
+#include "membership/restoring.h"
 #include "membership/seating.h"
 
 namespace holdfast::core {
@@ -16,7 +17,7 @@ void require(bool condition, const char* problem) {
 }  // namespace
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
-                     Generation first_generation) {
+                     Generation first_generation, bool restoring) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -30,6 +31,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   }
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
+  if (restoring) view->restore_ = restore_of(*layout);
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
   return view;
@@ -48,6 +50,8 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   for (const RangeState& range : image.ranges) {
     require(known(range.holders), "a range has no holder or an unknown one");
   }
+  require(std::ranges::all_of(image.restore.shares, [&](Rank share) { return share.value < size; }),
+          "its restore names an unknown rank");
   auto view = std::make_shared<View>();
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
@@ -57,6 +61,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->council_ = std::move(image.council);
   view->floor_ = image.floor;
   view->closing_ = image.closing;
+  view->restore_ = std::move(image.restore);
   view->index_suspended();
   return view;
 }
@@ -74,7 +79,8 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 }
 
 ViewImage View::image() const {
-  return {layout_->sites(), layout_->copies(), epoch_, ranks_, ranges_, council_, floor_, closing_};
+  return {layout_->sites(), layout_->copies(), epoch_,  ranks_, ranges_, council_,
+          floor_,           closing_,          restore_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

@@ -22,7 +22,7 @@ class View {
  public:
   // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
-                        Generation first_generation = {1});
+                        Generation first_generation = {1}, bool restoring = false);
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -39,6 +39,8 @@ class View {
   [[nodiscard]] const std::vector<Member>& council() const { return council_; }
   [[nodiscard]] Floor floor() const { return floor_; }
   [[nodiscard]] bool closing() const { return closing_; }
+  [[nodiscard]] const RestoreState& restore() const { return restore_; }
+  [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
 
   [[nodiscard]] const RankState& state(Rank rank) const { return ranks_[rank.value]; }
   [[nodiscard]] Member member(Rank rank) const { return {rank, state(rank).incarnation}; }
@@ -87,6 +89,7 @@ class View {
   std::vector<Rank> suspended_;
   std::vector<Member> council_;
   Floor floor_;
+  RestoreState restore_;
   bool closing_ = false;
   bool mass_suspicion_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "kademlia/placement.h"
+#include "membership/restoring.h"
 #include "membership/view.h"
 
 namespace holdfast::core {
@@ -17,7 +18,8 @@ constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
 
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
-         change.finished.size() + change.joins.size() + change.promotions.size();
+         change.finished.size() + change.joins.size() + change.promotions.size() +
+         change.loads.size();
 }
 
 }  // namespace
@@ -25,6 +27,7 @@ size_t entries_in(const Change& change) {
 void View::apply(const Change& change) {
   epoch_ = epoch_.next();
   closing_ = closing_ || change.closing;
+  apply_reports(restore_, change.loads);
   const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
   if (!change.council.empty() && std::ranges::all_of(change.council, exists)) {
     council_ = change.council;

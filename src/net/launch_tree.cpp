@@ -24,7 +24,8 @@ std::string LaunchTree::build_view(const EncodedRoster& encoded) {
   }
   try {
     view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
-                         roster->addresses, config.first_generation);
+                         roster->addresses, config.first_generation,
+                         /*restoring=*/config.first_generation > Generation{1});
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

@@ -31,6 +31,7 @@ class Peer::Parts final : private RouterHost {
     switch (call.op) {
       case Op::kJoin:
       case Op::kRecover:
+      case Op::kLoaded:
       case Op::kClose:
         return membership.on_call(id, std::move(call));
       case Op::kView:

@@ -39,8 +39,10 @@ void decide(const Request& request, const KeyState& current, Version version, En
       store(request.value, {Status::kOk, version});
       break;
     case Op::kRestore:
-      // A repeated or late restore must not undo a write that came after it.
-      if (request.argument > current.version) {
+      if (request.argument == 0 && !request.value.large()) {
+        store(request.value, {Status::kOk});
+        entry.effect = Effect::kStoreAll;
+      } else if (request.argument > current.version) {
         store(request.value, {Status::kOk, request.argument});
       } else {
         entry.result = {Status::kOk, current.version};

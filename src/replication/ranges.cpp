@@ -41,7 +41,10 @@ void Ranges::on_view(const ViewNews& news) {
 void Ranges::on(Request&& request) {
   const Range* range = find(request.range);
   Primary* primary = range != nullptr ? range->primary() : nullptr;
-  if (primary == nullptr || !primary->serves()) {
+  // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
+  const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
+                     request.op != Op::kSettle;
+  if (primary == nullptr || !primary->serves() || early) {
     services_.context.count("request_refused");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else if (request.op == Op::kSnapshot) {

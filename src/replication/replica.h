@@ -4,11 +4,12 @@
 
 #include "replication/records.h"
 #include "storage/table.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 
 constexpr bool stores(Effect effect) {
-  return effect == Effect::kStore || effect == Effect::kStoreStaged;
+  return effect == Effect::kStore || effect == Effect::kStoreStaged || effect == Effect::kStoreAll;
 }
 inline size_t bytes_of(const Entry& entry) {
   return sizeof(Entry) + entry.key.size() + entry.value.size();
@@ -46,7 +47,14 @@ class Replica {
   // Applies the first entry of the tail.
   void commit_next() {
     const Entry& entry = tail_.front();
-    if (stores(entry.effect)) table.store(entry.key, entry.result.version, entry.value);
+    if (entry.effect == Effect::kStoreAll) {
+      for (const Item& item :
+           decode_value<std::vector<Item>>(entry.value).value_or(std::vector<Item>{})) {
+        table.store(item.key, item.version, item.value);
+      }
+    } else if (stores(entry.effect)) {
+      table.store(entry.key, entry.result.version, entry.value);
+    }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
     records.add(entry);
     tail_bytes_ -= bytes_of(entry);

@@ -74,7 +74,11 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
   const KeyState current = state_of(request);
   Entry entry{generation_, {request.path.origin, request.path.number}, request.released};
-  decide(request, current, make_version(generation_, sequence), entry);
+  if (request.op == Op::kRestore && !services_.context.view->restoring()) {
+    entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
+  } else {
+    decide(request, current, make_version(generation_, sequence), entry);
+  }
 
   // A write that takes no more memory always fits, so a full job can still count and hand over.
   const size_t row_bytes = current.version == 0 ? request.key.size() + kRowOverheadBytes : 0;

@@ -20,8 +20,10 @@ enum class Op : uint8_t {
   kErase,    // kNotFound if there was nothing to erase.
   kEraseIf,  // `argument` is the expected version.
   kAdd,      // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
-  kRestore,  // A put that keeps the version in `argument`.
-  kSettle,   // The outcome of the write whose ticket is `argument`, or kCancelled.
+  // A put that keeps the version in `argument`. If that is 0, `value` is a list of Items of `key`'s
+  // range, and is not large. kConflict once the restore is over.
+  kRestore,
+  kSettle,  // The outcome of the write whose ticket is `argument`, or kCancelled.
   // Reads of range `target`, from the position in `argument` (0 at first). They return a Page.
   kScan,    // Keys that start with `key`, and their versions.
   kExport,  // The same, with values.
@@ -34,6 +36,7 @@ enum class Op : uint8_t {
   // Membership.
   kJoin,     // `value` is a Join; returns a ViewImage that includes it.
   kRecover,  // `value` is a Recovery; returns once a view includes it.
+  kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
   kClose,    // Returns once the view is closing; kTimeout after `timeout`.
   kLast = kClose,
 };

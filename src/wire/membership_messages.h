@@ -66,7 +66,8 @@ struct Requests {
   std::vector<Member> finished;
   std::vector<Join> joins;
   std::vector<Promotion> promotions;
-  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions)
+  std::vector<LoadReport> loads;
+  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions, loads)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

@@ -32,7 +32,8 @@ struct WriteResult {
   HOLDFAST_FIELDS(status, version, number)
 };
 
-enum class Effect : uint8_t { kNone, kStore, kStoreStaged, kErase, kLast = kErase };
+// With kStoreAll, the value is a list of Items from a snapshot.
+enum class Effect : uint8_t { kNone, kStore, kStoreStaged, kStoreAll, kErase, kLast = kErase };
 
 // An ordered write. It holds the effect, not the operation, so applying it needs no earlier state.
 struct Entry {

@@ -78,6 +78,20 @@ struct Recovery {
   HOLDFAST_FIELDS(dead, reset_lost)
 };
 
+// A rank has loaded a share of the job's snapshot, or says why it cannot.
+struct LoadReport {
+  Rank share;
+  std::string failure;
+  bool operator==(const LoadReport&) const = default;
+  HOLDFAST_FIELDS(share, failure)
+};
+
+struct RestoreState {
+  std::vector<Rank> shares;  // Those not yet loaded, sorted. While there are any, users must wait.
+  std::string failure;
+  HOLDFAST_FIELDS(shares, failure)
+};
+
 // What the council decides. Every rank derives the next view from it by View::advance.
 struct Change {
   std::vector<Member> silent;
@@ -89,10 +103,11 @@ struct Change {
   std::vector<Recovery> recoveries;  // Each also lowers the floor to what the survivors span.
   std::vector<Member> council;       // The next view's council; empty keeps it.
   bool closing = false;
+  std::vector<LoadReport> loads;
   Member author;  // Drafted it, and so is the one to log it, whoever gets it decided.
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  author)
+                  loads, author)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -105,7 +120,8 @@ struct ViewImage {
   std::vector<Member> council;
   Floor floor;
   bool closing = false;
-  HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing)
+  RestoreState restore;
+  HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore)
 };
 
 }  // namespace holdfast::core

@@ -1,11 +1,19 @@
 #include "fake_job.h"
 
-#include <cstring>
-
+#include "membership/restoring.h"
 #include "wire/codec.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
+namespace {
+
+std::vector<Item> items_of(const Call& restore) {
+  if (restore.argument != 0) return {{restore.key, restore.argument, restore.value}};
+  EXPECT_FALSE(restore.value.large());
+  return decode_value<std::vector<Item>>(restore.value).value();
+}
+
+}  // namespace
 
 FakeJob::FakeJob(Contents contents) : contents_(std::move(contents)) {
   for (SnapshotWriter& host : hosts_) host.start(*this);
@@ -27,52 +35,27 @@ Contents FakeJob::contents() {
   return contents_;
 }
 
-size_t FakeJob::writes_in_the_air() {
-  const std::scoped_lock lock(mutex_);
-  return in_the_air_.size();
-}
-
 Outcome FakeJob::answer(const Call& call) {
   if (const auto outcome = intercept ? intercept(call) : std::nullopt) return *outcome;
-  if (random_() % 100 >= fault_percent) return apply(call);
+  if (call.op == Op::kLoaded || random_() % 100 >= fault_percent) return apply(call);
   if (!is_write(call.op) || random_() % 3 == 0) return {Status::kUnavailable};
-  if (call.op == Op::kSettle) return {.status = Status::kUnknown, .ticket = call.argument};
-  if (++tickets_ % 2 == 0) {
-    results_[tickets_] = apply(call);
-  } else {
-    in_the_air_[tickets_] = call;
-  }
-  return {.status = Status::kUnknown, .ticket = tickets_};
+  if (random_() % 2 == 0) apply(call);
+  return {Status::kUnknown};
 }
 
 Outcome FakeJob::apply(const Call& call) {
-  const auto store = [&](Version version, std::string_view bytes) {
-    contents_[call.key] = {version, std::string(bytes)};
-    return Outcome{.version = version};
-  };
-  const auto found = contents_.find(call.key);
-  const bool exists = found != contents_.end();
   switch (call.op) {
-    case Op::kGet:
-      if (!exists) return {Status::kNotFound};
-      return {.version = found->second.first, .value = Value::copy_of(found->second.second)};
-    case Op::kPut:
-      return store(make_version(generation, ++sequence_), call.value.bytes());
     case Op::kRestore:
-      return store(call.argument, call.value.bytes());
-    case Op::kErase:
-      return {contents_.erase(call.key) == 1 ? Status::kOk : Status::kNotFound};
-    case Op::kAdd: {
-      int64_t sum = 0;
-      if (exists && found->second.second.size() != sizeof sum) return {Status::kInvalid};
-      if (exists) std::memcpy(&sum, found->second.second.data(), sizeof sum);
-      sum += static_cast<int64_t>(call.argument);
-      store(make_version(generation, ++sequence_), {reinterpret_cast<char*>(&sum), sizeof sum});
-      return {.number = sum};
-    }
-    case Op::kSettle:
-      if (in_the_air_.erase(call.argument) == 1) return {Status::kCancelled};
-      return results_.at(call.argument);
+      for (const Item& item : items_of(call)) {
+        EXPECT_EQ(view->layout().range_of(item.key), view->layout().range_of(call.key));
+        contents_[item.key] = {item.version, std::string(item.value.bytes())};
+      }
+      return {};
+    case Op::kLoaded:
+      if (const auto report = decode_value<LoadReport>(call.value)) {
+        view = View::advance(view, {.loads = {*report}});
+      }
+      return {.value = encode_value(orders_for(caller, *view))};
     case Op::kExport:
       return {.value = encode_value(export_page(call))};
     case Op::kSnapshot:

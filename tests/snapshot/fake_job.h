@@ -9,6 +9,7 @@
 #include <random>
 
 #include "client/snapshot_writer.h"
+#include "membership/view.h"
 
 namespace holdfast::core {
 
@@ -30,11 +31,13 @@ class FakeJob : public Endpoint {
   void shutdown() override;
 
   [[nodiscard]] Contents contents();
-  // Unknown writes that nobody settled, and that could therefore still land.
-  [[nodiscard]] size_t writes_in_the_air();
+
+  // The rank whose calls this thread makes.
+  static inline thread_local Rank caller;
 
   // Set these before the first call, or from `intercept`.
   Generation generation{1};
+  ViewPtr view;  // For Op::kLoaded.
   unsigned fault_percent = 0;
   size_t primary = 0;  // Which of two hosts answers Op::kSnapshot.
   // May answer a call in the job's place. It runs under the job's lock.
@@ -47,11 +50,7 @@ class FakeJob : public Endpoint {
 
   std::mutex mutex_;
   Contents contents_;
-  Sequence sequence_ = 0;
   std::minstd_rand random_;
-  uint64_t tickets_ = 0;
-  std::map<uint64_t, Outcome> results_;
-  std::map<uint64_t, Call> in_the_air_;
   std::array<SnapshotWriter, 2> hosts_;
 };
 

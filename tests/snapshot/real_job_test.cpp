@@ -29,23 +29,33 @@ bool eventually(const std::function<bool()>& holds) {
 // Real processes, one a node, and a guest that talks to them.
 class RealJob {
  public:
-  explicit RealJob(uint32_t size, const std::string& restore = "")
+  explicit RealJob(uint32_t size, const std::string& restore = "", const std::string& role = "rank")
       : size_(size),
         processes_({.shape = {.nodes = size},
-                    .command = {fs::read_symlink("/proc/self/exe"), "rank", reports_.path()},
+                    .command = {fs::read_symlink("/proc/self/exe"), role, reports_.path()},
                     .environment = {{"HOLDFAST_RESTORE", restore}, {"HOLDFAST_LOG", "off"}}}) {}
 
   // Each rank's "open", or its error.
   std::vector<std::string> reports() {
     std::vector<std::string> lines(size_);
     for (uint32_t rank = 0; rank < size_; ++rank) {
-      EXPECT_TRUE(eventually([&] {
-        return std::getline(std::ifstream(reports_.path() / std::to_string(rank)), lines[rank])
-            .good();
-      }));
+      EXPECT_TRUE(eventually([&] { return !(lines[rank] = report_of({rank})).empty(); }));
     }
     return lines;
   }
+
+  [[nodiscard]] std::string report_of(Rank rank) const {
+    std::string line;
+    std::ifstream file(reports_.path() / std::to_string(rank.value));
+    return std::getline(file, line).good() ? line : "";
+  }
+
+  [[nodiscard]] bool opens(Rank rank) const {
+    return eventually([&] { return report_of(rank) == "open"; });
+  }
+
+  void release_held_ranks() { std::ofstream(reports_.path() / "go").put('\n'); }
+  void signal(Rank rank, int number) { processes_.signal(rank, number); }
 
   void kill(Rank rank) { processes_.signal(rank, SIGKILL); }
 
@@ -173,6 +183,61 @@ TEST_F(RealSnapshot, ARestartedRankDoesNotBringErasedKeysBack) {
   remove_all(path);
   restored.restart({3});
   EXPECT_THAT(restored.reports(), Each("open"));
+}
+
+TEST_F(RealSnapshot, NeitherAnEarlyRestartNorAGuestSeesAPartlyLoadedStore) {
+  take_snapshot(source.guest(), path);
+  RealJob restored(6, path, "held");
+  ASSERT_THAT(restored.reports(), Each("held"));
+  restored.restart({2});
+  ASSERT_TRUE(eventually([&] {
+    const auto view = decode_value<ViewImage>(restored.guest().run({Op::kView}).value);
+    return view && view->restore.shares.size() == 5;
+  })) << "the restarted rank should load its own share";
+  EXPECT_EQ(restored.guest().run({.op = Op::kGet, .key = "k", .timeout = 300ms}).status,
+            Status::kUnavailable);
+  EXPECT_EQ(restored.guest().run({.op = Op::kScan, .timeout = 300ms}).status, Status::kUnavailable);
+  EXPECT_EQ(restored.report_of({2}), "");
+
+  restored.release_held_ranks();
+  ASSERT_TRUE(restored.opens({2}));
+  EXPECT_TRUE(restored.contents() == saved);
+}
+
+TEST_F(RealSnapshot, OthersLoadForDeadAndPausedRanksWhoseLateWritesAreRefused) {
+  take_snapshot(source.guest(), path);
+  RealJob restored(6, path, "held");
+  ASSERT_THAT(restored.reports(), Each("held"));
+  restored.kill({1});
+  restored.signal({4}, SIGSTOP);
+  restored.release_held_ranks();
+  ASSERT_TRUE(restored.opens({0}));
+  EXPECT_TRUE(restored.contents() == saved);
+
+  for (const auto& [key, stored] : saved) restored.run({Op::kErase, key});
+  restored.signal({4}, SIGCONT);
+  ASSERT_TRUE(restored.opens({4}));
+  for (const std::string key : {"k", "block"}) {
+    const auto& [version, bytes] = saved[key];
+    EXPECT_EQ(restored.run({Op::kRestore, key, Value::copy_of(bytes), version}).status,
+              Status::kConflict);
+  }
+  EXPECT_TRUE(restored.contents().empty());
+}
+
+TEST_F(RealSnapshot, ARankRestartsWhileARangeIsLost) {
+  take_snapshot(source.guest(), path);
+  RealJob restored(12, path);
+  ASSERT_THAT(restored.reports(), Each("open"));
+  const Location doomed = restored.locate("");
+  for (const Member holder : doomed.holders) restored.signal(holder.rank, SIGSTOP);
+  for (const Member holder : doomed.holders) restored.kill(holder.rank);
+  restored.restart(doomed.holders[0].rank);
+  EXPECT_TRUE(restored.opens(doomed.holders[0].rank));
+  EXPECT_EQ(restored.guest()
+                .run({.op = Op::kScan, .target = doomed.range.value, .timeout = 300ms})
+                .status,
+            Status::kUnavailable);
 }
 
 TEST_F(RealSnapshot, EveryRankRefusesADamagedOneByName) {

@@ -21,14 +21,21 @@ class Load : public SnapshotTest {
     take_snapshot(source, path);
   }
 
+  void launch(uint32_t size, bool restoring = true) {
+    layout = std::make_shared<Layout>(uniform_sites(size, 1, 0), 0);
+    job.view = View::launch(layout, std::vector<Address>(size), {5}, restoring);
+  }
+
   // Returns each rank's error. A rank that returns must see the whole store and nothing else.
   std::vector<std::string> restore_on(uint32_t size) {
+    launch(size);
     std::vector<std::string> errors(size);
     std::vector<std::jthread> ranks;
     for (uint32_t rank = 0; rank < size; ++rank) {
       ranks.emplace_back([&, rank] {
+        FakeJob::caller = {rank};
         errors[rank] = error_of([&] {
-          Restore(path).run(job, {rank, size});
+          Restore(path).run(job, *layout, {rank});
           EXPECT_TRUE(job.contents() == saved);
         });
       });
@@ -38,6 +45,7 @@ class Load : public SnapshotTest {
   }
 
   const Contents saved = sample_contents(1'500);
+  std::shared_ptr<const Layout> layout;
   FakeJob job;
 };
 
@@ -47,10 +55,9 @@ TEST_F(Load, StartsAboveEverySavedGeneration) {
 
 TEST_F(Load, FillsASmallerJob) { EXPECT_THAT(restore_on(1), Each("")); }
 
-TEST_F(Load, FillsALargerJobAndSettlesEveryUnknownWrite) {
+TEST_F(Load, FillsALargerJobThroughFailingWrites) {
   job.fault_percent = 30;
   EXPECT_THAT(restore_on(12), Each(""));
-  EXPECT_EQ(job.writes_in_the_air(), 0);
 }
 
 TEST_F(Load, EveryRankNamesTheDamagedFile) {
@@ -74,27 +81,44 @@ TEST_F(Load, EveryRankHearsThatItDoesNotFit) {
 }
 
 TEST_F(Load, ARejoiningRankLoadsNothingAndNeedsNoSnapshot) {
-  Restore(path).run(job, {.size = 2, .rejoined = true});
-  Restore(root / "deleted").run(job, {.size = 2, .rejoined = true});
+  launch(2, /*restoring=*/false);
+  Restore(path).run(job, *layout, {.rejoined = true});
+  Restore(root / "deleted").run(job, *layout, {.rejoined = true});
   EXPECT_TRUE(job.contents().empty());
 }
 
 TEST_F(Load, NobodyOpensAHalfLoadedStore) {
+  launch(2);
   const Restore restore(path);
   EXPECT_THAT(error_of([&] {
-                restore.run(job, {0, 2, false, kShortly});
+                restore.run(job, *layout, {0, false, kShortly});
               }),
-              HasSubstr("only 1 of 2 ranks"));
+              HasSubstr("only 1 of 2 shares"));
   EXPECT_THAT(error_of([&] {
-                restore.run(job, {1, 2, true, kShortly});
+                restore.run(job, *layout, {0, true, kShortly});
               }),
-              HasSubstr("only 1 of 2 ranks"));
+              HasSubstr("only 1 of 2 shares"));
+}
+
+TEST_F(Load, TheLastRankLeftLoadsEveryShare) {
+  launch(3);
+  job.view = View::advance(job.view, {.silent = {{{1}}}, .dead = {{{2}}}});
+  Restore(path).run(job, *layout, {0, false, kShortly});
+  EXPECT_TRUE(job.contents() == saved);
+}
+
+TEST_F(Load, AFailureIsFinalEvenIfAnotherRankLoadsThatShare) {
+  launch(1);
+  job.view = View::advance(job.view, {.loads = {{{0}, "bad disk"}, {{0}}}});
+  EXPECT_TRUE(job.view->restoring());
+  EXPECT_EQ(error_of([&] { Restore(path).run(job, *layout, {}); }), "bad disk");
 }
 
 TEST_F(Load, CanBeInterrupted) {
+  launch(2);
   int polls = 0;
-  const RestoreRole role{.size = 2, .interrupted = [&] { return ++polls > 8; }};
-  EXPECT_THAT(error_of([&] { Restore(path).run(job, role); }), HasSubstr("interrupted"));
+  const RestoreRole role{.interrupted = [&] { return ++polls > 8; }};
+  EXPECT_THAT(error_of([&] { Restore(path).run(job, *layout, role); }), HasSubstr("interrupted"));
 }
 
 }  // namespace
