@@ -20,16 +20,8 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kFrameBytes = size_t{2} << 20;  // One huge page.
+constexpr size_t kFrameBytes = size_t{2} << 20;  // The unit of mapping.
 constexpr size_t kMappingBytes = size_t{128} << 20;
-
-size_t experiment(const char* name, size_t otherwise) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? otherwise : std::strtoul(text, nullptr, 10);
-}
-const bool kHuge = experiment("POOL_HUGE", 1) != 0;
-const bool kPopulate = experiment("POOL_POPULATE", 0) != 0;
-const size_t kSpare = experiment("POOL_SPARE", 72) << 20;
 
 // NOLINTNEXTLINE(performance-no-int-to-ptr): extents are addresses.
 char* pointer(uintptr_t address) { return reinterpret_cast<char*>(address); }
@@ -109,8 +101,7 @@ char* BlockPool::allocate(size_t size) {
   if (!room && (room = cold_.best_fit(rounded))) source = &cold_;
   const uintptr_t begin = room ? room->begin : extend(rounded).begin;
   source->remove({begin, begin + rounded});
-  if (kPopulate && use_ == Use::kDense && source == &cold_)
-    advise(outer({begin, begin + rounded}, page_bytes()), MADV_POPULATE_WRITE);
+  largest_bytes_ = std::max(largest_bytes_, rounded);
   used_bytes_ += rounded;
   least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());
   ASAN_UNPOISON_MEMORY_REGION(pointer(begin), size);
@@ -129,7 +120,7 @@ void BlockPool::free(char* block, size_t size) {
     warm_.add(*sliver);
   }
   warm_.add(extent);
-  shrink_to(use_ == Use::kDense ? std::max(kSpare, used_bytes_ / 32) : 0);
+  shrink_to(use_ == Use::kDense ? std::max({kSpareBytes, used_bytes_ / 32, largest_bytes_}) : 0);
 }
 
 void BlockPool::release_idle() {
@@ -150,11 +141,10 @@ Extent BlockPool::extend(size_t size) {
   if (needed > untouched_.size()) {
     needed = round_up(size, kFrameBytes);
     unmap(std::exchange(untouched_, map_frames(std::max(needed, kMappingBytes))));
-    advise(untouched_, use_ == Use::kDense && kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    // The kernel would fill holes again to make huge pages, and their first touch can stall a rank.
+    advise(untouched_, MADV_NOHUGEPAGE);
   }
   untouched_.begin += needed;
-  if (kPopulate && use_ == Use::kDense)
-    advise({untouched_.begin - needed, untouched_.begin}, MADV_POPULATE_WRITE);
   return warm_.add({untouched_.begin - needed, untouched_.begin});
 }
 
@@ -174,8 +164,6 @@ void BlockPool::release(Extent extent) {
   warm_.remove(extent);
   const Extent hole = cold_.add(extent);
   const Extent frames = inner(hole, kFrameBytes);
-  // Without this the kernel would in time fill the hole again, to make a huge page.
-  if (use_ == Use::kDense && kHuge) advise(outer(extent, kFrameBytes), MADV_NOHUGEPAGE);
   const Extent pages = outer(extent, page_bytes());
   const uintptr_t begin = std::max(pages.begin, hole.begin);
   discard(pointer(begin), std::min(pages.end, hole.end) - begin);

@@ -15,14 +15,15 @@ constexpr size_t round_up(size_t number, size_t unit) { return (number + unit - 
 class BlockPool {
  public:
   enum class Use : uint8_t {
-    kDense,   // Blocks are filled at once: use huge pages, and keep freed ones for reuse.
+    kDense,   // Blocks are filled at once: keep freed ones for reuse.
     kSparse,  // Blocks fill slowly: only the pages that are touched may take memory.
   };
 
   static constexpr size_t kGranuleBytes = 64;
   static constexpr size_t kLeastBlockBytes = 2049;  // Smaller values are packed into their table.
-  // Freed memory that a dense pool keeps while busy, beyond 1/32 of what is in use.
-  static constexpr size_t kSpareBytes = size_t{72} << 20;
+  // Freed memory that a dense pool keeps while busy, unless its largest block, or 1/32 of what is
+  // in use, is more.
+  static constexpr size_t kSpareBytes = size_t{40} << 20;
 
   // The process's pool for `use`. It is never destroyed, and stays usable in a forked child.
   static BlockPool& shared(Use use);
@@ -53,6 +54,7 @@ class BlockPool {
   ExtentSet cold_;    // Free, without: holes in frames that are partly in use.
   Extent untouched_;  // Mapped and never used.
   size_t used_bytes_ = 0;
+  size_t largest_bytes_ = 0;
   size_t least_warm_bytes_ = 0;  // Since release_idle.
 };
 

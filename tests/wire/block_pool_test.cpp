@@ -98,6 +98,26 @@ TEST(BlockPool, KeepsTheSpareThatIsInUse) {
   }
 }
 
+TEST(BlockPool, KeepsRoomForItsLargestBlock) {
+  BlockPool pool(BlockPool::Use::kDense);
+  pool.free(pool.allocate(64 * kMiB), 64 * kMiB);
+  EXPECT_EQ(pool.spare_bytes(), 64 * kMiB);
+}
+
+TEST(BlockPool, GivesBackValuesOfAFewKilobytes) {
+  std::vector<Value> values;
+  Blocks blocks;
+  for (size_t index = 0; index < 2'000; ++index) {
+    blocks.push_back(
+        values.emplace_back(Value::copy_of(std::string(2'100 + 7 * index, 'v'))).writable());
+  }
+  const Value last = values.back();  // It would keep a heap from shrinking.
+  values.clear();
+  release_idle_memory();
+  release_idle_memory();
+  EXPECT_LE(resident_bytes(blocks), last.size() + 2 * BlockPool::page_bytes());
+}
+
 TEST(BlockPool, AForkedChildCanFreeValuesWhateverOtherThreadsWereDoing) {
   Value inherited = Value::copy_of(std::string(kLargeValueBytes, 'v'));
   const std::jthread busy([](const std::stop_token& stop) {
