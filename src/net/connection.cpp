@@ -57,6 +57,11 @@ void Connection::say_goodbye() {
   deadline_.set_after(kGoodbyeSilence);
 }
 
+void Connection::give_up() {
+  said_goodbye_ = given_up_ = true;
+  deadline_.set(reactor_.now());
+}
+
 void Connection::on_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) hung_up_ = true;
   if ((events & EPOLLIN) != 0 || hung_up_) readable_ = true;
@@ -153,7 +158,7 @@ size_t Connection::write_some() {
 }
 
 void Connection::on_deadline() {
-  if (is_open() && reactor_.now() < last_moved_ + kGoodbyeSilence) {
+  if (is_open() && !given_up_ && reactor_.now() < last_moved_ + kGoodbyeSilence) {
     deadline_.set(last_moved_ + kGoodbyeSilence);
   } else {
     end(at_deadline_);

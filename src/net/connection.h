@@ -55,6 +55,8 @@ class Connection final : public Watcher {
   void swap_queue(FrameWriter& queue);
   // Begins an orderly end. Packets still arrive, but no more may be sent.
   void say_goodbye();
+  // Ends it as broken, at the reactor's next timers.
+  void give_up();
 
   [[nodiscard]] bool dialed() const { return listener_ == nullptr; }
   [[nodiscard]] bool is_stranger() const { return stage_ == Stage::kAwaitingHello; }
@@ -128,6 +130,7 @@ class Connection final : public Watcher {
   bool hung_up_ = false;  // No further edge will come, so read on to the end of the stream.
   bool send_planned_ = false;
   bool work_planned_ = false;
+  bool given_up_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
   Time last_moved_ = reactor_.now();

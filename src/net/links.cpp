@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "net/listener.h"
+#include "net/socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -11,6 +12,8 @@ constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 320ms;
 // Beyond the budget, a link is closed once it has been unused for this long.
 constexpr Duration kIdleAfter = 2s;
+// The other end keeps a connection for longer than this, even across a cut.
+constexpr Duration kSurelyShared = 1s;
 constexpr size_t kLowestCeiling = 8;
 constexpr Duration kSqueezeInterval = 50ms;
 constexpr Duration kSqueezeLength = 10s;
@@ -118,12 +121,36 @@ void Links::adopt(ConnectionPtr connection) {
     lost = !link.current->has_parted();
     use(link, std::move(connection));
   } else {
-    // Both ends dialed at once. The lower rank's connection stays.
+    // If both ends dialed at once, the lower rank's connection stays. But the peer may also have
+    // dialed because it has dropped ours.
     lost = link.spare && !link.spare->has_parted();
     link.spare = std::move(connection);
     if (peer < identity_.self) link.current->say_goodbye();
+    renew(link);
   }
   if (lost) receiver_.link_lost(peer, LinkLoss::kBroken);
+}
+
+void Links::renew(Member peer) {
+  for (const auto& [key, link] : links_) {
+    if (peer == kAnyone || key.first == peer) renew(*link);
+  }
+}
+
+void Links::renew(Link& link) {
+  link.backoff = kFirstBackoff;
+  link.next_dial = reactor_.now();
+  if (link.current && link.opened) {
+    if (is_backing_off(link.current->socket())) {
+      link.current->give_up();
+    } else if (reactor_.now() - link.current->last_heard() > kSurelyShared) {
+      link.current->say_goodbye();
+    }
+    return;
+  }
+  if (link.current) link.current->swap_queue(link.waiting);
+  link.current.reset();
+  link.timer.set(reactor_.now());
 }
 
 void Links::on_ended(Link& link, const Connection& connection, Ending ending) {

@@ -32,6 +32,10 @@ class Links {
   // Takes a connection that a peer has dialed.
   void adopt(ConnectionPtr connection);
 
+  // Replaces the connections to `peer`, or to all if that is kAnyone, after the path was cut. One
+  // that the other end has dropped meanwhile would swallow the next message.
+  void renew(Member peer);
+
   // Says goodbye on each link once its queue is on the way. True when none is left.
   bool wind_down();
 
@@ -43,6 +47,7 @@ class Links {
   void attend(Link& link, Connection& connection);
   void use(Link& link, ConnectionPtr connection);
   void dial(Link& link);
+  void renew(Link& link);
   void on_ended(Link& link, const Connection& connection, Ending ending);
   void on_timer(Link& link);
   void squeeze();

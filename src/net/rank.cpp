@@ -19,6 +19,7 @@ namespace {
 
 // How long a rank that shuts down waits for its peers to take its last messages.
 constexpr Duration kLastWords = 500ms;
+constexpr Duration kRecentBreak = 3s;
 constexpr Duration kTidyInterval = 1s;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
@@ -61,7 +62,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   Time flush() override {
     const Time due = peer_->flush();
-    keeper_.review(peer_->view());
+    review_view();
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
@@ -86,6 +87,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
  private:
   void send(Member to, const Address& address, Envelope&& envelope) override {
+    if (peer_) review_view();
     links_->send(to, address, std::move(envelope));
   }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
@@ -101,7 +103,24 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (!stopping_) peer_->receive(from, std::move(envelope));
   }
   void link_lost(Member other, LinkLoss loss) override {
+    if (loss == LinkLoss::kBroken) last_break_ = reactor().now();
     if (!stopping_) peer_->link_lost(other, loss);
+  }
+
+  void review_view() {
+    const View& view = peer_->view();
+    if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
+    keeper_.review(view);
+    for (const Rank rank : std::exchange(suspended_, view.suspended())) {
+      if (!view.is_up(rank)) continue;
+      if (rank != self().rank) {
+        links_->renew(view.member(rank));
+      } else if (reactor().now() < last_break_ + kRecentBreak) {
+        // It was cut off. A rank that was merely slow must not add a redial of every link to its
+        // load.
+        links_->renew(kAnyone);
+      }
+    }
   }
 
   void adopt(ConnectionPtr connection) {
@@ -121,6 +140,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Gateway gateway_{*this};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, station_.identity, errands_};
+  std::optional<Epoch> reviewed_;
+  std::vector<Rank> suspended_;  // In that view.
+  Time last_break_;
   Time next_tidy_;
   bool stopping_ = false;
 };

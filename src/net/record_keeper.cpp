@@ -13,8 +13,7 @@ bool RecordKeeper::is_keeper(const View& view) const {
   return view.is_up(identity_.self);
 }
 
-void RecordKeeper::take_new(const View& view) {
-  reviewed_ = view.epoch();
+void RecordKeeper::review(const View& view) {
   if (config_.dir.empty() || !is_keeper(view)) {
     written_ = {};
     return;

@@ -14,18 +14,15 @@ class RecordKeeper {
   RecordKeeper(const RankConfig& config, const Identity& identity, Errands& errands)
       : config_(config), identity_(identity), errands_(errands) {}
 
-  void review(const View& view) {
-    if (view.epoch() != reviewed_) take_new(view);
-  }
+  // Call once for each view.
+  void review(const View& view);
 
  private:
-  void take_new(const View& view);
   [[nodiscard]] bool is_keeper(const View& view) const;
 
   const RankConfig& config_;
   const Identity& identity_;
   Errands& errands_;
-  std::optional<Epoch> reviewed_;
   JobRecord written_;
 };
 

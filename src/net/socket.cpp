@@ -112,6 +112,13 @@ Descriptor accept_socket(const Descriptor& listener) {
       [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
 }
 
+bool is_backing_off(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_retransmits >= 2;
+}
+
 Address local_address(const Descriptor& socket) {
   SocketAddress system;
   getsockname(socket.get(), system.get(), &system.length);

@@ -16,6 +16,9 @@ Descriptor dial_socket(const Address& target, const Address& source);
 // Empty on failure, with errno set.
 Descriptor accept_socket(const Descriptor& listener);
 
+// Whether TCP has resent the same data in vain, and now waits longer each time.
+bool is_backing_off(const Descriptor& socket);
+
 Address local_address(const Descriptor& socket);
 // Whether both ends of a connection are on this host.
 bool within_host(const Descriptor& socket);

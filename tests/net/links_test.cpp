@@ -23,13 +23,14 @@ std::vector<uint64_t> first_numbers(size_t count) {
   return numbers;
 }
 
-// Makes this process's sockets at `port` drop every packet, as a cut cable would, or stop that.
-void set_deaf(uint16_t port, bool deaf) {
+// Makes this process's sockets at `port`, or connected to it, drop every packet as a cut cable
+// would.
+void set_deaf(uint16_t port, bool deaf, bool far_end = false) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &drop};
   for (int number = 0; number < 256; ++number) {
     SocketAddress own;
-    if (getsockname(number, own.get(), &own.length) != 0) continue;
+    if ((far_end ? getpeername : getsockname)(number, own.get(), &own.length) != 0) continue;
     if (address_of(own.get()).port != port) continue;
     setsockopt(number, SOL_SOCKET, deaf ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &program,
                sizeof program);
@@ -198,6 +199,32 @@ TEST_F(LinkPair, ASilentPathIsGivenUpAndFoundAgain) {
     return at_b.back() == 2;
   }));
   EXPECT_TRUE(run([&] { return b.connections() == 1; }));
+}
+
+// After a cut, `b` has dropped the connection that `a` dialed, and `a` has not noticed.
+class HalfOpenLink : public LinkPair {
+ protected:
+  HalfOpenLink() {
+    EXPECT_TRUE(arrives(0));
+    b.send(a, 0);
+    EXPECT_TRUE(run([&] { return !at_a.empty(); }));
+    set_deaf(b.address.port, true, /*far_end=*/true);
+    b.send(a, 0);
+    EXPECT_TRUE(run([&] { return !b.losses.empty(); }));
+    set_deaf(b.address.port, false, /*far_end=*/true);
+    EXPECT_THAT(a.losses, IsEmpty());
+  }
+};
+
+TEST_F(HalfOpenLink, DoesNotSwallowTheAnswerToAMessage) {
+  b.send(a, 1);
+  ASSERT_TRUE(run([&] { return at_a.back() == 1; }));
+  EXPECT_TRUE(arrives(2));
+}
+
+TEST_F(HalfOpenLink, DoesNotSwallowAMessageOnceRenewed) {
+  a.links->renew(b.self());
+  EXPECT_TRUE(arrives(1));
 }
 
 TEST_F(LinkPair, WindingDownDeliversWhatIsQueuedAndIsNoLoss) {
