@@ -107,6 +107,10 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
       }
       settle();
     });
+    if (next == calls.size()) return;
+    // Other callers may have their answers, or their deadlines, by now.
+    mutex_.unlock();
+    mutex_.lock();
   }
   for (; next < calls.size(); ++next) (*done)(next, {.status = Status::kClosed});
 }

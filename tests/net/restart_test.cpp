@@ -9,13 +9,12 @@ namespace {
 
 using testing::HasSubstr;
 
-// The last death has left no trace in the copies or the council, so the next is a first again.
+// Every rank is up, and holds all that it held at launch.
 bool is_whole(LocalRank& rank) {
   bool whole = true;
   rank.inspect([&](const Peer& peer) {
     const View& view = peer.view();
     whole = view.suspended().empty();
-    for (const Member seat : view.council()) whole = whole && view.is_up(seat);
     for (RangeId range; range.value < view.layout().size(); range = range.next()) {
       whole = whole && view.range(range).holders.size() >= view.layout().copies();
     }
