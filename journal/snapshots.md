@@ -40,7 +40,7 @@ builds this case on real processes.
 No caller may be answered before all keys are loaded, or it would be told "not found". No loader's write may
 land afterwards, or it could bring back a key that the user has erased.
 
-The first design (in the tree up to 963aed6) was a counter under the empty key. Each rank added one, the last erased it, and
+The first design (replaced in be0a022) was a counter under the empty key. Each rank added one, the last erased it, and
 the key's *absence* meant "done", so that nothing was left to show in scans. It had four faults, which share a cause:
 
 - absence also meant "not begun", so a rank that restarted early enough opened a partly loaded store, and guests never looked;
@@ -70,9 +70,11 @@ therefore idempotent, which made the loader shorter: it repeats an `unknown` wri
 
 ## Where the time goes
 
-docs/snapshots.md has the timings. Saving blocks is bound by the pacing. Restoring small keys is about ten times slower than
-saving them, because each is an ordinary replicated write to four copies. Its profile is flat, the largest
-entry being the table's search at 7%. A bulk load path would be faster, but would need its own safety argument.
+docs/snapshots.md has the timings. Saving blocks is bound by the pacing. Restoring small keys first took ten times as long as
+saving them, with a flat profile: each key was a call, a request, a log entry on four ranks and a kept result. Loaders now sort items
+by their new range into parcels of up to 32 KiB, each of which is one write and one entry. A parcel needs no check of versions, as
+no user has written yet. With that and the table's faster search for rows that come in order (storage.md), 4 million keys took
+4.9 and 4.5 s, against 15.6 s for the old code in a run between them, on an oversubscribed machine. Loaders still wait for each 4 MiB before reading on.
 
 A real full disk (a 4 MiB tmpfs) and a read-only one each gave an error naming the cause, and left nothing behind.
 

@@ -16,9 +16,9 @@ would look like a failure, give memory back, and be walked in an order that all 
 | Bytes over, 40 million in tables of 2,500 / 40,000 / 600,000 | | 16.9 / 17.8 / 18.2 |
 | Slowest 16 insertions, one table of 40 million | 2,381 ms | 34 ms, scheduling delays included |
 | Memory kept after erasing 99% | 100% | 4% |
-| Bytes over after four overwrites a row, of changing size | 144 | 30 |
+| Bytes over after four overwrites a row, of changing size | 144 | 21.0 |
 | Get, 12,500 rows / 2.4 million rows | 0.20 / 1.3 µs | 0.26 / 1.4 µs |
-| Overwrite with another size, the same | 0.25 / 1.6 µs | 0.96 / 2.9 µs |
+| Overwrite with another size, the same | 0.25 / 1.6 µs | 0.71 / 2.5 µs |
 | Insert, at 40 million | 1.2 µs | 2.3 µs |
 
 So the leaves cost about a microsecond more a write. That is nothing at 47 calls a second a rank.
@@ -34,8 +34,17 @@ Three choices were made on paper:
   ledger row is already 14 bytes. With reserved addresses the only waste is the last page, and shrinking
   returns pages to the kernel. Leaves of up to 16 KiB stay on the heap, so a table of one row takes under 400 bytes.
 - **Leaves are found through a B-tree**, not the directory of extendible hashing, whose doubling grows with the table.
-- **Holes are squeezed out** when they reach 1/16 of a leaf, rather than reused by size class. A table of 2,500 rows with
+- **Holes are squeezed out** rather than kept in size classes. A table of 2,500 rows with
   a hundred different sizes would waste more in partly filled classes.
+
+At first holes could take 1/16 of a leaf, and rows overwritten with changing sizes settled at 30.1 bytes over. Now a record that shrinks
+stays in place, one that grows takes the best-fitting hole, and a leaf is compacted at 1/64 or 64 holes. That gives
+21.0 bytes for the same CPU time (2.45 against 2.35 µs, at 2.4 million rows). To pay for more compactions, each makes one
+branch-free pass over the slots for each hole instead of a binary search for each slot.
+
+The guess at a row's place assumes that a leaf's hashes are uniform. Restores and copies store rows in *order*, so the guess fell
+far short and each insertion crawled along the leaf: it was the top entry in a restore's profile, at 8%. The search now
+checks the end first, and turns binary when the guess is far off.
 
 The size of a leaf was measured, at 4.8 million rows (`Arena::kOffsetBits`; ae48621 changed it):
 
@@ -51,27 +60,41 @@ Prefetching eight rows ahead in a walk took it from 14 to over 22 million rows a
 
 ## Large values
 
-From 32 KiB on, values come from a pool of huge pages with best-fit extents of 1 KiB granularity. Tuning malloc was not an
+Values above 2 KiB come from a pool of best-fit extents, in steps of 64 bytes. Tuning malloc was not an
 option, as its settings belong to the application. With 1 GiB of blocks, each replaced ten times:
 
-| Memory over the data | malloc | Pool |
+| Memory over the data: busy / idle / after freeing three in four | malloc | Pool |
 |---|---|---|
-| Blocks of 65,600 bytes | 0.1% | 1.6% |
-| Blocks of 8 MiB | 0.8% | 0.8% |
-| Mixed, 64 KiB to 8 MiB, while busy | 8.9% | 7.7% |
-| Mixed, once idle | 8.9% | 0.1% |
-| After freeing three in four (the three cases) | 300%, 297%, 345% | 5.4%, 0.1%, 0.1% |
+| Blocks of 65,600 bytes | 0.1% / 0.1% / 300% | 0.1% / 0.1% / 5.1% |
+| Blocks of 8 MiB | 0.8% / 0.8% / 297% | 0.8% / 0.0% / 0.1% |
+| Mixed, 64 KiB to 8 MiB | 8.9% / 8.9% / 345% | 3.6% / 0.1% / 0.2% |
+| Mixed, 2 to 32 KiB | 2.6% / 2.6% / 311% | 2.2% / 1.6% / 20% |
 
-The busy figure misses the 5% goal. It is the spare for reuse, at most 72 MiB plus 1/32 of the data, and whatever
-of it goes unused for a second is returned.
+The busy figure is mostly the spare for reuse: 40 MiB, or 1/32 of the data, or the largest block. Whatever
+of it goes unused for a second is returned. With 72 MiB on top of the 1/32, mixed blocks were 7.7% over.
+Only whole 2 MiB frames are unmapped, since a hole for each freed block could use up the process's 65,530 mappings.
 
-- Only whole 2 MiB frames are unmapped. A hole for each freed block could use up the process's 65,530 mappings.
-- A frame with a hole is marked against huge pages, or the kernel would in time fill the hole again.
+### Huge pages lost
 
-**A surprise**: filling fresh huge pages first measured *slower* than malloc, 0.9 to 2.4 s a GiB against 0.65. A plain `memset`
-of a fresh mapping showed the same: 2,248 ms, then 88 ms when repeated at once, against 570 to 810 ms for small pages.
-The machine has free page reporting on, so the likely cause is that its host takes free huge pages away and must supply them again.
-Right after such a warm-up the pool fills a GiB in 136 ms. Benchmarks of large puts on virtual machines should expect this.
+The pool began with huge pages. But a plain `memset` of a fresh GiB of them took 2,248 ms, then 88 ms when repeated at once, against
+570 to 810 ms for small pages. The machine has free page reporting on, so the likely cause is that its host takes free huge pages
+away and must supply them again. That is paid on the rank's thread, and calls overran 2 s when 512 ranks stored blocks flat out.
+
+Commit 0a3e600 has the options behind `POOL_*` variables. Each run of
+`holdfast bench --ranks 6 --value-size 8MiB --gets 0 --skew 0 --in-flight 2 --keys 256` first fills 8 GiB, then overwrites.
+The machine was three times oversubscribed, so compare rows only. Two figures are two runs.
+
+| Pages, spare | Filling: puts/s | Filling: slowest put | Overwriting: CPU ms a put |
+|---|---|---|---|
+| Huge, 40 MiB | 18, 23 | 679, 696 ms | 20.0, 20.2 |
+| **Small, 40 MiB** | 52 | 254 ms | 20.0 |
+| Small and `MADV_POPULATE_WRITE`, 40 MiB | 49, 52 | 298, 336 ms | 21.6, 21.9 |
+| The same, 72 MiB | 49 | 285 ms | 20.6 |
+
+An earlier round, with half the keys, agreed on filling (22 puts/s huge, 21 huge and prefaulted, 45 small, 56 small and prefaulted), except that
+huge pages made 57 and 94 straight after another run had freed some. It also had overwrites at 17.7 ms with huge pages and a spare of 72 or 256 MiB,
+against 20 to 22 for the rest. So huge pages are better at best and much worse at worst, and a deadline cares about the worst.
+Prefaulting gained nothing consistent. On bare metal huge pages may well win; that was not measured.
 
 ## Frames and checksums
 
@@ -84,8 +107,10 @@ Right after such a warm-up the pool fills a GiB in 136 ms. Benchmarks of large p
   at run time: 39 GB/s against 11 to 13 for the static library, on 256 KiB in cache.
 - Encoding, framing, checking and decoding a small put takes 185 ns. Inlining `Value`'s accessors and destructor did not change that, and was dropped.
 
+In a profile of `holdfast bench --ranks 16 --in-flight 32` on the busy machine, the kernel had 53% and malloc 6%. The table had about 6%,
+checksums and key hashes 1.4%, and decoding 1.3%. The largest entries are a lookup's first touch of the slot and of the record, at 2% each. Nothing there was changed.
+
 ## Still weak
 
-- Rows that are overwritten with changing sizes settle at about 30 bytes over, not 21.
-- Values between 2 and 32 KiB are on the heap, about 56 bytes dearer each, and malloc decides when their memory goes back.
+- Freeing scattered values of a few KiB leaves partly used pages behind.
 - Dropping a whole table takes time in proportion to its leaves.
