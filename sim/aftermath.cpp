@@ -193,11 +193,11 @@ void Aftermath::demand_full_copies() {
 
 void Aftermath::demand_rest() {
   clients_.stop();
-  cluster_.agenda().run_for(1s);
   demand("rest", kPatience, [&]() -> std::string {
     if (clients_.in_flight() > 0) return "a call is unanswered";
     return cluster_.now() < cluster_.network().last_bulk_arrival() + 1s ? "data still moves" : "";
   });
+  cluster_.agenda().run_for(1s);  // Followers learn of the last commits.
 }
 
 void Aftermath::audit(const std::vector<std::string>& keys) {

@@ -27,9 +27,9 @@ RANKS_PER_NODE = 8
 FAULT_PANELS: dict[str, Callable[[Report], float]] = {
     "Stall, ms": lambda report: report["through_faults"]["stall_ms"],
     "Until full copies, s": lambda report: report["faults"][0]["full_copies_s"],
-    "Busiest rank in the first second, messages sent": lambda report: report["faults"][0][
-        "first_second"
-    ]["busiest_rank"]["messages_sent_a_second"],
+    "Messages from the busiest rank in 1 s": lambda report: report["faults"][0]["first_second"][
+        "busiest_rank"
+    ]["messages_sent_a_second"],
 }
 CALM_PANELS: dict[str, dict[str, Callable[[Report], float]]] = {
     "Latency at peak, ms": {

@@ -105,7 +105,7 @@ class Trial final : Observer {
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       clients_.call(*cluster_.find(cluster_.view().member(rank)), {.op = Op::kPut, .key = hot_key});
     }
-    cluster_.agenda().run_for(1s);
+    aftermath_.demand_rest();
     check_copies_agree(cluster_);
     if (!plan_.short_of_memory)
       check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/sim/script.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -170,6 +171,35 @@ TEST(Race, NoRankIsPromotedWhileADeposedPrimarysLeaseLasts) {
   EXPECT_EQ(job.put("new").status, Status::kOk);
   job.pass(300ms);
   job.check();
+}
+
+TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
+  Script job(Script::job(7, 5));
+  const std::vector<Member> seats = job.view().council();
+  const Ranks dead = {seats[0].rank, seats[1].rank, seats[2].rank, seats[3].rank};
+  const Ranks survivors = job.faults.all_but(dead);
+  const Rank asker = survivors[0];
+  const Rank voter = survivors[1];
+
+  // A majority decides a view that nobody else hears of, and dies.
+  job.faults.obstruct(dead, {voter}, {}, 3s);
+  job.faults.obstruct(dead, {asker, survivors[2]}, {}, kForGood);
+  job.faults.apply(FaultKind::kPause, survivors, 1s);
+  const Join join{job.view().member(survivors[2])};
+  job.cluster.process(dead[0]).call({.op = Op::kJoin, .value = encode_value(join)}, [](auto) {});
+  job.until([&] { return job.view().epoch().value == 1; });
+  job.faults.apply(FaultKind::kPowerLoss, dead, kForGood);
+  job.pass(2s);
+  job.cluster.forget_lost_views();
+
+  // Its decision reaches the voter after that has accepted the recovery's, but before it is told.
+  job.cluster.process(asker).call({.op = Op::kRecover, .value = encode_value(Recovery{dead})},
+                                  [](auto) {});
+  job.until_sent(voter, "Accepted");
+  job.faults.obstruct({asker, survivors[2]}, {voter}, {}, 1s);
+  job.pass(5s);
+  EXPECT_TRUE(job.cluster.process(voter).peer().view().is_dead(seats[0]));
+  EXPECT_TRUE(job.cluster.process(voter).peer().view().is_current(join.replaces));
 }
 
 TEST(Race, ARangeWhoseHoldersAllDieIsUnavailableAndNeverEmpty) {

@@ -80,7 +80,7 @@ void Script::until_sent(Rank from, std::string_view kind) {
 void Script::on_send(const Process& from, Member /*to*/, const Envelope& envelope) {
   if (awaited_ != std::pair(from.rank(), kind_of(envelope.message))) return;
   const std::string text = describe(envelope.message);
-  if (text.find(fmt::format("range=#{} ", range_.value)) != std::string::npos) awaited_.reset();
+  if (text.find("range=#") == text.find(fmt::format("range=#{} ", range_.value))) awaited_.reset();
 }
 
 }  // namespace holdfast::sim

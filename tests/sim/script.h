@@ -37,7 +37,7 @@ class Script : Observer {
 
   void pass(Span span) { cluster.agenda().run_for(span); }
   void until(const std::function<bool()>& condition);
-  // Runs until `from` has just sent a message of this kind about the key.
+  // Runs until `from` has just sent a message of this kind, about the key or about no range.
   void until_sent(Rank from, std::string_view kind);
   void check() const { check_history(history_); }
 
