@@ -10,8 +10,10 @@ constexpr size_t kPageRows = 4096;
 constexpr size_t kPacedPageBytes = size_t{256} << 10;
 constexpr size_t kUrgentPageBytes = size_t{8} << 20;
 // A copy goes no faster than it must to take this long, since every byte competes with the job.
-constexpr uint64_t kSecondsAtFloor = 6;
-constexpr uint64_t kSecondsAboveFloor = 10;
+constexpr uint64_t kSecondsAtFloor = 12;
+constexpr uint64_t kSecondsAboveFloor = 15;
+// All of a failure's copies begin with the same view. Their first pages must not go together.
+constexpr Duration kStagger = std::chrono::seconds(1);
 constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 
 }  // namespace
@@ -19,6 +21,10 @@ constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 Copy::Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number)
     : services_(services), replica_(replica), term_(term), learner_(learner), number_(number) {
   services_.context.count("copy_started");
+  Context& context = services_.context;
+  if (replica.table.data_bytes() > kPacedPageBytes) {
+    pacer_.hold_until(context.now + Duration(context.random() % kStagger.count()));
+  }
   start();
 }
 

@@ -12,6 +12,7 @@ namespace holdfast::core {
 class Pacer {
  public:
   [[nodiscard]] Time free_at() const { return free_at_; }
+  void hold_until(Time time) { free_at_ = time; }
   void spend(Time now, uint64_t bytes, uint64_t bytes_per_second) {
     free_at_ = std::max(free_at_, now) + Duration(bytes * 1'000'000 / bytes_per_second);
   }
