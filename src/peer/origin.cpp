@@ -2,10 +2,10 @@
 
 #include <bit>
 
+#include "membership/timing.h"
+
 namespace holdfast::core {
 namespace {
-
-using std::chrono::milliseconds;
 
 // More than this could not be done within one deadline, and expiring it would hold up the rank.
 constexpr size_t kMaxPending = size_t{1} << 17;
@@ -16,6 +16,8 @@ constexpr Duration kPatience = milliseconds(400);
 // Just after a suspension, hops that have yet to hear of it still forward to the suspended.
 constexpr Duration kUnsettledFor = milliseconds(50);
 constexpr Duration kPatienceWhenUnsettled = milliseconds(60);
+// Calls that nobody answers thin out, or a cut-off half of the job would multiply its own load.
+constexpr Duration kLongestPatience = milliseconds(1600);
 constexpr Duration kPatienceAfterSetback = milliseconds(50);
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
@@ -108,7 +110,9 @@ Duration Origin::patience(const Pending& pending) const {
   // A lane that is only slow is made slower by a second copy, and one that breaks says so.
   if (pending.call.value.large()) return context_.settings.call_deadline;
   if (context_.now < unsettled_until_) return kPatienceWhenUnsettled;
-  return pending.heard_not_yet != Time::min() ? kWaitOverdue : kPatience;
+  return pending.heard_not_yet != Time::min()
+             ? kWaitOverdue
+             : doubled(kPatience, pending.detours / 2, kLongestPatience);
 }
 
 void Origin::retry_by(Pending& pending, Time time) {
@@ -169,7 +173,8 @@ void Origin::on_link_lost(Member peer) {
   for (auto& [number, pending] : pending_) {
     if (pending.retry_at == kNever) continue;
     if (pending.first_hop == peer.rank || pending.target == peer.rank) {
-      retry_by(pending, context_.now + kPatienceAfterSetback);
+      retry_by(pending,
+               context_.now + doubled(kPatienceAfterSetback, pending.detours, kLongestPatience));
     }
   }
 }
