@@ -17,6 +17,8 @@ void Lookup::on_answer(Rank from) {
 
 Time Lookup::advance(Time now, absl::FunctionRef<bool(Rank)> is_up,
                      absl::FunctionRef<void(Rank)> ask) {
+  ends_ = std::min(ends_, now + kLongest);
+  if (now >= ends_) return kNever;
   Time next = kNever;
   size_t hopeful = 0;
   size_t waiting = 0;
@@ -33,7 +35,7 @@ Time Lookup::advance(Time now, absl::FunctionRef<bool(Rank)> is_up,
     if (candidate.state == State::kAsked) {
       if (candidate.overdue <= now) continue;
       ++waiting;
-      next = std::min(next, candidate.overdue);
+      next = std::min({next, candidate.overdue, ends_});
     }
     ++hopeful;
   }

@@ -13,6 +13,8 @@ class Lookup {
   static constexpr size_t kParallel = 3;  // Kademlia's alpha.
   // After this long another rank is asked instead. A late answer still counts.
   static constexpr Duration kPatience = std::chrono::milliseconds(250);
+  // A rank that is cut off would otherwise try every contact, and outlast its caller's deadline.
+  static constexpr Duration kLongest = std::chrono::seconds(1);
   static constexpr size_t kMaxAsked = 256;
 
   Lookup(const Layout& layout, KademliaId target) : layout_(&layout), target_(target) {}
@@ -40,6 +42,7 @@ class Lookup {
   const Layout* layout_;
   KademliaId target_;
   size_t asked_ = 0;
+  Time ends_ = kNever;
   std::vector<Candidate> candidates_;  // Closest first.
 };
 
