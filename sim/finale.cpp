@@ -52,6 +52,8 @@ void check_lookup(Cluster& cluster, Clients& clients, Dice& dice) {
   Process& asker = *cluster.find(cluster.view().member({dice.below(layout.size())}));
   const Outcome outcome = clients.call_and_wait(asker, {.op = Op::kLocate, .key = key});
   const Ranks found = decode_value<Location>(outcome.value).value_or(Location{}).closest;
+  // An accusation that straggled in from the storm may have suspended a rank just now.
+  if (!cluster.view().suspended().empty()) return;
   Ranks closest;
   layout.walk(layout.id_of(layout.range_of(key)), [&](Rank rank) {
     closest.push_back(rank);

@@ -202,6 +202,14 @@ TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
   EXPECT_TRUE(job.cluster.process(voter).peer().view().is_current(join.replaces));
 }
 
+TEST(Race, ALookupOnARankThatIsCutOffEndsInTime) {
+  Script job(Script::job(40, 3));
+  job.faults.apply(FaultKind::kPartition, {job.client()}, kForGood);
+  const Instant began = job.cluster.now();
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kLocate)).status, Status::kUnavailable);
+  EXPECT_LT(job.cluster.now() - began, 2s);
+}
+
 TEST(Race, ARangeWhoseHoldersAllDieIsUnavailableAndNeverEmpty) {
   Script job(Script::job(9, 3));
   job.put("lost");
