@@ -15,6 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+constexpr const char* kHoldfast = HOLDFAST_BINARY_DIR "/bin/holdfast";
+
 uint16_t free_port() {
   const Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -31,7 +33,7 @@ class Machines : public testing::Test {
     Job job(
         {.shape = {.nodes = machines},
          .command = {"sh", "-c", fmt::format("cd \"$0\" && exec \"$1\" {} >output 2>&1", arguments),
-                     scratch_.path(), HOLDFAST_BINARY_DIR "/bin/holdfast"},
+                     scratch_.path(), kHoldfast},
          .environment = {{"HOLDFAST_RENDEZVOUS", fmt::format("127.0.0.1:{}", free_port())},
                          {"HOLDFAST_SECRET", scratch_.path()}}});
     int worst = 0;
