@@ -60,19 +60,19 @@ class Scenario:
 
 
 SCENARIOS = {
-    "256-chassis": Scenario(RANKS_256, 50, ["power:domain=1@5"], {"Full s": 60}),
-    "256-rank0": Scenario(RANKS_256, 20, ["kill:rank=0@5", "kill:random=1@5"], {"Full s": 60}),
-    "256-council": Scenario(RANKS_256, 20, ["kill:council=2@5"], {"Full s": 60}),
-    "kill": Scenario(RANKS_512, 20, ["kill:random=1@5"], KILLED),
-    "silent-node": Scenario(RANKS_512, 50, ["power:random=1@5"], SILENT),
-    "silent-chassis": Scenario(RANKS_512, 50, ["power:domain=1@5"], SILENT),
-    "group": Scenario(RANKS_512, 50, ["power:group=2@5"], SEVERAL),
-    "chassis-node": Scenario(RANKS_512, 50, ["power:domain=1@5", "power:random=1@5"], SEVERAL),
-    "five-percent": Scenario(NODES_128, 50, ["power:percent=5@5"], SEVERAL),
+    "256-chassis": Scenario(RANKS_256, 53, ["power:domain=1@5"], {"Full s": 60}),
+    "256-rank0": Scenario(RANKS_256, 22, ["kill:rank=0@5", "kill:random=1@5"], {"Full s": 60}),
+    "256-council": Scenario(RANKS_256, 22, ["kill:council=2@5"], {"Full s": 60}),
+    "kill": Scenario(RANKS_512, 22, ["kill:random=1@5"], KILLED),
+    "silent-node": Scenario(RANKS_512, 53, ["power:random=1@5"], SILENT),
+    "silent-chassis": Scenario(RANKS_512, 53, ["power:domain=1@5"], SILENT),
+    "group": Scenario(RANKS_512, 53, ["power:group=2@5"], SEVERAL),
+    "chassis-node": Scenario(RANKS_512, 53, ["power:domain=1@5", "power:random=1@5"], SEVERAL),
+    "five-percent": Scenario(NODES_128, 53, ["power:percent=5@5"], SEVERAL),
     "pause": Scenario(RANKS_512, 32, ["pause:random=1@5+20"], {"Repair x": 1.1, "Full s": 60}),
     "saturate-brief": Scenario(RANKS_512, 65, ["saturate:all@5+59"], {"Errors": 0}),
     "saturate": Scenario(RANKS_512, 610, ["saturate:all@5+600"], {"Errors": 0}),
-    "half": Scenario(RANKS_512, 150, [f"kill:random=1@{5 + 4 * n}" for n in range(32)]),
+    "half": Scenario(RANKS_512, 153, [f"kill:random=1@{5 + 4 * n}" for n in range(32)]),
     "beyond": Scenario(RANKS_512, 35, ["partition:percent=50@5+10"], {"Full s": 60}),
 }
 

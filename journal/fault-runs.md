@@ -1,0 +1,55 @@
+# Faults on real processes
+
+How `holdfast chaos` came to measure what it does, and what its runs found. The current figures are
+in `docs/faults.md`.
+
+## Making a node silent
+
+SIGKILL is the easy failure: the kernel closes the sockets and peers know at once. A power loss says
+nothing.
+
+| Option | Verdict |
+|---|---|
+| SIGSTOP | The kernel still acknowledges packets and accepts connections, so no retransmission timer ever runs. Kept for jobs that span machines or lack root, and the report says so |
+| One namespace, an address for each node, rules by address | Not built: it relies on the store binding every outgoing socket, which is the code under test |
+| A namespace for each node, on a bridge | Not built: all namespaces share one neighbour table of 1,024 entries, and 64 nodes need 4,032 |
+| A namespace for each node, routed through one more | Chosen. Two neighbour entries a node, one nftables transaction a fault, and nothing to clean up |
+
+## Measuring a stall
+
+A stall is only seen if somebody asks during it, so each range has a probe key. The first runs probed
+each range 50 times a second, which doubled Tidewater's load and kept 32 cores 93% busy. At 20 they
+are 80% busy. A failed node touches 32 ranges, which see a call about every half millisecond between
+them, so the stall is still timed closely.
+
+Three of the harness's own mistakes were first counted against the store:
+
+- One thread made all calls, so while it filled or checked an 8 MB block, answers to small calls
+  waited. Under ThreadSanitizer that passed 2 s. Blocks now have their own thread.
+- The longest call of a run with a killed node was often no effect of the kill: an 8 MB put took up
+  to 126 ms while calm, and the first calls, which open the links, up to 93 ms. The report gives the
+  stall before and after the first fault, each with and without blocks.
+- Ranks stored the ledger in key order, so every put travelled alone. On 16 machines that took 80 s.
+  They now store and audit range by range.
+
+## What one machine costs
+
+A call takes about 570 µs of processor time at 512 ranks, two thirds of it in the kernel. A profile at
+128 ranks showed about 11 context switches a call, and no hot spot in our code: at 47 calls a second
+nothing is batched, so every hop, confirmation and heartbeat wakes a process. A real rank pays the
+same 3% of its own core or less. Here 16 ranks share a core, which leaves repair a fifth of the
+machine, and is why the p99 during repair is the target that these runs miss.
+
+## Calls over 2 s
+
+No run has returned a wrong answer or lost a write. Calls have passed 2 s, always with the processors
+overcommitted:
+
+| Run | Calls over 2 s | Slowest | Cause |
+|---|---|---|---|
+| 512 ranks store 8.6 GB flat out, on a virtual machine that has never touched its memory | 300 | 2.63 s | 96% of all time went to page faults |
+| The same, paced at 1 GiB/s | 215 | 2.64 s | The same. The next seven runs on that machine, with its memory touched, had none while storing |
+| Half the job cut off for 10 s | 1,089 | 2.29 s | Retries, the workers' and the store's, reached seven times the calm request rate and left 2% of the processors idle |
+
+A call gives up after 1.8 s, and a process that waits more than 200 ms for a core reports that late.
+No setting can close this gap, but less retrying towards silent ranks would narrow it.
