@@ -8,7 +8,7 @@ namespace holdfast::core {
 namespace {
 
 // More than this could not be done within one deadline, and expiring it would hold up the rank.
-constexpr size_t kMaxPending = (size_t{1} << 17) + 4096;
+constexpr size_t kMaxPending = size_t{1} << 17;
 constexpr size_t kMaxPendingBytes = size_t{2} << 30;
 // A failure ends in a view, which wakes the calls that it concerns. So the timer is only for what
 // no view reports, and it is longer than a silent failure takes to detect.
@@ -90,8 +90,7 @@ void Origin::send(uint64_t number, Pending& pending) {
                   .value = call.value,
                   .argument = call.argument,
                   .released = is_write(call.op) ? windows_[queue_of(pending)].lowest() : 0,
-                  .hold = pending.heard_not_yet != Time::min(),
-                  .others_out = static_cast<uint8_t>(std::min<size_t>(pending_.size() - 1, 255))};
+                  .hold = pending.heard_not_yet != Time::min()};
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + patience(pending));
   ++pending.attempts;

@@ -10,7 +10,6 @@ constexpr size_t kAppendBytes = size_t{256} << 10;
 constexpr Sequence kEntriesWorthOwnRound = 256;
 // Followers learn of a commit with the next round. An idle range tells them after this.
 constexpr Duration kAnnounceDelay = milliseconds(250);
-constexpr Duration kLongestRoundGap = milliseconds(1);
 constexpr Duration kChaseInterval = milliseconds(100);
 constexpr Duration kChaseAfterLinkLoss = milliseconds(10);
 constexpr Duration kComplainAfter = milliseconds(400);
@@ -45,10 +44,6 @@ void Pipeline::remove_learner(Member member) {
 Pipeline::Link* Pipeline::find(Member member) {
   const auto link = std::ranges::find(links_, member, &Link::member);
   return link == links_.end() ? nullptr : &*link;
-}
-
-void Pipeline::note_haste(uint8_t others_out) {
-  round_gap_ = std::min(round_gap_.value_or(kLongestRoundGap), others_out * Duration(30));
 }
 
 uint64_t Pipeline::want_round() {
@@ -155,23 +150,19 @@ Time Pipeline::flush() {
     announce_at_ = now + kAnnounceDelay;
   }
   const Sequence unshipped = replica_.last() - std::min(replica_.last(), shipped_);
-  Time round_at = announce_at_;
-  if (round_wanted_ || unshipped > 0) {
-    round_at = links_.empty() ? now : round_began_ + round_gap_.value_or(Duration{});
-  }
-  if (unshipped >= kEntriesWorthOwnRound || (now >= round_at && confirmed() == round_)) {
+  if (unshipped >= kEntriesWorthOwnRound ||
+      ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_)) {
     begin_round();
-    round_at = kNever;
   }
 
   if (std::ranges::none_of(links_, [&](const Link& link) { return owes(link); })) {
     waiting_since_ = chase_at_ = kNever;
-    return round_at;
+    return announce_at_;
   }
   waiting_since_ = std::min(waiting_since_, now);
   if (now >= chase_at_) chase();
   chase_at_ = std::min(chase_at_, now + kChaseInterval);
-  return round_at > now ? std::min(round_at, chase_at_) : chase_at_;
+  return chase_at_;
 }
 
 // Something was lost, or a follower is slow. An empty Append finds out which, and costs little.
@@ -193,8 +184,6 @@ void Pipeline::begin_round() {
   lease_.on_confirmed(confirmed());
   lease_.on_round_begun(++round_, services_.context.now);
   round_wanted_ = false;
-  round_began_ = services_.context.now;
-  round_gap_.reset();
   shipped_ = replica_.last();
   announced_ = replica_.committed();
   announce_at_ = kNever;

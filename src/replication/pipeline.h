@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "replication/lease.h"
@@ -34,9 +33,6 @@ class Pipeline {
   [[nodiscard]] const std::vector<Link>& links() const { return links_; }
   [[nodiscard]] Link* find(Member member);
 
-  // A request has come whose origin has `others_out` more calls under way. A caller with many gains
-  // more from cheap rounds than from prompt ones, so only its round may wait for company.
-  void note_haste(uint8_t others_out);
   // The number of a round that begins after this call.
   uint64_t want_round();
   // The round that must be confirmed before a read that has just arrived is answered.
@@ -73,8 +69,6 @@ class Pipeline {
   std::vector<Link> links_;
   uint64_t round_ = 0;
   bool round_wanted_ = false;
-  Time round_began_ = Time::min();
-  std::optional<Duration> round_gap_;  // The least that the waiting requests put up with.
   Lease lease_;
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.

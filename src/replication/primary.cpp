@@ -20,7 +20,6 @@ Primary::Primary(Services& services, Replica& replica, Term term, const RanksUnt
       leases_end_(leases_end) {}
 
 void Primary::on(Request&& request) {
-  pipeline_.note_haste(request.others_out);
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
     // can have served before then, however long this rank was paused and whatever its clock says.

@@ -28,11 +28,9 @@ struct Request {
   std::string key;
   Value value;
   uint64_t argument = 0;
-  uint64_t released = 0;   // The origin needs no result of its writes below this number.
-  bool hold = false;       // For kWait: the answer may be kept back for kWaitHold.
-  uint8_t others_out = 0;  // How many more calls its origin has under way.
-  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold,
-                  others_out)
+  uint64_t released = 0;  // The origin needs no result of its writes below this number.
+  bool hold = false;      // For kWait: the answer may be kept back for kWaitHold.
+  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold)
 };
 
 enum class Verdict : uint8_t {
