@@ -46,3 +46,13 @@ a read has to hear from every rank that could be that survivor.
 A primary begins a round only when the last has been confirmed, unless 256 entries are waiting. At
 Tidewater's 47 calls a second a round is almost never out, so nothing waits; on a hot key the rounds
 batch by themselves.
+
+## Rounds that wait for company: no gain
+
+With 64 ranks and 32 calls in flight each, a call cost about 50 µs of CPU, four times a TCP message.
+The guess was that rounds were the cause, each serving one or two calls. So a request carried how
+many others its origin had out, and a round for such callers waited up to 30 µs for each (commit
+`8a3cb9e`). Counting TCP segments showed the guess wrong: 2.62 a call before, 2.45 after, and the
+same CPU within the noise of a shared machine (44 to 53 µs against 47 to 51). Rounds already batch.
+Two of those segments are the request and its reply, which cannot share a packet when 32 calls go to
+64 primaries. Routing them over two or three hops to share links was worse (2.9 to 3.9 segments).

@@ -65,10 +65,13 @@ Lack Follower::take(Append& append) {
 }
 
 void Follower::on(Stage&& stage) {
-  const Time expires = services_.context.now + kStagedLife;
   lacks_value_ = false;
-  staged_[stage.id] = {std::move(stage.value), expires};
-  next_expiry_ = std::min(next_expiry_, expires);
+  // If the write was settled while its value was on the way, no entry will come to claim it.
+  if (replica_.records.find(stage.id) == nullptr && !replica_.records.is_stale(stage.id)) {
+    const Time expires = services_.context.now + kStagedLife;
+    staged_[stage.id] = {std::move(stage.value), expires};
+    next_expiry_ = std::min(next_expiry_, expires);
+  }
   services_.context.send(primary_, Staged{term_, stage.id});
 }
 

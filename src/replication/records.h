@@ -10,7 +10,8 @@
 namespace holdfast::core {
 
 // The results of a range's committed writes, kept until their origins release them, so that each
-// write happens once however often it is sent. An origin's window bounds its results.
+// write happens once however often it is sent. An origin releases results with its next write,
+// so what stays is at most what it wrote here while its oldest call was open.
 class Records {
  public:
   Records() = default;

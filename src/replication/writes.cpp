@@ -25,7 +25,9 @@ Writes::Writes(Services& services, Replica& replica, Pipeline& pipeline, Generat
 void Writes::index(Sequence sequence) {
   const Entry& entry = replica_.at(sequence);
   by_id_.emplace(entry.id, sequence);
-  if (entry.effect == Effect::kNone) return;
+  // A parcel of a restore is no key's state. By the time that users may write, its items are in
+  // the table, and one still in the tail is a repeat.
+  if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
   // The map's key must point into the newest entry, which is the last to leave the tail.
   newest_by_key_.erase(entry.key);
   newest_by_key_.emplace(entry.key, sequence);
