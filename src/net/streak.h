@@ -24,13 +24,14 @@ class Streak {
     return share < kShortAbsence ? Duration{} : std::min(share, kLongestLinger);
   }
   // Whether a caller is in a run, and its answer should be moments away.
-  [[nodiscard]] bool is_hurried(Time now) const { return linger() > 0s && now - entered_ < kHurry; }
+  [[nodiscard]] bool is_hurried(Time now) const {
+    return linger() > 0s && now - entered_ < kLongCall;
+  }
 
  private:
   static constexpr Duration kShortAbsence = 100us;
   static constexpr Duration kLongestLinger = 4ms;
-  static constexpr Duration kHurry = 5ms;
-  static constexpr Duration kLongCall = 50ms;
+  static constexpr Duration kLongCall = 5ms;
 
   Time began_;
   Time entered_;
