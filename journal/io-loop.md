@@ -51,6 +51,18 @@ Thousands of calls a second, the median of three 1.5 s runs on 20 cores of an ot
 
 The sockets are edge-triggered. With level triggering, epoll wakes a second waiter whenever it hands out an event, and that is the background thread.
 
+## Beside a computation
+
+At 47 calls a second a rank, with 4 copies, the cost is wake-ups: about 9 messages a call, each to a sleeping thread. With idle cores they came to 0.75 ms of
+processor time a call, or 3.5% of a core (`holdfast bench --mode open --ranks 8`), most of it presumably the price of waking a virtual core. Beside a computation
+(`--mode compute --pin`) three runs on a busy machine gave slowdowns of 0.4, 3.4 and 5.5%, and earlier ones scattered more widely still. That does not show the goal of 1%.
+
+The slowest 1% of those calls took 4 ms or more, about one scheduler tick. Asking for 500 µs time slices for the background thread (406de4b) gave
+4.2 to 8.5 ms against 4.8 to 10.5 ms in three runs each, which is no clear gain, so it was removed.
+
+An idle rank began at 0.18% of a core, with 2.5 wake-ups for each heartbeat. One in five was an alarm that had become too early; the background thread now moves it
+before it sleeps. The detector removed another by sending its heartbeat when it is awake to receive one.
+
 ## What is left
 
 The profile is flat: about 60% kernel, spread over TCP's send and receive paths, and no function of ours above 2%. About one segment in six is a bare

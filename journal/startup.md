@@ -58,6 +58,11 @@ Refusals count as proof of death, so no live rank may ever give one. A process t
 
 ## Wrong guesses
 
+- We took `TCP_USER_TIMEOUT` to be enough after a partition. It drops a connection only at the end that has something to send. The other end keeps it,
+  and loses one message to it after the heal, which cost a 400 ms retry for each such link on a route. Now a link is closed with a goodbye when its peer is resumed or dials afresh, and
+  new messages wait for the next connection. The slowest call around the heal fell from 415 and 545 ms to 89 and 131 ms, on a busy machine
+  (`holdfast chaos --nodes 16 --ranks-per-node 4 --nodes-per-domain 4 --links 30 --seconds 11 --fault partition:domain=1@1+6`, two runs each).
+- Rank 0 stopped answering registrations once it had them all, and a rank that was dialing it left the roster unread for up to 2 s, at each level of the tree.
 - A guest counted any byte that it sent as a sign of life from its gateway. A paused gateway's kernel takes bytes, so a busy guest never moved on.
 - Keeping to three quarters of `ulimit -n` is not enough when the application takes more than the rest. Running out now lowers the ceiling for 10 s.
 - With a rendezvous, only one rank of each host wrote the job's record, and a restart elsewhere waited for a launch that was long past.
