@@ -1,0 +1,73 @@
+#include "replication/writes.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/follower.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Member kSelf{{0}};
+constexpr Member kOther{{1}};
+constexpr Term kTerm{{0}, {1}};
+
+// One rank of three, whose messages are kept instead of sent.
+class OneRank : public testing::Test, Host, RouterHost {
+ protected:
+  std::vector<Message> sent;
+  Context context{.self = kSelf,
+                  .host = *this,
+                  .view = View::launch(std::make_shared<Layout>(uniform_sites(3, 1, 1), 3),
+                                       std::vector<Address>(3))};
+  Router router{context.layout(), kSelf.rank, context.settings.link_budget, *this};
+  Membership membership{context, router, [](const ViewNews&) {}};
+  Replier replier{context};
+  Services services{context, membership, replier, [] { return uint64_t{0}; }};
+  Replica replica;
+
+ private:
+  void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
+    sent.push_back(std::move(envelope.message));
+  }
+  void complete(CallId /*call*/, Outcome&& /*outcome*/) override {}
+  void log(std::string_view /*line*/) override {}
+  Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
+  [[nodiscard]] Time now() const override { return context.now; }
+  [[nodiscard]] bool is_up(Rank /*rank*/) const override { return true; }
+  void send_routing(Rank /*to*/, RoutingMessage /*message*/) override {}
+};
+
+TEST_F(OneRank, ARepeatedParcelInTheTailDoesNotHideItsFirstKey) {
+  const Item item{"key", 7, Value::copy_of("restored")};
+  replica.table.store(item.key, item.version, item.value);
+  replica.append({.generation = kTerm.generation,
+                  .id = {kOther, 1},
+                  .effect = Effect::kStoreAll,
+                  .key = item.key,
+                  .value = encode_value(std::vector{item})});
+  Pipeline pipeline(services, replica, kTerm);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+
+  Request claim{.path = {kOther, 2}, .op = Op::kPutIf, .key = item.key};
+  ASSERT_TRUE(writes.order(claim, /*room_is_fresh=*/true));
+  EXPECT_EQ(replica.tail().back().result.status, Status::kConflict);
+  EXPECT_EQ(replica.tail().back().result.version, item.version);
+}
+
+TEST_F(OneRank, ABlockThatArrivesAfterItsWriteWasSettledIsNotKept) {
+  Follower follower(services, replica, kTerm, kOther);
+  const Value block = Value::copy_of(std::string(kLargeValueBytes, 'b'));
+  const Entry settle{kTerm.generation, {kOther, 1}, 1, {Status::kCancelled}};
+  follower.on(Append{.term = kTerm, .round = 1, .committed = 1, .first = 1, .entries = {settle}});
+
+  // A kept value shows as a timer for its expiry.
+  follower.on(Stage{kTerm, settle.id, block});
+  EXPECT_TRUE(std::holds_alternative<Staged>(sent.back()));
+  EXPECT_EQ(follower.tick(), kNever);
+  follower.on(Stage{kTerm, {kOther, 2}, block});
+  EXPECT_NE(follower.tick(), kNever);
+}
+
+}  // namespace
+}  // namespace holdfast::core
