@@ -76,7 +76,10 @@ void Cluster::restart(Rank rank) {
 void Cluster::join(Process& joiner) {
   agenda_.after(dice_.up_to(kJoinRetryDelay), [this, &joiner] {
     if (joiner.dead()) return;
-    Process& sponsor = *dice_.pick(latest_);
+    // A rank's latest process may have died joining, and left an earlier one as its member.
+    Process& latest = *dice_.pick(latest_);
+    Process* const member = find(view_->member(latest.rank()));
+    Process& sponsor = latest.dead() && member != nullptr ? *member : latest;
     const bool reachable = !network_.blocked(joiner.rank(), sponsor.rank()) &&
                            !network_.blocked(sponsor.rank(), joiner.rank());
     if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner);
