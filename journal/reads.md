@@ -25,7 +25,16 @@ runs of each; the range is given.
 | The same: p99 | 5.5 to 5.8 ms | 5.3 to 5.9 ms | 4.7 to 5.0 ms |
 | The same: CPU a call, heartbeats included | 490 to 517 µs | 412 to 457 µs | 344 to 368 µs |
 | 32 in flight: calls/s | 118,000 to 126,000 | 124,000 to 133,000 | 206,000 to 220,000 |
-FAILURE_ROWS
+
+With a failure under load (`holdfast chaos --nodes 15 --ranks-per-node 1 --nodes-per-domain 3
+--copies 5 --blocks 0`, one run each on a busy machine):
+
+| Stall | Confirmed | Quorum | Leased |
+|---|---|---|---|
+| A node killed | 7 ms | 16 ms | 141 ms |
+| A node silent | 302 ms | 294 ms | 282 ms |
+
+A lease hides inside the time that silence takes to detect, but shows after a kill.
 
 ## The choice
 
