@@ -43,6 +43,16 @@ Descriptor open_in(int directory, const char* name, int flags) {
   return Descriptor([&] { return opened; });
 }
 
+// An NFS client remembers for up to a minute that a name is missing, unless its directory is
+// opened.
+Descriptor open_afresh(const std::filesystem::path& directory) {
+  const auto open = [&] { return open_in(AT_FDCWD, directory.c_str(), O_RDONLY | O_DIRECTORY); };
+  Descriptor opened = open();
+  if (opened || errno != ENOENT || !directory.has_relative_path()) return opened;
+  open_afresh(directory.parent_path());
+  return open();
+}
+
 }  // namespace
 
 // Takes ranks that are up, spread evenly over the job, and so over its nodes and domains.
@@ -82,8 +92,7 @@ std::string Directory::job_path() const { return path_ + "/" + kJobFile; }
 
 std::string Directory::read_file(const char* name) const {
   if (path_.empty()) return {};
-  // Opening the directory makes an NFS client check its cached answer that the file is missing.
-  const Descriptor directory = open_in(AT_FDCWD, path_.c_str(), O_RDONLY | O_DIRECTORY);
+  const Descriptor directory = open_afresh(path_);
   const Descriptor file =
       directory ? open_in(directory.get(), name, O_RDONLY | O_NONBLOCK) : Descriptor();
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
@@ -110,8 +119,10 @@ void Directory::write_file(const char* name, const std::string& bytes) const {
   Descriptor file = open_in(AT_FDCWD, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
   if (!file) fail("write", name);
   errno = ENOSPC;  // The cause of a short write, which sets no error.
+  // On NFS a full quota shows only when the bytes are synced.
   const bool whole = TEMP_FAILURE_RETRY(::write(file.get(), bytes.data(), bytes.size())) ==
-                     static_cast<ssize_t>(bytes.size());
+                         static_cast<ssize_t>(bytes.size()) &&
+                     TEMP_FAILURE_RETRY(fsync(file.get())) == 0;
   file.reset();
   if (whole && rename(draft.c_str(), (path_ + "/" + name).c_str()) == 0) return;
   const int error = errno;

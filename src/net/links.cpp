@@ -70,8 +70,10 @@ void Links::send(Member to, const Address& address, Envelope&& envelope) {
       !(direct ? link.current->send(packet) : link.waiting.push(packet))) {
     link.overflowed = true;
     link.timer.set(reactor_.now());
-  } else if (!link.current && !link.timer.is_set()) {
+  } else if (!link.current && reactor_.now() >= link.next_dial) {
     dial(link);
+  } else if (!link.current && queued == 0 && !link.overflowed) {
+    link.timer.set(link.next_dial);
   }
 }
 
@@ -93,7 +95,8 @@ void Links::use(Link& link, ConnectionPtr connection) {
 void Links::dial(Link& link) {
   // The gap to the allowance is kept for those that dial us, or full ranks could never meet.
   if (links_.size() > ceiling_ && reactor_.socket_count() >= ceiling_ + ceiling_ / 8) {
-    return link.timer.set_after(kUrgentShedInterval);
+    link.next_dial = reactor_.now() + kUrgentShedInterval;
+    return link.timer.set(link.next_dial);
   }
   link.next_dial = reactor_.now() + link.backoff;
   link.backoff = std::min(2 * link.backoff, kLongestBackoff);
@@ -178,10 +181,13 @@ void Links::on_timer(Link& link) {
   if (link.current) return;
   if (reactor_.now() < link.next_dial) {
     link.timer.set(link.next_dial);
-  } else if (link.waiting.empty()) {
-    links_.erase(Key(link.key));
-  } else {
+  } else if (!link.waiting.empty()) {
     dial(link);
+  } else if (link.backoff > kFirstBackoff && reactor_.now() < link.next_dial + kLongestBackoff) {
+    link.timer.set(link.next_dial +
+                   kLongestBackoff);  // The backoff must outlast a pause in sending.
+  } else {
+    links_.erase(Key(link.key));
   }
 }
 

@@ -119,7 +119,8 @@ TEST_F(LinkPair, DialsOfADeadRankBackOff) {
   const Time start = read_clock();
   run([&] {
     a.send(b, 0);
-    return a.losses.size() == 7;
+    run_for({&a}, 15ms);  // Longer than the first backoff.
+    return a.losses.size() >= 7;
   });
   EXPECT_GE(read_clock() - start, 600ms);
 }
