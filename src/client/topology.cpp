@@ -27,7 +27,10 @@ std::string read_text(const std::filesystem::path& path) {
   if (text.size() > kMaxFileBytes) {
     throw std::invalid_argument("it is over the limit of 32 MiB; use ranges such as nid[001-064]");
   }
-  if (!file.eof()) throw std::invalid_argument(std::generic_category().message(errno));
+  if (!file.eof()) {
+    throw std::invalid_argument(std::generic_category().message(errno) +
+                                "; check the path, and that every node mounts it");
+  }
   if (text.find('\0') != std::string::npos) {
     throw std::invalid_argument("it is UTF-16 or binary; save it as UTF-8 text");
   }

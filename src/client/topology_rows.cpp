@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <set>
 #include <span>
 #include <stdexcept>
 
@@ -133,9 +134,11 @@ std::string_view separators_of(std::string_view text) {
   // The comma of "n1,n2 c1" joins hosts; that of "n1,Chassis 1" separates columns.
   const Fields words = filled_fields_of(text, " \t");
   const Fields listed = filled_fields_of(words.empty() ? "" : words[0], ",");
-  const bool lists_hosts =
-      words.size() == 2 && listed.size() > 1 &&
-      (listed.size() > 2 || stem(listed[0]) == stem(listed[1]) || listed[1].ends_with(']'));
+  const bool quotes_last_word =
+      !words.empty() && text.find(" \"") != text.npos && !words[0].ends_with(',');
+  const bool lists_hosts = words.size() == 2 && listed.size() > 1 &&
+                           (listed.size() > 2 || quotes_last_word ||
+                            stem(listed[0]) == stem(listed[1]) || listed[1].ends_with(']'));
   return !lists_hosts && split_outside_brackets(text, ",").size() > 1 ? "," : " \t";
 }
 
@@ -209,6 +212,21 @@ TopologyRow table_row(const Line& line, const std::optional<Columns>& header) {
   return {line.number, std::string(hosts), std::string(cells[columns.domain])};
 }
 
+// With no header, "n1,login c1" may be two hosts in c1, or one in "login c1". The wrong guess would
+// make two domains of one. So the comma is trusted only before the likes of "Chassis 1" or
+// "Rack B", and only if no row has a domain that is just "1" or "B".
+void refuse_if_ambiguous(const Line& line, const std::set<std::string>& domains) {
+  if (separators_of(line.text) != ",") return;
+  const Fields words = filled_fields_of(split_outside_brackets(line.text, ",")[1], " \t");
+  if (words.size() < 2) return;
+  const std::string last = lower_case(words.back());
+  const bool is_label = last.size() == 1 || last.find_first_of("#0123456789") == 0;
+  if (is_label && !domains.contains(last)) return;
+  refuse(line,
+         "may be a list of hosts, or a host and a domain with a space; quote the domain, or add "
+         "the header \"host domain\" or \"host,domain\"");
+}
+
 bool is_slurm_line(const Line& line) {
   const std::string text = lower_case(trim_blanks(line.text));
   const std::string_view key = trim_blanks(std::string_view(text).substr(0, text.find('=')));
@@ -279,6 +297,7 @@ std::vector<TopologyRow> topology_rows(std::string_view text) {
 
   std::vector<TopologyRow> rows;
   std::optional<Columns> header;
+  std::vector<const Line*> without_header;
   for (auto line = lines.begin(); line != lines.end(); ++line) {
     if (is_slurm_line(*line)) {
       if (auto row = slurm_row(*line)) rows.push_back(std::move(*row));
@@ -288,8 +307,12 @@ std::vector<TopologyRow> topology_rows(std::string_view text) {
       continue;  // A spreadsheet's additions.
     } else if (first_header == titles_end || line > first_header) {
       rows.push_back(table_row(*line, header));
+      if (!header) without_header.push_back(&*line);
     }
   }
+  std::set<std::string> domains;
+  for (const TopologyRow& row : rows) domains.insert(lower_case(row.domain));
+  for (const Line* line : without_header) refuse_if_ambiguous(*line, domains);
   if (!header && rows.size() > 1 && std::ranges::none_of(lines, is_slurm_line)) {
     refuse_if_title(rows.front(), std::span(rows).subspan(1));
     refuse_if_title(rows.back(), std::span(rows).first(rows.size() - 1));

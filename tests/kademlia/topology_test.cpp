@@ -75,6 +75,18 @@ TEST_F(TopologyFile, KeepsWholeDomainNames) {
   EXPECT_EQ(topology.domain_of("n5"), "Rack #5");
 }
 
+TEST_F(TopologyFile, NeverTakesAHostForPartOfADomain) {
+  for (const char* text : {"n1 c1\nn2,login \"c1\"\n", "host domain\nn1 c1\nn2,login c1\n"}) {
+    EXPECT_EQ(read(text).domain_of("login"), "c1") << text;
+  }
+  EXPECT_EQ(read("host,domain\nn1,row east\n").domain_of("n1"), "row east");
+  EXPECT_EQ(read("n1, \"row east\"\n").domain_of("n1"), "row east");
+  for (const char* text : {"n1 c1\nn2,login c1\n", "n1 a\nn2,login a\n", "n1 1\nn2, n3 1\n",
+                           "n1,login left\nn2,gate left\n"}) {
+    EXPECT_THAT([&] { read(text); }, fails_with("may be a list of hosts")) << text;
+  }
+}
+
 TEST_F(TopologyFile, TellsDomainsApartByWhatAReaderSees) {
   const Topology topology =
       read("host,domain\nn1,rack 1\nn2,rack \uFF11\nn3,rack\t1\nn4,1-11\nn5,11-1\nlogin,hall\n");
