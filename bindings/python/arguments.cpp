@@ -1,5 +1,6 @@
 #include "arguments.h"
 
+#include <cstring>
 #include <string>
 
 #include "outcomes.h"
@@ -33,6 +34,14 @@ bool holds_objects(const char* format) {
     if (code == 'O' && !in_name) return true;
   }
   return false;
+}
+
+py::bytes packed(Py_buffer& view) {
+  py::bytes bytes(nullptr, view.len);
+  if (PyBuffer_ToContiguous(PyBytes_AS_STRING(bytes.ptr()), &view, view.len, 'C') != 0) {
+    throw py::error_already_set();
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -86,8 +95,13 @@ Argument::Argument(const py::tuple& call)
     : Argument(call[0].cast<int>(), call[1], call[2], call[3], call[4]) {}
 
 void Argument::view(py::handle data, const char* what) {
-  if (PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO) != 0) {
+  if (PyObject_CheckBuffer(data.ptr()) == 0) {
     refuse(std::string(what) + " must be bytes, an array of numbers or another buffer", data);
+  }
+  if (PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO) != 0) {
+    const std::string reason = py::str(py::error_already_set().value());
+    refuse(std::string(what) + " cannot be used as bytes (" + reason +
+           "); pass an array of plain numbers");
   }
   if (holds_objects(view_.format)) {
     refuse("an array of Python objects holds only pointers; use an array of numbers, or pickle it");
@@ -100,20 +114,32 @@ void Argument::take_value(py::handle data) {
   call.value_size = view_.len;
   // An oversized value is refused before it is read.
   if (PyBuffer_IsContiguous(&view_, 'C') != 0 || view_.len > HOLDFAST_MAX_VALUE_SIZE) return;
-  packed_ = py::bytes(nullptr, view_.len);
-  char* bytes = PyBytes_AS_STRING(packed_.ptr());
-  if (PyBuffer_ToContiguous(bytes, &view_, view_.len, 'C') != 0) throw py::error_already_set();
-  call.value = bytes;
+  packed_ = packed(view_);
+  call.value = PyBytes_AS_STRING(packed_.ptr());
 }
 
 void Argument::take_buffer(py::handle data) {
   view(data, "the destination");
   if (view_.readonly != 0) refuse("the destination is read-only; pass a bytearray or an array");
-  if (PyBuffer_IsContiguous(&view_, 'C') == 0) {
-    refuse("the destination is not contiguous in C order; for a Fortran-ordered array use array.T");
-  }
   call.buffer = view_.buf;
   call.capacity = view_.len;
+  if (PyBuffer_IsContiguous(&view_, 'C') != 0) return;
+  packed_ = py::bytes(nullptr, view_.len);
+  call.buffer = PyBytes_AS_STRING(packed_.ptr());
+}
+
+const holdfast_result& Argument::delivered(const holdfast_result& result) const {
+  if (call.op != HOLDFAST_GET_INTO || !packed_ || result.status != HOLDFAST_OK) return result;
+  py::object whole = packed_;
+  if (result.size < call.capacity) {
+    // What lies beyond the value stays as it is, even within an element.
+    whole = packed(view_);
+    std::memcpy(PyBytes_AS_STRING(whole.ptr()), call.buffer, result.size);
+  }
+  if (PyBuffer_FromContiguous(&view_, PyBytes_AS_STRING(whole.ptr()), view_.len, 'C') != 0) {
+    throw py::error_already_set();
+  }
+  return result;
 }
 
 }  // namespace holdfast::python

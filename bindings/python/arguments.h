@@ -35,6 +35,10 @@ class Argument {
   Argument(const Argument&) = delete;
   ~Argument() = default;
 
+  // Every result passes through here. It fills a destination that is not contiguous in C order
+  // element by element, as put reads one, so that any array comes back as it was put.
+  [[nodiscard]] const holdfast_result& delivered(const holdfast_result& result) const;
+
   holdfast_call call{};
   holdfast_op answers;  // The call whose result this returns: for a settle, the write.
 
@@ -50,8 +54,8 @@ class Argument {
   void take_buffer(py::handle data);
 
   Key key_;
-  View view_;
-  py::object packed_;  // A copy of a value that is not contiguous.
+  mutable View view_;  // Before 3.11, Python's copying functions take no const view.
+  py::object packed_;  // Stands in for a value or destination that is not contiguous in C order.
 };
 
 // A Python ticket also names its write's op, which decides what settle returns.

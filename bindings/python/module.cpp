@@ -66,8 +66,9 @@ struct Batch {
       // Making an exception is slow, and an outage fails many calls alike.
       const bool again = index > 0 && results[index].status == HOLDFAST_UNAVAILABLE &&
                          results[index].message == results[index - 1].message;
+      const Argument& argument = arguments[index];
       list.append(again ? py::object(list[index - 1])
-                        : outcome_of(arguments[index].answers, results[index]));
+                        : outcome_of(argument.answers, argument.delivered(results[index])));
     }
     return list;
   }
@@ -117,7 +118,9 @@ struct Queue {
     py::list finished;
     for (const holdfast_result& one : std::span(raw).first(result.size)) {
       const auto call = in_flight.extract(one.tag);
-      finished.append(py::make_tuple(one.tag, outcome_of(call.mapped()->answers, one)));
+      const Argument& argument = *call.mapped();
+      finished.append(
+          py::make_tuple(one.tag, outcome_of(argument.answers, argument.delivered(one))));
     }
     return finished;
   }
@@ -179,8 +182,8 @@ struct Store {
   [[nodiscard]] py::object run(int op, py::handle key, py::handle data, py::handle number,
                                py::handle timeout) const {
     const Argument argument(op, key, data, number, timeout);
-    return returned(argument.answers,
-                    without_gil([&] { return holdfast_run(store.get(), &argument.call); }));
+    const auto result = without_gil([&] { return holdfast_run(store.get(), &argument.call); });
+    return returned(argument.answers, argument.delivered(result));
   }
 
   [[nodiscard]] py::list batch(const py::iterable& each) const {

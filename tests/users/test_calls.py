@@ -22,11 +22,30 @@ for layout in (grid, numpy.asfortranarray(grid), grid[:, ::2], grid.astype([("Od
     copy = numpy.empty(layout.shape, layout.dtype)
     assert store.get_into("grid", copy).size == layout.nbytes and (copy == layout).all()
 item = store.get("grid")
+def through_queue(call):
+    queue = store.queue()
+    queue.submit([call])
+    queue.collect()
+store.put("grid", numpy.asfortranarray(grid))
+for read in (
+    lambda call: store.get_into(call.key, call.data),
+    lambda call: store.batch([call]),
+    lambda call: store.start(call).wait(),
+    through_queue,
+):
+    wide = numpy.zeros((3, 8))
+    for layout in (numpy.zeros((3, 4), order="F"), wide[::-1, ::2]):
+        read(holdfast.Call.get_into("grid", layout))
+        assert (layout == grid).all() and not wide[:, 1::2].any()
+store.put("short", b"abc")
+pairs = numpy.full((2, 2), b"..", order="F")
+assert store.get_into("short", pairs).size == 3 and store.get_into("none", pairs) is None
+assert pairs.tobytes() == b"abc....."
 assert numpy.shares_memory(numpy.frombuffer(item.view), numpy.frombuffer(item))
 assert store.add("n", numpy.int64(2)) == 2
-for bad in (lambda: store.put("k", numpy.array([{}])), lambda: store.get_into("grid", grid.T)):
+for bad in (numpy.array([{}]), numpy.array([1], "datetime64[D]")):
     try:
-        bad()
+        store.put("k", bad)
     except holdfast.InvalidArgument as error:
         print(error)
 """
@@ -182,7 +201,7 @@ class Calls(JobTest):
         self.open()
         python = sys.executable if importlib.util.find_spec("numpy") else "/usr/bin/python3"
         output = shell(python, "-c", NUMPY, env={"HOLDFAST_DIR": self.scratch})
-        self.assertRegex(output, "(?s)Python objects.*C order")
+        self.assertRegex(output, "(?s)Python objects.*dtype.*plain numbers")
 
     def test_every_call_of_a_closed_store_says_so(self):
         store = self.open()

@@ -4,7 +4,13 @@ with holdfast.open() as store:
     store.put(f"member/{store.rank}", block)
 """
 
-from ._native import Item, Loaded
+try:
+    from ._native import Item, Loaded
+except ModuleNotFoundError as missing:
+    raise ImportError(
+        "this holdfast was built for another Python; run that one, or build it again with "
+        "-DPython3_EXECUTABLE or with this one's pip"
+    ) from missing
 from ._native import version as __version__
 from .calls import Call
 from .errors import Closed, Conflict, Error, Full, InvalidArgument, Timeout, Unavailable, Unknown

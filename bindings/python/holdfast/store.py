@@ -46,6 +46,7 @@ class Store:
     def get_into(self, key: Key, buffer: Buffer) -> Loaded | None:
         """Reads the value into the start of a writable buffer, or returns None if it is absent.
 
+        An array of any layout is filled in C order, as put reads it.
         Raises InvalidArgument, and leaves the buffer as it was, if the value does not fit.
         """
         loaded: Loaded | None = self._run(GET_INTO, key, buffer, 0, None)
