@@ -3,15 +3,27 @@
 module holdfast_mpi
   use, intrinsic :: iso_c_binding
   use holdfast
-  use mpi
   implicit none
   private
   public :: holdfast_open_mpi
 
+  ! Collective over the communicator, which may come from mpi_f08, mpi or mpif.h.
+  interface holdfast_open_mpi
+    module procedure open_from_type, open_from_handle
+  end interface
+
 contains
 
-  ! Collective over `communicator`. With mpi_f08, pass its MPI_VAL.
-  type(holdfast_result) function holdfast_open_mpi(store, communicator, options) result(outcome)
+  type(holdfast_result) function open_from_type(store, communicator, options) result(outcome)
+    use mpi_f08, only: MPI_Comm
+    type(holdfast_store), intent(out) :: store
+    type(MPI_Comm), intent(in) :: communicator
+    type(holdfast_options), intent(in), optional :: options
+    outcome = open_from_handle(store, communicator%MPI_VAL, options)
+  end function
+
+  type(holdfast_result) function open_from_handle(store, communicator, options) result(outcome)
+    use mpi
     type(holdfast_store), intent(out) :: store
     integer, intent(in), target :: communicator
     type(holdfast_options), intent(in), optional :: options
@@ -26,6 +38,7 @@ contains
   end function
 
   integer(c_int) function all_gather(context, mine, all, size) bind(c, name="")
+    use mpi
     type(c_ptr), value :: context
     integer(c_int8_t), intent(in) :: mine(*)
     integer(c_int8_t), intent(out) :: all(*)

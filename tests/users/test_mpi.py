@@ -45,6 +45,15 @@ class Mpi(Test):
         output = self.build_and_launch("mpif90", "mpich", *sources, "-lholdfast_fortran")
         self.assertEqual(output.count("has every block: sum 15"), 5, output)
 
+    def test_fortran_with_mpi_f08(self):
+        module = SOURCE / "bindings/fortran/holdfast_mpi.f90"
+        program = (SOURCE / "examples/mpi/survive.f90").read_text()
+        self.assertIn("use mpi\n", program)
+        (self.scratch / "f08.f90").write_text(program.replace("use mpi\n", "use mpi_f08\n"))
+        for mpi in LAUNCH:
+            output = self.build_and_launch("mpif90", mpi, module, "f08.f90", "-lholdfast_fortran")
+            self.assertEqual(output.count("has every block: sum 15"), 5, output)
+
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)
         output = self.build_and_launch("mpicxx", "mpich", "-std=c++20", "bad.cpp")
