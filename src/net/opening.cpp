@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kInterruptInterval = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kQuietWait = 10s;
 constexpr size_t kMinSecretBytes = 16;
 
 std::optional<Meeting> arranged_by(const RankConfig& config) {
@@ -58,7 +59,8 @@ Opening::Opening(const RankConfig& config, Station& station)
     : config(config),
       station(station),
       arranged(arranged_by(config)),
-      deadline_(after(station.reactor.tick(), config.open_timeout)) {
+      deadline_(after(station.reactor.tick(), config.open_timeout)),
+      report_at_(after(station.reactor.now(), kQuietWait)) {
   station.identity.source = resolve_setting(config.address);
   PortRange ports = config.ports;
   if (arranged && config.rank == 0) ports.first = ports.last = arranged->addresses.front().port;
@@ -73,6 +75,11 @@ Opening::Opening(const RankConfig& config, Station& station)
 Opening::~Opening() { station.listener->on_connection = nullptr; }
 
 bool Opening::wait(absl::FunctionRef<bool()> ready, Duration longest) {
+  // Rank 1 speaks too, as rank 0 may be the one that is missing.
+  if (config.rank <= 1 && config.log && !obstacle.empty() && station.reactor.now() >= report_at_) {
+    report_at_ = kNever;
+    config.log(fmt::format("rank {} is still waiting to start: {}", config.rank, obstacle));
+  }
   const auto answer_and_check = [&] {
     if (answer_callers) answer_callers();
     return ready();

@@ -72,6 +72,7 @@ class Opening {
 
  private:
   Time deadline_;
+  Time report_at_;  // A start that is held up says why, once, long before it times out.
   std::minstd_rand random_{static_cast<uint32_t>(process)};
 };
 

@@ -117,3 +117,7 @@ class Endings(JobTest):
     def test_open_names_the_rank_that_never_came(self):
         with self.assertRaisesRegex(holdfast.Error, r"rank\D*1"):
             holdfast.open(self.scratch, rank=0, size=2, address="127.0.0.1", timeout=0.5)
+
+    def test_a_start_that_is_held_up_says_why_before_it_fails(self):
+        process = self.start_rank(1, LOG="stderr", TIMEOUT=60)
+        self.assertIn("still waiting to start: rank 0 never arrived", process.stdout.readline())
