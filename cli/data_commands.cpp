@@ -153,7 +153,7 @@ const Command kPut("put", "Store a value in a running job", [](CLI::App& app) {
         "value", [&given](const std::string& value) { given.value = value; },
         "The value; if there is none, standard input");
     app.add_option("--if-version", given.if_version, "Only at this version; 0 means if absent")
-        ->check(CLI::NonNegativeNumber);
+        ->check(CLI::Range(int64_t{0}, INT64_MAX));
   });
 });
 

@@ -11,7 +11,10 @@
 namespace holdfast::cli {
 
 void GuestOptions::declare(CLI::App& app) {
-  app.add_option("--dir", dir, "The job's directory")->envname("HOLDFAST_DIR")->required();
+  app.add_option("--dir", dir, "The job's directory")->envname("HOLDFAST_DIR");
+  app.callback([this] {
+    if (dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
+  });
   app.add_flag("--json", json, "Report as JSON");
 }
 
@@ -35,8 +38,13 @@ core::Value ask(core::Endpoint& job, core::Call call) {
 }
 
 core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last) {
-  return core::View::from_image(ask_for<core::ViewImage>(job, {.op = core::Op::kView}),
-                                last ? last->shared_layout() : nullptr);
+  try {
+    return core::View::from_image(ask_for<core::ViewImage>(job, {.op = core::Op::kView}),
+                                  last ? last->shared_layout() : nullptr);
+  } catch (const core::Failure& failure) {
+    if (failure.status != HOLDFAST_UNAVAILABLE) throw;
+    throw std::runtime_error("no rank answers; the job has ended, is paused or is cut off");
+  }
 }
 
 void set_bytes(Json& object, const std::string& name, std::string_view bytes) {

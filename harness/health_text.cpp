@@ -40,7 +40,8 @@ std::string headline(const Health& health) {
     return fmt::format(
         "UNAVAILABLE: {} cannot answer until their holders return or are replaced.{}",
         ranges("unavailable"),
-        majority ? ""
+        majority ? " If no copy is being made and the missing nodes are gone for good, say so "
+                   "with `holdfast recover`."
                  : " The council has no majority: if the missing nodes are dead, say so with "
                    "`holdfast recover`.");
   }
@@ -98,7 +99,7 @@ std::string repair(const Health& health) {
   if (missing == 0 && under_way == 0) return "nothing to do";
   return fmt::format("{} copies missing, {} being made, {}/s{}", missing, under_way,
                      in_bytes(count(health, "repair", "bytes_per_second")),
-                     under_way == 0 ? "; waiting for silent ranks or for room" : "");
+                     under_way == 0 ? "; waiting for ranks to return, or for room" : "");
 }
 
 }  // namespace

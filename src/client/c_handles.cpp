@@ -162,8 +162,8 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
     if (status == Status::kClosed) return result_of(HOLDFAST_CLOSED);
     if (status != Status::kOk) {
       return result_of(HOLDFAST_UNAVAILABLE,
-                       "some keys are unavailable, so the scan is not complete; carry on with the "
-                       "same cursor, and if it lasts see `holdfast status`");
+                       "some keys are unavailable, so the scan is not complete; try again, "
+                       "and if it lasts see `holdfast status`");
     }
     cursor->entries.clear();
     for (const Item& item : cursor->items) {

@@ -165,7 +165,7 @@ Restore::Restore(std::string path) : path_(std::move(path)) {
   try {
     manifest_ = read_manifest(path_);
   } catch (const SnapshotError& error) {
-    problem_ = error.what();
+    problem_ = fmt::format("HOLDFAST_RESTORE names no usable snapshot: {}", error.what());
   }
 }
 
