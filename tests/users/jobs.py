@@ -81,6 +81,7 @@ class Test(unittest.TestCase):
 
 
 def blocks(page, language):
+    """The fenced blocks of a page, which is named as from docs/."""
     text = (SOURCE / "docs" / page).read_text()
     return re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
 

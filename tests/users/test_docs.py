@@ -22,6 +22,10 @@ ledger.main()
 
 
 class Pages(PageTest):
+    def test_readme(self):
+        (program,) = blocks("../README.md", "python")
+        self.assertEqual(run_job(sys.executable, "-c", program).count("b'state'"), 6)
+
     def test_quick_start(self):
         output = self.follow("quickstart.md")
         self.assertIn("hello from rank 5", output)
