@@ -109,7 +109,7 @@ def level_the_network() -> None:
 def parse_arguments() -> argparse.Namespace:
     cores = len(os.sched_getaffinity(0))
     root = Path(__file__).resolve().parent.parent
-    sizes = ((4, 1), (8, 1), (16, 1), (32, 1), (2, 8), (4, 4), (8, 2))  # For 32 cores.
+    sizes = ((4, 1), (8, 1), (16, 1), (32, 1), (1, 16), (2, 8), (4, 4), (8, 2))  # For 32 cores.
     shapes = dict.fromkeys(
         f"{max(shards * cores // 32, 1)}x{min(threads, cores)}" for shards, threads in sizes
     )

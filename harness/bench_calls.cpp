@@ -76,7 +76,6 @@ void time_whole_store_calls(Store& store, uint32_t keys, Run& run) {
   time_once(run, "erase_prefix", keys, [&] {
     require(store.erase_prefix("load/")->wait().check().number() == keys, "keys were not erased");
   });
-  run.weigh("erased_mb");
 }
 
 }  // namespace
@@ -106,6 +105,10 @@ void time_each_call(Store& store, const Plan& plan, Run& run) {
 
   time_wait(store, run);
   time_whole_store_calls(store, plan.sized_mix().keys, run);
+  // Freed memory goes back to the system once it has been idle for a second or two.
+  run.team().start_together();
+  std::this_thread::sleep_for(Seconds(plan.seconds));
+  run.weigh("erased_mb");
 }
 
 }  // namespace holdfast::bench
