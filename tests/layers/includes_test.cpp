@@ -1,0 +1,89 @@
+// Keeps the code in the shape that docs/architecture.md draws.
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace holdfast {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The folders that each one stands on. It may include those, and whatever they may.
+const std::map<std::string, std::vector<std::string>> kArrows = {
+    {"holdfast", {}},
+    {"wire", {}},
+    {"storage", {"wire"}},
+    {"kademlia", {"wire"}},
+    {"membership", {"kademlia"}},
+    {"replication", {"membership", "storage"}},
+    {"peer", {"replication"}},
+    {"net", {"peer"}},
+    {"client", {"net", "holdfast"}},
+    {"harness", {"client"}},
+    {"sim", {"harness"}},
+};
+
+bool stands_on(const std::string& upper, const std::string& lower) {
+  return upper == lower || std::ranges::any_of(kArrows.at(upper), [&](const std::string& next) {
+           return stands_on(next, lower);
+         });
+}
+
+struct Include {
+  fs::path file;
+  std::string header;
+  bool is_ours;
+};
+
+std::vector<Include> includes_under(const fs::path& folder) {
+  constexpr std::string_view kDirective = "#include ";
+  std::vector<Include> found;
+  for (const fs::path& file : fs::directory_iterator(HOLDFAST_SOURCE_DIR / folder)) {
+    std::ifstream text(file);
+    for (std::string line; std::getline(text, line);) {
+      if (!line.starts_with(kDirective)) continue;
+      const size_t begin = kDirective.size() + 1;
+      found.push_back({file, line.substr(begin, line.find_first_of("\">", begin) - begin),
+                       line[kDirective.size()] == '"'});
+    }
+  }
+  EXPECT_FALSE(found.empty()) << folder;
+  return found;
+}
+
+TEST(Layers, NoIncludePointsUpward) {
+  std::vector<fs::path> folders{"include/holdfast", "harness", "harness/chaos", "sim"};
+  for (const fs::path& folder : fs::directory_iterator(HOLDFAST_SOURCE_DIR "/src")) {
+    folders.push_back("src" / folder.filename());
+  }
+  for (const fs::path& folder : folders) {
+    const std::string layer = folder == "harness/chaos" ? "harness" : folder.filename();
+    ASSERT_TRUE(kArrows.contains(layer)) << folder << " has no place among the layers";
+    for (const auto& [file, header, is_ours] : includes_under(folder)) {
+      EXPECT_TRUE(!is_ours || stands_on(layer, header.substr(0, header.find('/'))))
+          << file << " includes " << header;
+    }
+  }
+}
+
+// The simulator can replay a seed only while these folders have no other source of events.
+TEST(Layers, TheProtocolIncludesNoThreadsClocksOrSockets) {
+  const std::set<std::string> forbidden{"thread",  "mutex",  "atomic",   "future",
+                                        "ctime",   "time.h", "unistd.h", "condition_variable",
+                                        "fstream", "cstdio", "iostream", "filesystem"};
+  for (const char* folder : {"src/kademlia", "src/membership", "src/replication", "src/peer"}) {
+    for (const auto& [file, header, is_ours] : includes_under(folder)) {
+      EXPECT_FALSE(forbidden.contains(header) || header.starts_with("sys/"))
+          << file << " includes " << header;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace holdfast
