@@ -217,8 +217,8 @@ void Origin::expire(uint64_t number, Pending& pending) {
   if (!is_write(pending.call.op) || pending.attempts == 0) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.
     const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
-    const Status failure = replaced ? Status::kClosed : Status::kUnavailable;
-    return finish(number, {not_yet ? Status::kTimeout : failure});
+    const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
+    return finish(number, {replaced ? Status::kClosed : status});
   }
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
   pending_bytes_ -= pending.call.value.size();
