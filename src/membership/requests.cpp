@@ -99,7 +99,9 @@ void prune(Requests& requests, const View& view) {
 }
 
 bool is_urgent(const Promotion& promotion, const View& view) {
-  return !view.serves(promotion.range);
+  // Its primary waits for every learner until the generation rises, even for one that has failed.
+  return !view.serves(promotion.range) ||
+         std::ranges::any_of(promotion.holders, [&](Member who) { return !view.is_up(who); });
 }
 
 bool is_urgent(const Requests& requests, const View& view) {

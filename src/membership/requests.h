@@ -13,7 +13,7 @@ void merge(Requests& into, Requests&& from, const Layout& layout);
 // later view.
 void prune(Requests& requests, const View& view);
 
-// Whether a range waits for this promotion to serve again.
+// Whether a range's calls are stalled until this promotion is decided.
 bool is_urgent(const Promotion& promotion, const View& view);
 // Whether calls may be stalled until one of the requests is granted.
 bool is_urgent(const Requests& requests, const View& view);
