@@ -149,7 +149,8 @@ void publish(const fs::path& staging, const fs::path& target, const SnapshotMani
   // A rename never replaces a file or a directory with contents, so a racing snapshot is safe.
   std::error_code error;
   rename(staging, target, error);
-  if (error) {
+  // NFS may report a failure for a rename that happened. A part's name is this snapshot's alone.
+  if (std::error_code ignored; error && !exists(target / manifest.parts.front().name, ignored)) {
     refuse_if_taken(target);
     throw SnapshotError("create", target, error);
   }
