@@ -23,7 +23,6 @@ namespace {
 using core::Layout;
 using core::Odds;
 
-constexpr uint32_t kMaxRanks = 1'000'000;
 constexpr double kNotablyFull = 1.5;
 
 struct Question {
@@ -40,9 +39,9 @@ struct Question {
 
 void check_size(size_t nodes, uint32_t ranks_per_node) {
   if (nodes == 0) throw std::invalid_argument("give the job's size with --nodes or --topology");
-  if (nodes * ranks_per_node > kMaxRanks) {
+  if (nodes * ranks_per_node > core::kMaxRanks) {
     throw std::invalid_argument(fmt::format("{} nodes of {} ranks are past the limit of {} ranks",
-                                            nodes, ranks_per_node, kMaxRanks));
+                                            nodes, ranks_per_node, core::kMaxRanks));
   }
 }
 
@@ -198,7 +197,7 @@ CLI::Validator size_with_unit() {
 
 Action declare(CLI::App& app) {
   auto question = std::make_shared<Question>();
-  const auto count = CLI::Range(1U, kMaxRanks);
+  const auto count = CLI::Range(1U, core::kMaxRanks);
   auto* nodes = app.add_option("--nodes", question->nodes, "Nodes; with --topology, its first N")
                     ->check(count);
   app.add_option("--ranks-per-node", question->ranks_per_node, "Ranks on each node")

@@ -2,27 +2,17 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <array>
-#include <climits>
 
 #include "client/memory.h"
 #include "client/setting.h"
 #include "client/topology.h"
+#include "net/address.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr uint32_t kMaxRanks = 1 << 20;
 constexpr uint64_t kLeastMemory = 1 << 20;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
 
 std::string short_name(const std::string& host) { return host.substr(0, host.find('.')); }
 

@@ -13,7 +13,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxNameBytes = 255;
-constexpr uint32_t kMaxRanks = 1 << 20;
 constexpr Duration kFirstPause = 4ms;
 
 void check(const RankConfig& config) {

@@ -80,5 +80,6 @@ struct Address {
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 inline constexpr size_t kMaxCopies = 8;
+inline constexpr uint32_t kMaxRanks = 1 << 20;
 
 }  // namespace holdfast::core

@@ -43,7 +43,7 @@ TEST(Plan, AdvisesOnWeakLayouts) {
   EXPECT_THAT(plan("--nodes 12 --nodes-per-domain 4"), HasSubstr("Use --copies 5"));
   EXPECT_THAT(plan("--nodes 12 --nodes-per-domain 4 --copies 5"), Not(HasSubstr("Advice")));
   EXPECT_THAT(plan("--nodes 1000 --links 4"), HasSubstr("4 links cannot be kept"));
-  EXPECT_THAT(plan("--nodes 999999 --ranks-per-node 9"), HasSubstr("limit of 1000000 ranks"));
+  EXPECT_THAT(plan("--nodes 999999 --ranks-per-node 9"), HasSubstr("limit of 1048576 ranks"));
 }
 
 }  // namespace
