@@ -13,7 +13,6 @@ class Petitions;
 
 enum class Doubt : uint8_t {
   kOverdue,  // Its heartbeat is late.
-  kHint,     // Its link broke, or its own watcher is in doubt.
   kDeaf,     // It says that it hears nobody. Only an answer to a probe clears it.
   kBlocks,   // It holds up one of this rank's ranges. Only an answer to a probe clears it.
 };

@@ -129,7 +129,7 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, Decided&& decided) {
-    if (trusts(from)) spread_.on_decided(from, std::move(decided));
+    if (trusts(from)) spread_.on_decided(from, decided);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, Nudge&& /*nudge*/) {}

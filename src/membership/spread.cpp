@@ -23,25 +23,20 @@ void Spread::decide(const Change& change) {
   advance({&change, 1});
 }
 
-void Spread::on_decided(Member from, Decided&& decided) {
+void Spread::on_decided(Member from, const Decided& decided) {
   const Epoch epoch = context_.view->epoch();
   if (decided.epoch <= epoch) return relay(decided);
-  // Contacts are chosen in the new view, which knows more about who is dead. If that takes a
-  // fetch, the latest change stands in for the others: whoever gets it fetches the rest.
-  if (decided.epoch == epoch.next()) {
-    if (owed_) decided.level = std::min(decided.level, owed_->level);
-    const Change change = decided.change;
-    if (!owed_ || owed_->epoch <= decided.epoch) {
-      owed_ = std::move(decided);
-    } else {
-      owed_->level = decided.level;
-    }
-    return advance({&change, 1});
-  }
+  owe(decided);
+  if (decided.epoch == epoch.next()) return advance({&decided.change, 1});
   context_.count("view_gap");
   want(from, decided.epoch);
+}
+
+// Contacts are chosen in the new view, which knows more about who is dead. If that takes a fetch,
+// the latest change stands in for the others: whoever gets it fetches the rest.
+void Spread::owe(const Decided& decided) {
   const uint32_t level = owed_ ? std::min(owed_->level, decided.level) : decided.level;
-  if (!owed_ || owed_->epoch < decided.epoch) owed_ = std::move(decided);
+  if (!owed_ || owed_->epoch < decided.epoch) owed_ = decided;
   owed_->level = level;
 }
 
@@ -136,8 +131,12 @@ void Spread::want(Member source, Epoch epoch) {
 
 void Spread::fetch_from_stranger(Member source, const Address& address) {
   context_.count("view_fetched_from_stranger");
+  send_at(source, address, FetchView{});
+}
+
+void Spread::send_at(Member to, const Address& address, MembershipMessage&& message) {
   ++context_.stats.messages_sent;
-  context_.host.send(source, address, {context_.view->epoch(), FetchView{}});
+  context_.host.send(to, address, {context_.view->epoch(), std::move(message)});
 }
 
 void Spread::inform(Member peer, Epoch its_epoch) {
@@ -160,8 +159,7 @@ void Spread::update(Member peer, const Address& address, Epoch its_epoch) {
     update.image.push_back(view.image());
     update.image.front().sites.clear();
   }
-  ++context_.stats.messages_sent;
-  context_.host.send(peer, address, {view.epoch(), std::move(update)});
+  send_at(peer, address, std::move(update));
 }
 
 Time Spread::tick() {

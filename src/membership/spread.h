@@ -20,7 +20,7 @@ class Spread {
 
   // This rank's proposer has had `change` accepted.
   void decide(const Change& change);
-  void on_decided(Member from, Decided&& decided);
+  void on_decided(Member from, const Decided& decided);
   // Returns whether it brought a newer view.
   bool on_update(Epoch epoch, ViewUpdate&& update);
 
@@ -37,7 +37,10 @@ class Spread {
   void advance(std::span<const Change> changes);
   void adopt(ViewImage&& image);
   void publish(const std::map<Rank, RankState>& before, bool reset);
+  void owe(const Decided& decided);
   void relay(const Decided& decided);
+  // Unlike Context::send, reaches a member that is not current in this rank's view.
+  void send_at(Member to, const Address& address, MembershipMessage&& message);
 
   Context& context_;
   Router& router_;
@@ -46,7 +49,7 @@ class Spread {
   Member source_;  // The last to show the wanted view.
   uint32_t fetches_ = 0;
   Time fetch_at_ = kNever;
-  std::optional<Decided> owed_;  // Arrived ahead of its predecessor, and is yet to be passed on.
+  std::optional<Decided> owed_;  // To be passed on once this rank has reached its view.
   std::map<Member, Time> informed_;
 };
 

@@ -26,7 +26,8 @@ class View {
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
-  // share its successor, and a view with one owner is changed in place.
+  // share its successor, and a view with one owner is changed in place. So whoever keeps a
+  // running rank's view keeps every later one alive too: copy out what is needed instead.
   static ViewPtr advance(ViewPtr view, const Change& change);
 
   [[nodiscard]] ViewImage image() const;

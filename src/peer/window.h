@@ -8,8 +8,8 @@
 
 namespace holdfast::core {
 
-// An origin's calls to one range, by number. Only so many are out at once: that bounds the results
-// that the range must keep, and keeps a huge batch from flooding the links.
+// An origin's calls to one range, by number. Only so many are out at once, which keeps a huge batch
+// from flooding the links. The range keeps the results of all writes from the lowest one on.
 class Window {
  public:
   // Whether the call may be sent now. If not, it is queued.

@@ -13,7 +13,7 @@ namespace holdfast::core {
 struct Heartbeat {
   Address address;      // The sender's, so that it can be told if a restart has replaced it.
   uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
-  bool brisk = false;  // The next one follows after half the usual period.
+  bool brisk = false;   // The next one follows after half the usual period.
   HOLDFAST_FIELDS(address, started, brisk)
 };
 
