@@ -51,15 +51,20 @@ TEST(Odds, OfTidewaterWithGroupedIds) {
   }
 }
 
+std::set<std::set<NodeId>> holder_sets(const Layout& layout) {
+  std::set<std::set<NodeId>> sets;
+  for (RangeId range; range.value < layout.size(); range = range.next()) {
+    std::set<NodeId> nodes;
+    for (const Rank rank : place(layout, range, everyone)) nodes.insert(layout.node_of(rank));
+    sets.insert(nodes);
+  }
+  return sets;
+}
+
 TEST(Odds, AgreeWithDrawingDeadNodes) {
   // Small and uneven as well, where the formula's assumption of independence is weakest.
   for (const Layout& layout : {tidewater(3), tidewater(5), Layout(uniform_sites(103, 4, 20), 4)}) {
-    std::set<std::set<NodeId>> sets;
-    for (RangeId range; range.value < layout.size(); range = range.next()) {
-      std::set<NodeId> nodes;
-      for (const Rank rank : place(layout, range, everyone)) nodes.insert(layout.node_of(rank));
-      sets.insert(nodes);
-    }
+    const std::set<std::set<NodeId>> sets = holder_sets(layout);
     std::vector<std::vector<size_t>> sets_of(layout.node_count());
     for (size_t index = 0; const auto& set : sets) {
       for (const NodeId node : set) sets_of[node.value].push_back(index);
