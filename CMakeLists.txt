@@ -32,6 +32,7 @@ if(HOLDFAST_SANITIZE)
 endif()
 
 include(cmake/Dependencies.cmake)
+include(cmake/Unity.cmake)
 
 # The whole library with its internals visible, for our own tools and tests.
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
@@ -60,6 +61,10 @@ list(FILTER cli_sources EXCLUDE REGEX "/command.cpp$")
 add_executable(holdfast_cli ${cli_sources})
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
+
+holdfast_group_by_folder(holdfast_core)
+holdfast_group_by_folder(holdfast_tools)
+set_target_properties(holdfast_cli PROPERTIES UNITY_BUILD OFF)
 
 if(HOLDFAST_PYTHON)
   add_subdirectory(bindings/python)

@@ -21,6 +21,9 @@ foreach(script IN LISTS scripts)
     ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)
 endforeach()
 
+# pip compiles on every core, which would starve the tests whose calls are timed.
+set_tests_properties(users.install PROPERTIES RUN_SERIAL ON)
+
 add_test(NAME promises.quick COMMAND ${Python3_EXECUTABLE} -B
   ${PROJECT_SOURCE_DIR}/tests/promises/run.py --quick --build ${PROJECT_BINARY_DIR})
 set_tests_properties(promises.quick PROPERTIES ${real_properties})

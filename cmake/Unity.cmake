@@ -1,0 +1,18 @@
+# With -DCMAKE_UNITY_BUILD=ON each folder of a target is compiled as one file, which instantiates its
+# templates once. CI needs that to fit the sanitizers on a small machine.
+function(holdfast_group_by_folder target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD_MODE GROUP)
+  get_target_property(sources ${target} SOURCES)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source PARENT_PATH folder)
+    cmake_path(GET folder FILENAME group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
+endfunction()
+
+# Files that must stay apart: they set xxHash's macros, or share a private name with a neighbour.
+set_source_files_properties(
+  src/wire/checksum.cpp src/wire/hash_kernel_avx2.cpp
+  src/client/erase_prefix.cpp src/membership/joins.cpp src/net/guest.cpp src/peer/relay.cpp
+  src/replication/reads.cpp sim/aftermath.cpp
+  PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
