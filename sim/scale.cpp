@@ -172,8 +172,9 @@ class ScaleRun {
   // Writes to the range from healthy ranks until one succeeds.
   void probe(RangeId range, size_t fault, Instant struck_at) {
     if (aftermath_.is_lost(range)) return;
-    Process* process = nullptr;
-    while (process == nullptr || !process->running()) {
+    // A fault may have stopped every rank. The call then waits for one to wake, or fails.
+    Process* process = &cluster_.process({dice_.below(size_)});
+    for (uint32_t tries = 0; tries < size_ && !process->running(); ++tries) {
       process = &cluster_.process({dice_.below(size_)});
     }
     const Answer answer = [=, this](std::optional<Outcome> outcome) {

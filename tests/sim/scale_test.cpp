@@ -36,5 +36,9 @@ TEST(Scale, APauseOf20SecondsMovesNoBlocks) {
   EXPECT_LT(run_with("pause:node=3@0.1+20")["repair_bytes"], 1'000'000);
 }
 
+TEST(Scale, AFreezeOfTheWholeJobSuspendsNobody) {
+  EXPECT_EQ(run_with("pause:all@0.1+1")["views"], 0);
+}
+
 }  // namespace
 }  // namespace holdfast::sim
