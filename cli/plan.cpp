@@ -75,10 +75,14 @@ void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::
     }
   } else if (layout.domain_count() == 1) {
     advice.emplace_back("Losing the one domain loses everything. Spread the job over 3 or more.");
-  } else if (!odds.outvotes_domain) {
+  } else if (layout.domain_count() == 2) {
     advice.emplace_back(
         "With 2 domains, one cannot tell a dead half from a cut cable, and waits for `holdfast "
         "recover`. Spread the job over 3 or more.");
+  } else if (!odds.outvotes_domain) {
+    advice.emplace_back(
+        "Too few nodes outlive the largest domain, so its loss waits for `holdfast recover`. Put 3 "
+        "or more outside it.");
   } else if (odds.copies_after_domain_loss < core::kHoldersToServe && layout.node_count() > 3) {
     uint32_t enough = layout.copies();
     const uint32_t most = std::min<uint32_t>(core::kMaxCopies, layout.node_count());
@@ -100,7 +104,9 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
     advice.emplace_back("Losing the one host loses everything. Use 5 or more nodes.");
   } else {
     if (!odds.outvotes_two_nodes) {
-      advice.emplace_back("Use 5 or more nodes for the job to carry on by itself after two die.");
+      advice.emplace_back(
+          "Use 5 or more nodes, with 3 outside the largest domain, for the job to carry on by "
+          "itself after two die.");
     }
     advise_on_domains(layout, odds, advice);
   }

@@ -30,6 +30,14 @@ double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least) {
 // Takes sets as independent. That is close for disjoint sets, and errs high where they overlap.
 double chance_of_any(double each, uint32_t sets) { return 1 - std::pow(1 - each, sets); }
 
+uint32_t largest_domain(const Layout& layout) {
+  uint32_t nodes = 0;
+  for (DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
+    nodes = std::max(nodes, layout.nodes_in(domain));
+  }
+  return nodes;
+}
+
 std::string counted(uint32_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
@@ -82,8 +90,11 @@ Odds odds_of(const Layout& layout) {
   const uint32_t spare = copies - std::min(copies, kHoldersToServe);
   odds.too_few = chance_of_any(chance_of_hits(nodes, copies, spare + 1), odds.replica_sets);
   odds.copies_after_domain_loss = copies - most_in_domain;
-  odds.outvotes_two_nodes = nodes >= 5;
-  odds.outvotes_domain = layout.domain_count() >= 3;
+  // Two nodes outside the largest domain are too few to serve without it, and to lose both is to
+  // be left with one domain.
+  const bool spread = nodes - largest_domain(layout) >= kHoldersToServe;
+  odds.outvotes_two_nodes = nodes >= 5 && (spread || layout.domain_count() == 1);
+  odds.outvotes_domain = layout.domain_count() >= 3 && spread;
   return odds;
 }
 
@@ -115,7 +126,9 @@ std::string describe_survival(const Layout& layout) {
     line += layout.on_one_host() ? ", but not of the host" : "; no failure domains are known";
   }
   if (!odds.outvotes_two_nodes) {
-    line += fmt::format("; losing half of the {}s needs `holdfast recover`", unit);
+    line += layout.node_count() < 5
+                ? fmt::format("; losing half of the {}s needs `holdfast recover`", unit)
+                : "; losing two nodes can need `holdfast recover`";
   }
   if (grouped && odds.copies_after_domain_loss > 0 && !odds.outvotes_domain) {
     line += "; losing a domain can need `holdfast recover`";

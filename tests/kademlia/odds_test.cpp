@@ -161,5 +161,22 @@ TEST(Odds, AreSaidInOneLine) {
   EXPECT_THAT(line(1, 0), HasSubstr("but not of the host"));
 }
 
+TEST(Odds, ThreeDomainsAreNotEnoughIfOneHasNearlyAllNodes) {
+  const auto line = [](std::string_view domains) {
+    std::vector<Site> sites;
+    for (const char domain : domains) {
+      sites.push_back({"n" + std::to_string(sites.size()), std::string(1, domain)});
+    }
+    return describe_survival(Layout(sites, 0));
+  };
+  for (const char* domains : {"aaabc", "aaaaaaaabc", "aaaabb"}) {
+    EXPECT_THAT(line(domains), HasSubstr("losing two nodes can need `holdfast recover`"));
+    EXPECT_THAT(line(domains), HasSubstr("losing a domain can need `holdfast recover`"));
+  }
+  for (const char* domains : {"aabbc", "aaaaaaaabbc", "aaaabcd"}) {
+    EXPECT_THAT(line(domains), testing::Not(HasSubstr("recover"))) << domains;
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::core
