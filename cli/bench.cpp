@@ -38,7 +38,7 @@ Action declare(CLI::App& app) {
       ->check(CLI::Range(3, 8))
       ->default_str("");
   app.add_option("--links", arguments->links, "Default: as HOLDFAST_LINKS")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1, 1'000'000))
       ->default_str("");
   return [arguments] {
     return arguments->plan.in_job ? bench::run_rank(arguments->plan) : launch(*arguments);

@@ -52,6 +52,12 @@ double chance_of_all(size_t wanted, double dead, double nodes) {
   return chance;
 }
 
+// A node with no domain counts as its own, which says nothing about the hardware that it shares.
+bool domains_known(const core::Layout& layout) {
+  return !layout.on_one_host() &&
+         std::ranges::none_of(layout.sites(), [](const auto& site) { return site.domain.empty(); });
+}
+
 void assess_ranges(const Reading& now, Health& health) {
   const View& view = *now.view;
   const core::Layout& layout = view.layout();
@@ -103,7 +109,7 @@ void assess_ranges(const Reading& now, Health& health) {
                       {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
-                        {"any_domain", fewest_domains >= 2},
+                        {"any_domain", domains_known(layout) && fewest_domains >= 2},
                         {"five_percent_nodes", five_percent},
                         {"five_percent_loss_chance", std::min(chance, 1.0)}};
 }
@@ -191,6 +197,8 @@ Health assess(const Reading& earlier, const Reading& now) {
   health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
                    {"domains", layout.domain_count()}, {"copies", layout.copies()},
                    {"view", now.view->epoch().value},  {"closing", now.view->closing()}};
+  health["job"]["domains_known"] = domains_known(layout);
+  health["job"]["on_one_host"] = layout.on_one_host();
   health["ranks"] = assess_ranks(now);
   health["council"] = {{"seats", council.size()},
                        {"up", std::ranges::count_if(council, [&](core::Member member) {

@@ -56,10 +56,15 @@ std::string headline(const Health& health) {
 std::string survival(const Health& health) {
   if (count(health, "ranges", "fewest_copies") == 0) return "some ranges have no copy that is up";
   const uint64_t nodes = count(health, "survives", "nodes");
-  return fmt::format(
-      "{}, {} any one domain",
-      nodes == 0 ? "no further loss of a node" : fmt::format("any {} more of its nodes", nodes),
-      health["survives"]["any_domain"] == true ? "or" : "but not");
+  const bool on_one_host = health["job"]["on_one_host"];
+  const char* unit = on_one_host ? "rank" : "node";
+  const char* beyond = on_one_host ? ", but not the one host that they share"
+                       : health["job"]["domains_known"] == false
+                           ? "; its failure domains are not known"
+                       : health["survives"]["any_domain"] == true ? ", or any one domain"
+                                                                  : ", but not any one domain";
+  return nodes == 0 ? fmt::format("no further loss of a {}{}", unit, beyond)
+                    : fmt::format("any {} more of its {}s{}", nodes, unit, beyond);
 }
 
 std::string odds(const Health& health) {

@@ -90,6 +90,16 @@ TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
   EXPECT_EQ(health_of(View::advance(whole, {.dead = holders}))["verdict"], "lost");
 }
 
+TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {
+  EXPECT_EQ(health_of(launch(core::uniform_sites(8, 1, 2)))["survives"]["any_domain"], true);
+  const Health unknown = health_of(launch(core::uniform_sites(8, 1, 0)));
+  EXPECT_EQ(unknown["survives"]["any_domain"], false);
+  EXPECT_THAT(health_text(unknown), HasSubstr("failure domains are not known"));
+  const Health one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
+  EXPECT_EQ(one_host["survives"]["any_domain"], false);
+  EXPECT_THAT(health_text(one_host), HasSubstr("ranks, but not the one host"));
+}
+
 TEST(Health, NamesStayText) {
   std::vector<core::Site> sites = Shape{8, 1, 1}.sites();
   sites[0] = {"no\x1b[2Jde", "a\"} 1\nforged 2"};
