@@ -32,7 +32,7 @@ Small calls, 64 clients, 32 in flight each, in thousands of calls a second. One 
 | 4 x 4 | 503 | 777 | 538 | 554 |
 | 2 x 8 | 438 | **803** | | |
 
-- The obvious set-up, 8 plain shards, would have flattered us by 60%. Few shards with I/O threads win,
+- The obvious set-up, 8 plain shards, would have flattered us by more than half. Few shards with I/O threads win,
   because a batch of 32 then needs two writes and not eight. That is also why Holdfast cannot match it with
   many ranks: every rank is a shard.
 - We guessed that gets stuck behind a `WAIT` were Valkey's weak point, and gave them their own connections.
