@@ -4,18 +4,12 @@
 
 #include "harness/chaos/director.h"
 #include "harness/chaos/report.h"
+#include "tests/chaos/blocks.h"
 
 namespace holdfast::harness {
 namespace {
 
 constexpr uint64_t kTinyLinkBudget = 20;  // So that requests are forwarded.
-
-// A sanitizer takes seconds over the checksums of an 8 MiB value, so there the blocks shrink.
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-constexpr uint64_t kLargestBlock = 256 << 10;
-#else
-constexpr uint64_t kLargestBlock = 8 << 20;
-#endif
 
 Plan small_plan(std::vector<std::string> faults, double seconds) {
   return {.shape = {.nodes = 12, .ranks_per_node = 1, .nodes_per_domain = 2},

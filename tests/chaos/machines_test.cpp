@@ -8,6 +8,7 @@
 
 #include "harness/files.h"
 #include "harness/job.h"
+#include "tests/chaos/blocks.h"
 
 namespace holdfast::harness {
 namespace {
@@ -49,14 +50,12 @@ class Machines : public testing::Test {
 };
 
 TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
-  ASSERT_EQ(
-      holdfast(
-          "chaos --nodes 8 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 4 "
-          "--first-node $((4 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --sample 10 "
-          "--ledger 100 --blocks 1MiB --largest-block 256KiB --seconds 3 --fault kill:node=1,6@2",
-          2),
-      0)
-      << output();
+  const std::string run = fmt::format(
+      "chaos --nodes 8 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 4 "
+      "--first-node $((4 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --sample 10 "
+      "--ledger 100 --blocks {} --largest-block {} --seconds 3 --fault kill:node=1,6@2",
+      std::min<uint64_t>(4 * kLargestBlock, 4 << 20), kLargestBlock);
+  ASSERT_EQ(holdfast(run, 2), 0) << output();
 
   ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --json --picture run.svg"), 0) << output();
   const auto report = nlohmann::json::parse(output());
