@@ -188,7 +188,8 @@ class Peer::Parts final : private RouterHost {
 
   // Looks the range up, and then sends a request to its primary to see which way it goes.
   void locate(CallId id, RangeId range) {
-    router.lookup(context.layout().id_of(range), [=, this, began = context.now](auto closest) {
+    router.lookup(context.layout().id_of(range), [=, this,
+                                                  began = context.now](const auto& closest) {
       const RangeState& state = context.view->range(range);
       const Location location{
           range, state.generation, {state.holders.begin(), state.holders.end()}, {}, closest};
