@@ -3,7 +3,7 @@
 The chaos runs and the simulator share one workload and one checker, which orders writes by the
 versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart, by someone who wrote none of the
-store, from the brief, the public header and the manual.
+store, from the requirements, the public header and the manual.
 
 ## The run
 
