@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kWindowCalls = 1024;
+constexpr size_t kWindowCalls = 4096;
 // Every key is promised to be usable again within this time of a failure.
 constexpr auto kPatience = 30s;
 
@@ -26,8 +26,12 @@ class Eraser {
     std::vector<Item> items;
     for (Status status{}; (status = scanner.step(items)) != Status::kNotFound;) {
       if (status != Status::kOk) tolerate(status);
-      for (size_t first = 0; first < items.size(); first += kWindowCalls) {
-        erase(std::span(items).subspan(first, std::min(kWindowCalls, items.size() - first)));
+      // Items come range by range. Each window takes some from all, so that all work at once.
+      const size_t windows = (items.size() + kWindowCalls - 1) / kWindowCalls;
+      for (size_t window = 0; window < windows; ++window) {
+        std::vector<Target> targets;
+        for (size_t at = window; at < items.size(); at += windows) targets.push_back({&items[at]});
+        erase(std::move(targets));
       }
     }
     return erased_;
@@ -41,9 +45,7 @@ class Eraser {
 
   // Each erase names the version that the scan saw, so one that is repeated, or lands after the
   // task has ended, cannot take a newer value with it.
-  void erase(std::span<const Item> items) {
-    std::vector<Target> targets;
-    for (const Item& item : items) targets.push_back({&item});
+  void erase(std::vector<Target> targets) {
     while (!targets.empty()) {
       std::vector<Call> calls;
       calls.reserve(targets.size());
