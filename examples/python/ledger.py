@@ -1,18 +1,22 @@
 """Ranks share out tasks, and each task is finished exactly once, whichever ranks die."""
 
+from __future__ import annotations
+
 import json
 import time
+from collections.abc import Callable
+from typing import Any
 
 import holdfast
 
 TASKS = 100
 
 
-def compute(task):
+def compute(task: int) -> int:
     return task * task
 
 
-def surely(store, call, *arguments):
+def surely(store: holdfast.Store, call: Callable[..., Any], *arguments: object) -> Any:
     """Makes a call until it has an answer. A write takes effect once, or raises Conflict."""
     while True:
         try:
@@ -25,7 +29,7 @@ def surely(store, call, *arguments):
                 return result
 
 
-def settled(store, ticket):
+def settled(store: holdfast.Store, ticket: int) -> Any:
     while True:
         try:
             return store.settle(ticket)
@@ -33,14 +37,14 @@ def settled(store, ticket):
             continue
 
 
-def try_task(store, task):
+def try_task(store: holdfast.Store, task: int) -> int | None:
     """Returns the task's result, or None while another rank is working on it."""
     key = f"task/{task}"
     item = surely(store, store.get, key)
     if item is not None:
         entry = json.loads(item.value)
         if "result" in entry:
-            return entry["result"]
+            return int(entry["result"])
         # A claim of our own was left by this rank's process before a restart.
         if entry["owner"] not in (store.rank, *store.down_ranks()):
             return None
@@ -55,12 +59,15 @@ def try_task(store, task):
     return result
 
 
-def main():
+def main() -> None:
     with holdfast.open() as store:
         first = TASKS * store.rank // store.size
-        results = dict.fromkeys([*range(first, TASKS), *range(first)])
-        while waiting := [task for task, result in results.items() if result is None]:
-            results.update({task: try_task(store, task) for task in waiting})
+        tasks = [*range(first, TASKS), *range(first)]
+        results: dict[int, int] = {}
+        while waiting := [task for task in tasks if task not in results]:
+            for task in waiting:
+                if (result := try_task(store, task)) is not None:
+                    results[task] = result
             time.sleep(0.05)
         print(f"rank {store.rank}: the results add up to {sum(results.values())}\n", end="")
 
