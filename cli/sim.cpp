@@ -147,7 +147,7 @@ Action declare(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   app.add_option("--most-failures", options->search.most_failures, "Stop after this many")
       ->capture_default_str()
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1, 1'000'000));
   app.add_flag("--json", options->json, "Report as JSON");
 
   auto* trace = app.add_flag("--trace", options->trace, "Print the seed's events")->needs(seed);
