@@ -14,5 +14,5 @@ endfunction()
 set_source_files_properties(
   src/wire/checksum.cpp src/wire/hash_kernel_avx2.cpp
   src/client/erase_prefix.cpp src/membership/joins.cpp src/net/guest.cpp src/peer/relay.cpp
-  src/replication/reads.cpp sim/aftermath.cpp
+  src/replication/reads.cpp sim/scale.cpp harness/health.cpp harness/health_text.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
