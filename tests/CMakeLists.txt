@@ -32,5 +32,9 @@ foreach(suite IN LISTS suites)
     DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endforeach()
 
+add_executable(ending_rank chaos/rank/ending_rank.cpp)
+target_link_libraries(ending_rank PRIVATE holdfast fmt::fmt GTest::gtest_main)
+add_dependencies(chaos_test ending_rank)
+
 add_subdirectory(users)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/schedule.cmake)
