@@ -186,7 +186,8 @@ TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
   job.faults.obstruct(dead, {asker, survivors[2]}, {}, kForGood);
   job.faults.apply(FaultKind::kPause, survivors, 1s);
   const Join join{job.view().member(survivors[2])};
-  job.cluster.process(dead[0]).call({.op = Op::kJoin, .value = encode_value(join)}, [](auto) {});
+  job.cluster.process(dead[0]).call({.op = Op::kJoin, .value = encode_value(join)},
+                                    [](const auto&) {});
   job.until([&] { return job.view().epoch().value == 1; });
   job.faults.apply(FaultKind::kPowerLoss, dead, kForGood);
   job.pass(2s);
@@ -194,7 +195,7 @@ TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
 
   // Its decision reaches the voter after that has accepted the recovery's, but before it is told.
   job.cluster.process(asker).call({.op = Op::kRecover, .value = encode_value(Recovery{dead})},
-                                  [](auto) {});
+                                  [](const auto&) {});
   job.until_sent(voter, "Accepted");
   job.faults.obstruct({asker, survivors[2]}, {voter}, {}, 1s);
   job.pass(5s);
