@@ -128,7 +128,7 @@ void Argument::take_buffer(py::handle data) {
   call.buffer = PyBytes_AS_STRING(packed_.ptr());
 }
 
-const holdfast_result& Argument::delivered(const holdfast_result& result) const {
+holdfast_result Argument::delivered(const holdfast_result& result) const {
   if (call.op != HOLDFAST_GET_INTO || !packed_ || result.status != HOLDFAST_OK) return result;
   py::object whole = packed_;
   if (result.size < call.capacity) {

@@ -37,7 +37,7 @@ class Argument {
 
   // Every result passes through here. It fills a destination that is not contiguous in C order
   // element by element, as put reads one, so that any array comes back as it was put.
-  [[nodiscard]] const holdfast_result& delivered(const holdfast_result& result) const;
+  [[nodiscard]] holdfast_result delivered(const holdfast_result& result) const;
 
   holdfast_call call{};
   holdfast_op answers;  // The call whose result this returns: for a settle, the write.
