@@ -78,19 +78,20 @@ def table(rows: list[Row]) -> str:
 
 def plot(rows: list[Row], path: Path) -> None:
     """Each system's rate over Valkey's median; the whiskers span its runs. Needs gnuplot."""
+    present = [system for system in TITLES if any(row.system == system for row in rows)]
     data = []
     for case, systems in grouped(rows).items():
         unit = spread(systems[PEER])[0]
         figures = [
             str(rate / unit) if rate else "NaN"
-            for system in TITLES
+            for system in present
             for rate in (spread(systems[system]) if system in systems else (0, 0, 0))
         ]
         data.append(" ".join([case, *figures]))
     bars = [
         f"$runs using {3 * i + 2}:{3 * i + 3}:{3 * i + 4}:xtic(1) title '{TITLES[system]}' "
         f"linecolor '{COLOURS[system]}'"
-        for i, system in enumerate(TITLES)
+        for i, system in enumerate(present)
     ]
     script = [
         "set terminal svg size 900,400 font 'sans,13' background 'white'",
