@@ -36,9 +36,26 @@ Three of the harness's own mistakes were first counted against the store:
 
 A call takes about 570 µs of processor time at 512 ranks, two thirds of it in the kernel. A profile at
 128 ranks showed about 11 context switches a call, and no hot spot in our code: at 47 calls a second
-nothing is batched, so every hop, confirmation and heartbeat wakes a process. A real rank pays the
-same 3% of its own core or less. Here 16 ranks share a core, which leaves repair a fifth of the
-machine, and is why the p99 during repair is the target that these runs miss.
+nothing is batched, so every hop, confirmation and heartbeat wakes a process. At Tidewater's peak that
+is under 3% of a core for each rank. Here 16 ranks share a core, which leaves repair a fifth of the
+machine.
+
+## The p99 during repair
+
+After a silent chassis, 256 copies began at one instant and moved 4.2 GB in 6 s. The first guess, that
+they were not paced at all, was wrong: each was paced to take 6 s, but sent its first page at once.
+
+| Repair of a silent chassis, one run each | p99 in repair | Calm | Full copies |
+|---|---|---|---|
+| All start together and take 6 s (dfb57d8; the host was also busier) | 23.4 ms | 2.8 ms | 36 s |
+| Starts spread out, 12 s each (6bb8e2b) | 3.9 ms | 3.1 ms | 43 s |
+
+## The stall after a kill
+
+A killed node's eight ranks are found dead in one to three views, 22 to 105 ms after the signal. Five
+runs, at those two commits, stalled small calls for 45 to 114 ms, so the 100 ms target
+is met only narrowly or not at all. Where that time goes has not been measured; a likely part is that
+Linux frees a process's memory before it closes its sockets.
 
 ## Calls over 2 s
 
