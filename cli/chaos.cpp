@@ -80,7 +80,7 @@ void declare_machines(CLI::App& app, Options& options) {
   app.option_defaults()->group("A job on several machines")->always_capture_default(false);
   CLI::Option* here =
       app.add_option("--nodes-here", options.machine.nodes, "Nodes on this machine");
-  here->check(CLI::PositiveNumber)->needs("--out");
+  here->check(CLI::Range(1, 1000000))->needs("--out");
   app.add_option("--first-node", options.machine.first_node, "The first of them")->needs(here);
   app.add_option("--sample", options.plan.sample, "Record one key in this many; all are audited");
   app.add_option("--start-at", options.plan.start_at, "Unix time at which the load starts");

@@ -59,8 +59,9 @@ Linux frees a process's memory before it closes its sockets.
 
 ## Calls over 2 s
 
-No run has returned a wrong answer or lost a write. Calls have passed 2 s, always with the processors
-overcommitted:
+No complete record has shown a wrong answer or a lost write. Calls have passed 2 s, always with the
+processors overcommitted. For the last two runs only the total of violations and two examples, both
+late calls, were kept.
 
 | Run | Calls over 2 s | Slowest | Cause |
 |---|---|---|---|
