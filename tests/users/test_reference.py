@@ -2,6 +2,7 @@
 
 import re
 import signal
+import unittest
 
 import holdfast
 from jobs import BUILD, HOLDFAST, SOURCE, JobTest, blocks, shell
@@ -17,6 +18,11 @@ def sessions(page):
 
 def labels(report):
     return re.findall(r"^[a-z]+(?=  )", report, re.M)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
 class Examples(JobTest):
@@ -113,3 +119,15 @@ class Examples(JobTest):
             )
         self.assertIn("HOLDFAST_DIR", self.type("unset HOLDFAST_DIR; holdfast status", code=1))
         self.assertEqual(self.type("holdfast --version"), f"{holdfast.__version__}\n")
+
+
+class Links(unittest.TestCase):
+    def test_every_link_leads_to_a_file_and_a_heading(self):
+        dead = []
+        for page in [*PAGES, *SOURCE.glob("journal/*.md")]:
+            prose = re.sub(r"(?s)```.*?```|`[^`\n]*`", "", page.read_text())
+            for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
+                target = page.parent / path if path else page
+                if not target.exists() or (anchor and anchor not in anchors(target)):
+                    dead.append(f"{page.name}: {path}#{anchor}")
+        self.assertEqual(dead, [])
