@@ -7,7 +7,7 @@ using std::chrono::milliseconds;
 
 constexpr size_t kMaxOutBytes = size_t{16} << 20;
 constexpr size_t kMaxOutValues = 32;
-constexpr Duration kQueuedLife = milliseconds(1600);
+constexpr Duration kQueuedLife = milliseconds(1400);
 constexpr Duration kOutLife = milliseconds(5000);
 constexpr Duration kSendAfterLinkLoss = milliseconds(50);
 
