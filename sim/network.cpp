@@ -22,7 +22,7 @@ auto path_of(const Process& from, const Process& to, Lane lane) {
 void Packet::wake() { network.arrive(*this); }
 
 Network::Network(Agenda& agenda, const Layout& layout, const Model& model, uint64_t seed)
-    : agenda_(agenda), layout_(layout), model_(model), dice_(seed), ports_(layout.node_count()) {}
+    : agenda_(agenda), model_(model), dice_(seed), ports_(layout.node_count()) {}
 
 Packet& Network::allocate() {
   if (spare_packets_.empty()) return packets_.emplace_back(*this);

@@ -84,7 +84,6 @@ class Network {
   [[nodiscard]] Port& port_of(const Process& process);
 
   Agenda& agenda_;
-  const Layout& layout_;
   Model model_;
   Dice dice_;
   std::deque<Packet> packets_;
