@@ -1,0 +1,28 @@
+# Fitting CI on two cores
+
+CI builds the project three times (release, ASan with UBSan, TSan) and lints it. It has to end in
+90 minutes on two cores, and the first version spent about 140 CPU-minutes before any test ran.
+The figures below are single runs on a busy 32-core machine, so they are rough.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Precompiled headers | 0.2 to 3 s off files of 5 to 19 s: the time goes into templates and code generation, not parsing | No |
+| clang-tidy 22 for 14, as it skips system headers | A command's file 32 s to 6 s, a test 16 s to 6 s; 17 CPU-minutes in all | Yes |
+| One file a folder for the sanitizers | TSan 20 to 9 CPU-minutes. ASan 43 to 21, counting that it also drops the deterministic suites | Under 8 cores |
+| ccache | A fresh clone has nothing to reuse | No |
+
+Merging files has a price. A dozen share private names with a neighbour and have to stay apart.
+Most such clashes fail to compile, but one did not: `topology.cpp` picked up another file's
+`short_name`, which returns a string and not a view, and ASan reported a use after scope that the
+real build does not have. So the release build is never merged, nor is any build on a large machine.
+
+On two cores the release tests took 7 minutes, and so did the real-process tests under ASan. The
+whole script has not been timed there; its parts add up to about 70 minutes.
+
+## Tests that starved each other
+
+Under sanitizers, on a machine with six times more runnable threads than cores, four chaos tests
+saw calls of 2 to 3 s. Their limit stays at 2 s. Each now reserves 8 cores in ctest, and the demo
+and the pip build, which use every core, run alone.
+
+One test failed by chance, and was right to: a link forgot its backoff when a refusal was noticed late.
