@@ -63,3 +63,19 @@ Small calls, 64 clients, 32 in flight each, in thousands of calls a second. One 
 The workload that we started from has 64 clients. On 32 cores that is two ranks a core, each of which
 is also a server, so a message often waits for its rank to be scheduled. A real job has one rank a
 core. We added that case after seeing the first results, and it favours us, so both are reported.
+
+## The host decides it too
+
+A first look with one rank a core, on a quiet host, gave 1,115,000 calls a second against Valkey's 721,000,
+and 222,000 against 163,000 one at a time. The three alternating rounds then fell on a busy host. Two
+gave 0.9 to 1.0 and 0.5 to 0.6 times Valkey, and the third 1.5 and 1.3, from one binary. The manual reports
+those rounds, and not the first look. One suspect, not tested: a caller stops polling when a yield takes over
+1 ms, and a stolen core looks just like that.
+
+The same rounds corrected the BBR figure above. Against the baseline, which uses the machine's default, 1 MiB puts and
+gets are only 7% faster, within the spread. Most of that 2.5 times was the other work on the machine.
+
+## The slowest call
+
+Timing every call showed `erase_prefix` at 8.4 s for a million keys, fifty times a scan. Each window of erases
+came from one page, and so waited on one range. Windows that stride over all ranges took 2.5 s.
