@@ -16,8 +16,8 @@ Most such clashes fail to compile, but one did not: `topology.cpp` picked up ano
 `short_name`, which returns a string and not a view, and ASan reported a use after scope that the
 real build does not have. So the release build is never merged, nor is any build on a large machine.
 
-On two cores the release tests took 7 minutes, and so did the real-process tests under ASan. The
-whole script has not been timed there; its parts add up to about 70 minutes.
+On two cores the release tests took 7 minutes, and the real-process tests 7 under ASan and 10 under
+TSan. The whole script has not been timed there; its parts add up to about 70 minutes.
 
 ## Tests that starved each other
 
