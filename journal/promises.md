@@ -25,15 +25,15 @@ Every check is applied to every scenario. The last column names those that press
 |---|---|---|---|
 | 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors` |
 | 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause`, `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables` |
-| 3 | Of racing conditional puts, exactly one wins | `one_winner` | All |
+| 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
 | 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | `extremes`, `floods`, `full_queue`, `big_bursts` |
 | 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120) |
 | 6 | A node that returns with old data or none gives no wrong answer | `linearizable` | `stale_survivors`, `copies_overtaken`, `during_repair` |
 | 7 | Past the promises, keys are unavailable, never "not found" or old | `linearizable` | `too_much` |
-| 8 | Five nodes in three domains carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
+| 8 | Five nodes in three domains, three of them outside the largest, carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
 | 9 | A restarted rank rejoins, rank 0 too; a process that it replaced does no harm | `recovers`, `linearizable` | `each_domain`, `two_of_one_rank` |
-| 10 | Versions are above 0, rise, and never repeat | `versions` | All |
-| 11 | After `Unavailable`, `Full` or `Conflict`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory` |
+| 10 | Versions are above 0, rise, even across an erase, and never repeat; `Conflict` carries the current one | `versions`, `linearizable` | All |
+| 11 | After `Unavailable`, `Full`, `Conflict` or `Closed`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory` |
 | 12 | `settle` tells the truth, and in the end does tell | `settles`, `refusals` | `stale_survivors`, `partitions` |
 | 13 | `add`, and any write that is resent, happens once | `linearizable` | `short_pauses`, `bad_cables` |
 | 14 | Values of up to 64 MiB, under keys of up to 1,024 bytes, come back intact | `intact` | `extremes`, `big_bursts` |
@@ -47,10 +47,21 @@ Every check is applied to every scenario. The last column names those that press
 | 22 | Memory is bounded. The check allows the budget plus 384 MiB, a figure of its own | `bounded` | `refused_bytes`, `full_queue` |
 | 23 | The library does not abort or write to stdout | `good_guest` | All |
 | 24 | Calls are thread-safe; guests and leased reads are as right as the rest | All | `waits_and_guests`, `short_pauses_leased` |
+| 25 | Three nodes in two domains are enough for promise 1, given `holdfast recover --dead` | `saved`, `recovers` | `last_node` (all 3 pairs) |
+| 26 | Erases, and writes that take no more room, always fit | `explicit`, and the scenario's own | `always_fits` |
+| 27 | If ranks were only paused or cut off, however many, everything comes back when they do | `recovers`, `audited` | `partitions`, `short_pauses`, `extremes` |
 
-Promised, but **not checked here**: 16,000 ranks (the largest job has 120); the cost of repair and
-retries; a paused node whose clock stops; `holdfast recover` and the other commands; the C, C++ and
-Fortran layers; launchers and topology files; the secret; `fork`; a snapshot whose asker dies.
+Promised, but **not checked here**:
+
+- Scale: 16,000 ranks (the largest job has 120), a chassis of 64 nodes (9 nodes of 8 ranks and 12 of
+  one here), logarithmic hops, placement by XOR distance, and the cost of repair and retries.
+- The odds at 5%, the number of copies, and that a write is on three nodes in two domains when it is
+  acknowledged. Only the effect of that rule is checked.
+- `recover --reset-lost` and `--accept-old-values`, the other commands, and what `open` logs.
+- The limit of 262,144 tickets, and a ticket from another process.
+- A paused node whose clock stops, and clocks that run at different rates.
+- The C, C++ and Fortran layers; launchers and topology files; the secret; `fork`; a snapshot whose
+  asker dies.
 
 ## Findings
 
@@ -69,7 +80,7 @@ None was a wrong answer or a lost write. F1, F2, F3, F5 and F7 were first suspec
 
 ## Can the checks fail?
 
-`doctored.py` forges an honest record in 46 ways, and each check must reject its own. It also
+`doctored.py` forges an honest record in 47 ways, and each check must reject its own. It also
 compares the search with trying every order, on 2,000 random histories. That caught a real bug: a
 shortcut in the search let a write through whose condition was false.
 
@@ -90,6 +101,8 @@ time, in a scratch copy of the store at 92782e9:
 The last one taught the most. Hot keys are rewritten before anyone reads the damaged copy, and keys
 that are written once cannot be overtaken. It takes keys that are rewritten seldom, and large packets
 that are late while small ones are not.
+
+A ninth, at 1079978, charged a rewrite as new memory. `always_fits` caught it, by `recovers`.
 
 ## No outside checker
 

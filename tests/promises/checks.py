@@ -158,6 +158,8 @@ class Checks:
                 allowed |= {"unknown", "full"}
             if call.op in ("put_if", "erase_if", "settle"):
                 allowed |= {"conflict", "cancelled"}
+            if call.op in ("erase", "erase_if"):
+                allowed.remove("full")
             if call.process in self._left_behind:
                 allowed.add("closed")
             if call.op == "too_many":

@@ -107,6 +107,7 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a slow call": ("prompt", call(5, end=7.001)),
     "a call that never returns": ("prompt", call(5, status="open", end=NEVER)),
     "an error out of place": ("explicit", call(4, status="closed")),
+    "an erase finds no room": ("explicit", call(14, status="full")),
     "a wait gives up early": ("explicit", call(8, timeout=1.0)),
     "writable too late": ("recovers", call(15, begin=44, end=44.1)),
     "never readable": ("recovers", call(16, status="unavailable")),

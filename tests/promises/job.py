@@ -169,6 +169,17 @@ class Job:
             pauses = self.alive[rank].facts.pauses
             pauses[-1] = (pauses[-1][0], time.monotonic())
 
+    def declare_dead(self, nodes: Iterable[int]) -> None:
+        """What an operator does for a job that is too small to decide by itself."""
+        names = [f"node{node}" for node in nodes]
+        command = ["holdfast", "recover", "--dir", str(self.folder / "meeting"), "--dead", *names]
+        try:
+            subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+        except subprocess.CalledProcessError as error:
+            raise Stuck(f"holdfast recover failed: {error.stderr}") from None
+        except (subprocess.TimeoutExpired, FileNotFoundError) as error:
+            raise Stuck(str(error)) from None
+
     def set_aside(self, rank: int) -> int:
         """Frees the rank for another process, and returns the number that this one goes by now."""
         alias = self.size + len(self._lives)

@@ -102,6 +102,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     os.environ["PYTHONPATH"] = str(arguments.build.resolve() / "python")
+    os.environ["PATH"] = f"{arguments.build.resolve() / 'bin'}:{os.environ['PATH']}"
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(1024, hard_limit), hard_limit))
     if not arguments.names and subprocess.call([sys.executable, "-B", HERE / "doctored.py"]):

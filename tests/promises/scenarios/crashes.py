@@ -104,6 +104,22 @@ def tiny_jobs(trial: Trial) -> None:
 
 
 @scenario
+def last_node(trial: Trial) -> None:
+    """Three nodes in two domains. Each pair dies, and `recover` leaves all data on the third."""
+    for pair in ([0, 1], [0, 2], [1, 2]):
+        job = trial.launch(Shape(nodes=3, nodes_per_domain=2, ranks_per_node=2))
+        trial.load({**EVERYTHING, "block": 0}, steps_a_second=600)
+        trial.nap(1, 2)
+        job.kill(job.ranks_on(pair))
+        trial.nap(0, 1)
+        job.declare_dead(pair)
+        trial.demand_recovery()
+        trial.restart(job.ranks_on(pair))
+        trial.nap(1)
+        trial.end()
+
+
+@scenario
 def five_percent(trial: Trial) -> None:
     """6 of 120 nodes lose power at once. Later a whole domain is killed."""
     cables = Cables()

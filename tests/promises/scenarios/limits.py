@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from job import Shape
+from meaning import settled, show
 from record import MIB
 from trial import EVERYTHING, Trial, scenario
 
@@ -26,6 +27,31 @@ def full_memory(trial: Trial) -> None:
     pair = trial.dice.choice([[0, 2], [1, 7], [3, 5]])
     _fill_and_kill(trial, Shape(nodes=8, nodes_per_domain=2, memory_mib=64), pair)
     _fill_and_kill(trial, Shape(nodes=9, nodes_per_domain=3, memory_mib=64), [3, 4, 5])
+
+
+@scenario
+def always_fits(trial: Trial) -> None:
+    """A full store takes erases and rewrites of the same size, before and after two nodes die."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, memory_mib=64))
+    job.ask([0], "write", keys=trial.probes, size=0, seconds=10)
+    kept = {size: [f"kept/{size}/{index}" for index in range(32)] for size in (100, MIB // 4)}
+    for size, keys in kept.items():
+        job.ask([0], "write", keys=keys, size=size, seconds=10)
+    trial.load({"hoard": 4, "cold": 1})
+    trial.nap(4)
+    if not any(call.status == "full" for call in job.calls()):
+        trial.breaches.append("the store never said Full")
+    for deaths in (0, 2, 0, 0):
+        job.kill(trial.dice.sample(range(8), deaths))
+        for size, keys in kept.items():
+            job.ask([trial.dice.choice(list(job.alive))], "write", keys=keys, size=size, seconds=10)
+        trial.nap(1)
+    job.ask([trial.dice.choice(list(job.alive))], "erase", keys=kept[100] + kept[MIB // 4])
+    trial.demand_recovery()
+    trial.end()
+    for call in settled(job.calls()):
+        if call.status == "full" and call.key.startswith("kept/"):
+            trial.breaches.append(f"{show(call)} needed no more room")
 
 
 @scenario
