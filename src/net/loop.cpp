@@ -17,6 +17,8 @@ constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
 // A long batch lets the rank serve the job after each so many calls.
 constexpr size_t kCallsPerTurn = 512;
+// Those turns take as long as the rank's backlog needs, so a batch that is slow to start is cut.
+constexpr Duration kLongestSubmit = 1200ms;
 
 }  // namespace
 
@@ -96,8 +98,9 @@ void Loop::shutdown() {
 }
 
 void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done) {
+  const Time give_up = reactor_.now() + kLongestSubmit;
   size_t next = 0;
-  while (next < calls.size() && !stopped_) {
+  while (next < calls.size() && !stopped_ && reactor_.now() < give_up) {
     guarded([&] {
       catch_up();
       for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
@@ -111,7 +114,8 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
     mutex_.unlock();
     mutex_.lock();
   }
-  for (; next < calls.size(); ++next) (*done)(next, {.status = Status::kClosed});
+  const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
+  for (; next < calls.size(); ++next) (*done)(next, {.status = refusal});
 }
 
 // Takes at least one turn unless `ready` holds, so that a call which ran out of time during a
