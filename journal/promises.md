@@ -7,15 +7,32 @@ store, from the requirements, the public header and the manual.
 
 ## The run
 
-`tests/promises/run.py --jobs 5` at 9debfe3, on 32 cores that other work kept at a load of about 210:
+`tests/promises/run.py --jobs 3` at e6c3b2e, on 32 shared cores at a load of 15 to 48:
 
 | Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
 |---|---|---|---|---|---|
-| 29 | 704,067 | 276 | 113 | 0 | 2.4 s; after 5% died, 0.33 s |
+| 31 | 760,638 | 292 | 113 | 0 | 2.3 s; in `five_percent`, 0.35 s |
 
-27 scenarios kept every promise. The others broke only the bound of 2 s: `during_repair` with 2.7 s (F8
-below) and `full_queue` with 2.2 s (F7). At d39b485, 40 more runs of eight scenarios with other seeds gave no
-wrong answer either, and the whole check took 5.5 minutes on 2 cores, where only `full_queue` failed.
+Every scenario kept every promise. The slowest call took 1.92 s, in `extremes`, whose default wait
+is made to end then; elsewhere it was 1.61 s. On starved processors the bound of 2 s still breaks (F7, F8).
+
+These are the runs before it. None gave a wrong answer, and each breach was of that bound.
+
+| Commit | Run | Processors | Broken |
+|---|---|---|---|
+| d39b485 | Eight scenarios, other seeds, 40 runs | Not recorded | No wrong answer; timings not recorded |
+| d39b485 | All, in 5.5 minutes | 2 cores | `full_queue` |
+| 9debfe3 | All 29, `--jobs 5` | Load 210 | `during_repair`, 2.7 s (F8); `full_queue`, 2.2 s (F7) |
+| 1079978 | All 29, `--jobs 3` | Load 14 to 37 | None |
+| 1079978 | `last_node` and `always_fits`, then new, seeds 1 to 3 | Load 14 | None |
+| f792194 | `full_queue`, `during_repair` and `floods`, seeds 1 to 5, `--jobs 2` | 2 shared cores | **1 of 15**: `full_queue`, a submit of 2.5 s |
+| f792194 | `full_queue`, seeds 11 to 26, `--jobs 2` | 2 shared cores | None of 16 |
+| with 9641a77 | The same | 2 shared cores | None of 16 |
+| f792194 | `full_queue`, seeds 31 to 33, `--jobs 3` | 1 core for 18 ranks | **3 of 3**: 39 calls, of up to 3.6 s |
+| with 9641a77 | The same | 1 core for 18 ranks | **3 of 3**: 5 calls, of up to 2.3 s; no submit among them |
+| f792194 | All 31, `--seed 2 --jobs 3` | Load 6 to 20 | None |
+
+The library is the same at 1079978 and f792194. "With 9641a77" is f792194 with that patch.
 
 ## What is promised, and what shows it
 
@@ -75,8 +92,8 @@ None was a wrong answer or a lost write. F1, F2, F3, F5 and F7 were first suspec
 | F4 | 12 | A guest whose rank died got a ticket for which `settle` said "ask again" for ever: 1.3 million times in 130 s | 3402e79 makes that answer final. The outcome is still unknowable, as the header now says, and the check excuses guests alone |
 | F5 | 4 | Batches of 2^20 calls, which the header allowed, took 3.2 and 4.7 s | Fixed in 3c85286, by a limit of 2^17 |
 | F6 | 19 | A live rank whose connections had been reset counted as dead. The job closed without telling it, and its `close` hung to its timeout | Fixed in ea90b0c and c65d8b0 |
-| F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | **Reduced, but open.** 88f6e5c and 15004ff set a limit of 2^17. In both runs since, on a starved machine, one call still took 2.1 or 2.2 s |
-| F8 | 4 | At a load of 130 on 32 cores, ten batches of 30 MiB took 2.0 to 3.3 s, in 2 of 5 runs, and again in the run above. In 14 more bursts the time followed the wait for a processor; the worst took 2.75 s, with 0.57 s of CPU a rank | **Open.** The bound holds only for a rank that gets processor time. The check has no excuse for it, so it can fail on a starved machine |
+| F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | **Reduced, but not closed.** 88f6e5c and 15004ff set a limit of 2^17, and 66c228e gives up at 1.6 s. A submit still took 2.5 s on 2 cores: it had no deadline, and serves the rank's backlog between its slices. Since 9641a77 it refuses what has not started after 1.2 s. With 18 ranks on one core no submit then took 2 s, but other calls took up to 2.3 s |
+| F8 | 4 | At a load of 130 on 32 cores, ten batches of 30 MiB took 2.0 to 3.3 s, in 2 of 5 runs, and again at 9debfe3. In 14 more bursts the time followed the wait for a processor; the worst took 2.75 s, with 0.57 s of CPU a rank | **Open, and stated in the guarantees.** The bound holds only for a rank that gets processor time. 66c228e doubles the slack to 0.4 s, and `during_repair` has kept the bound in all 8 runs since, 5 of them on 2 cores; none was at a load of 130. The check has no excuse for it, so it can fail on a starved machine |
 
 ## Can the checks fail?
 
@@ -102,7 +119,8 @@ The last one taught the most. Hot keys are rewritten before anyone reads the dam
 that are written once cannot be overtaken. It takes keys that are rewritten seldom, and large packets
 that are late while small ones are not.
 
-A ninth, at 1079978, charged a rewrite as new memory. `always_fits` caught it, by `recovers`.
+A ninth, at 1079978, charged a rewrite as new memory. `always_fits` caught it, by `recovers`, in
+134 s; a first try was cut off at 100 s with no verdict.
 
 ## No outside checker
 
