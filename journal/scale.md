@@ -36,3 +36,10 @@ call from 415 to 545 ms down to 89 to 131.
 The plan was 250 machines of 64 ranks. Four requests for machines, of 64, 32, 16 and 16, found none
 free. The 16-machine run suggests what would have limited it: at 64 ranks a machine and Tidewater's
 rate, the tunnel alone took over a core, and calm p99 was 66 to 90 ms.
+
+## A busy machine is no place for these runs
+
+The first 1,024-rank run on one machine, at `--rate 10 --probe-rate 5`, shared its 32 cores with
+builds and tests. It kept the five promises, but stalled for 2.8 s with 303 errors and suspended 11
+healthy ranks; even calm calls took up to 511 ms. The runs in the docs were then made twice, once
+on that machine and once on an idle one, and both sets are reported there.
