@@ -21,11 +21,13 @@ struct Options {
 };
 
 int work(const fs::path& workshop) {
+  const uint64_t held = harness::private_bytes();
   Store store = Store::open().value();
+  const uint64_t opening_bytes = std::max(harness::private_bytes(), held) - held;
   const char* restarts = secure_getenv("HOLDFAST_RESTARTS");
   const core::Incarnation life{
       static_cast<uint32_t>(restarts != nullptr ? std::stoul(restarts) : 0)};
-  harness::Worker({workshop}, store, life).run();
+  harness::Worker({workshop}, store, life).run(opening_bytes);
   return 0;
 }
 
@@ -74,6 +76,7 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--block-rate", plan.block_rate, "Block gets and puts a second from each rank");
   app.add_option("--probe-rate", plan.probe_rate, "Calls a second on every range, to time stalls");
+  app.add_flag("--costs", plan.costs, "Also measure what a rank uses, idle and under load");
 }
 
 void declare_machines(CLI::App& app, Options& options) {

@@ -115,6 +115,8 @@ class Director {
       timeline().loading =
           std::max(timeline().loading, *workshop_.marked(rank, "loaded") - launched_);
     }
+    timeline().costs.last_launch = launched_.time_since_epoch();
+    timeline().costs.last_opening = (launched_ + timeline().opening).time_since_epoch();
     start_ = *workshop_.marked(ranks_.front(), "start");
     timeline().start = start_.time_since_epoch();
     machine_.progress(

@@ -34,12 +34,19 @@ std::string stem_of(const fs::path& directory, uint32_t first_node) {
   return directory / fmt::format("from-node-{}", first_node);
 }
 
+void add_costs(const fs::path& directory, Costs& costs) {
+  for (const fs::path& file : files_below(directory, {kCostsExtension})) {
+    for (const Costs& more : read_entries<Costs>(file)) costs.merge(more);
+  }
+}
+
 }  // namespace
 
 void gather(const Workshop& workshop, const Script& script, std::span<const core::Rank> ranks,
             Evidence& evidence) {
   Timeline& timeline = evidence.timeline;
   load(workshop.directory, evidence.history);
+  add_costs(workshop.directory, timeline.costs);
   if (fs::exists(workshop.views())) timeline.views = read_entries<ViewNote>(workshop.views());
   for (const core::Rank rank : ranks) {
     const auto deaths = std::ranges::count_if(script.strikes, [&](const Strike& strike) {
@@ -67,6 +74,7 @@ void save(const Evidence& evidence, const fs::path& directory) {
   const std::string stem = stem_of(directory, evidence.timeline.nodes.front());
   save(evidence.history, stem + std::string(kHistoryExtension));
   EntryFile(stem + std::string(kTimelineExtension)).append(evidence.timeline);
+  EntryFile(stem + std::string(kCostsExtension)).append(evidence.timeline.costs);
 }
 
 std::optional<Timeline> load_timeline(std::span<const fs::path> paths) {
@@ -82,6 +90,7 @@ std::optional<Timeline> load_timeline(std::span<const fs::path> paths) {
         }
       }
     }
+    if (merged) add_costs(path, merged->costs);
   }
   return merged;
 }

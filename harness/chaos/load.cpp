@@ -90,6 +90,10 @@ void Worker::offer_small_calls() {
   }
   schedule.every(plan_.tick(), plan_.tick(),
                  [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); });
+  if (plan_.costs) {
+    schedule.every(kCostsInterval, Duration(random_.below(kCostsInterval.count())),
+                   [&](Time) { write_costs(); });
+  }
   schedule.follow(caller_, start_ + plan_.length());
 }
 

@@ -12,10 +12,10 @@
 namespace holdfast::harness {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, shape, copies, links, faults, outside_faults,
-                                   beyond_promises, seconds, seed, ledger_per_rank, rate, skew,
-                                   block_bytes, largest_block, block_rate, storing_rate, probe_rate,
-                                   sample, start_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faults, outside_faults,
+                                                beyond_promises, seconds, seed, ledger_per_rank,
+                                                rate, skew, block_bytes, largest_block, block_rate,
+                                                storing_rate, probe_rate, sample, start_at, costs)
 
 namespace {
 

@@ -34,6 +34,8 @@ struct Plan {
   double probe_rate = 20;  // Calls a second on each range.
   uint64_t sample = 1;     // The history holds one key in this many.
   double start_at = 0;     // Unix time. If 0, the load starts once every rank has its data stored.
+  bool costs = false;      // Whether to measure what a rank uses, which takes a prelude.
+  static constexpr Duration kPrelude = std::chrono::seconds(11);
 
   void validate() const;  // Throws std::invalid_argument.
 

@@ -97,6 +97,11 @@ void Report::judge(const History& history) {
     verdict.report(Flaw::kUnusable, "",
                    "a key outside the sample stalled for " + to_text(whole.stall));
   }
+  if (timeline.costs.race_winners > 1) {
+    verdict.report(
+        Flaw::kTwiceWon, "",
+        fmt::format("{} ranks won the race before the load", timeline.costs.race_winners));
+  }
   if (findings.audited_keys < plan.audited_keys() && !plan.beyond_promises) {
     verdict.report(Flaw::kUnusable, "",
                    fmt::format("the audit could read only {} of {} keys", findings.audited_keys,

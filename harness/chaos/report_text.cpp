@@ -92,6 +92,9 @@ std::string to_text(const Report& report) {
     row("Sample", fmt::format("one key in {} recorded; {} of the {} other writes audited",
                               plan.sample, findings.audited_writes, findings.unrecorded_writes));
   }
+  if (plan.costs) {
+    for (const auto& [name, figures] : to_rows(timeline.costs)) row(name, figures);
+  }
   for (const std::string& trouble :
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
     row("TROUBLE", fmt::format("{:?}", trouble));
@@ -131,6 +134,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["full_copies_ms"] = report.full_copies ? Json(milliseconds(*report.full_copies)) : Json();
   json["fewest_copies"] = report.fewest_copies;
   json["healthy_suspensions"] = report.healthy_suspensions;
+  if (report.plan.costs) json["costs"] = timeline.costs;
   json["events"] = Json::object();
   for (const auto& [name, count] : timeline.events) json["events"][name] = count;
   json["views"] = Json::array();

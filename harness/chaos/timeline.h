@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "harness/chaos/costs.h"
 #include "harness/checker.h"
 #include "wire/stats.h"
 
@@ -94,6 +95,7 @@ struct Timeline {
   uint64_t lost_bytes = 0;  // What the ranks that died held.
   std::vector<std::pair<std::string, uint64_t>> events;
   std::vector<std::string> troubles;  // Ranks that crashed or hung unasked.
+  Costs costs;                        // Saved in a file of its own.
 
   void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
   void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);

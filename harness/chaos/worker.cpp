@@ -53,12 +53,13 @@ Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
       caller_(store, plan_, self_, workshop_.stem(self_)),
       block_caller_(store, plan_, self_, workshop_.stem(self_) + "-blocks"),
       samples_(workshop_.stem(self_) + std::string(kSamplesExtension)),
+      costs_(workshop_.stem(self_) + std::string(kCostsExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),
       hot_(plan_.hot(), plan_.seed + 2, client_),
       random_(Random::mix(plan_.seed) + Random::mix(client_)) {}
 
-void Worker::run() {
+void Worker::run(uint64_t opening_bytes) {
   if (self_.incarnation.value == 0) {
     workshop_.mark(self_.rank, "opened", wall_time());
     store_share();
@@ -66,6 +67,7 @@ void Worker::run() {
     workshop_.mark(self_.rank, "start", agree_on_start());
   }
   start_ = workshop_.marked(self_.rank, "start").value();
+  if (plan_.costs && self_.incarnation.value == 0) rest_and_race(opening_bytes);
   {
     std::optional<Observer> observer;
     if (self_ == core::Member{script_.observer}) {
@@ -112,7 +114,8 @@ Time Worker::agree_on_start() {
   const Time give_up = wall_time() + kStartPatience;
   const std::string key = fmt::format("{}start", kControlPrefix);
   if (draw_number("loaded", give_up) == plan_.shape.ranks()) {
-    const Time soonest = wall_time() + 500ms + 500us * plan_.shape.ranks();
+    const Time soonest = wall_time() + 500ms + 500us * plan_.shape.ranks() +
+                         (plan_.costs ? Plan::kPrelude : Duration{});
     const Time asked(Duration(std::llround(plan_.start_at * 1e6)));
     if (plan_.start_at > 0 && asked < soonest) {
       fmt::print(stderr, "holdfast: the data was not stored in time, so the load starts {} late\n",

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "harness/chaos/caller.h"
+#include "harness/chaos/meter.h"
 #include "harness/entry_file.h"
 
 namespace holdfast::harness {
@@ -28,10 +29,11 @@ inline constexpr std::string_view kSamplesExtension = ".samples";
 class Worker {
  public:
   Worker(Workshop workshop, Store& store, core::Incarnation incarnation);
-  void run();
+  void run(uint64_t opening_bytes);  // The memory that opening the store took.
 
  private:
   static constexpr size_t kEntriesInFlight = 256;
+  static constexpr Duration kCostsInterval = std::chrono::seconds(1);
 
   void store_share();
   void store(core::Call put, size_t window);
@@ -47,6 +49,10 @@ class Worker {
   [[nodiscard]] bool bursts_at(Time due) const;
   core::Call probe_put(uint64_t range);
   void write_sample(uint32_t index);
+
+  // In prelude.cpp.
+  void rest_and_race(uint64_t opening_bytes);
+  void write_costs();
 
   // In audit.cpp.
   void audit();
@@ -65,6 +71,8 @@ class Worker {
   // Blocks have their own thread: making and checking one would delay the small calls' answers.
   Caller block_caller_;
   EntryFile samples_;
+  EntryFile costs_;
+  Meter meter_;
   Workload ledger_;
   Workload blocks_;
   Workload hot_;

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "wire/types.h"
+
+namespace holdfast::harness {
+
+// What a rank's process, worker included, did in some time.
+struct Effort {
+  core::Duration length{};
+  core::Duration processor{};
+  uint64_t messages = 0;
+  uint64_t bytes = 0;  // Given to TCP.
+
+  [[nodiscard]] double per_second(uint64_t count) const;
+  [[nodiscard]] double core_share() const { return per_second(processor.count()) / 1e6; }
+  HOLDFAST_FIELDS(length, processor, messages, bytes)
+};
+
+// The efforts of many ranks in one phase of a run.
+struct Efforts {
+  Effort total;
+  Effort most_messages;
+  Effort most_processor;
+
+  void add(const Effort& effort) { merge({effort, effort, effort}); }
+  void merge(const Efforts& other);
+  HOLDFAST_FIELDS(total, most_messages, most_processor)
+};
+
+// What `holdfast chaos --costs` measures, for one rank or after merging for many.
+struct Costs {
+  core::Duration last_launch{};  // Both since the Unix epoch.
+  core::Duration last_opening{};
+  uint64_t opening_bytes = 0;      // The most that opening the store added to a process.
+  uint64_t bytes_beyond_data = 0;  // The most that a process held at any time, less its data.
+  uint64_t sockets = 0;
+  Efforts idle;
+  Efforts calm;
+  std::vector<Efforts> struck;  // The first seconds of each fault.
+  // All ranks wait for one key and then race one put_if. Timed from the start of the key's put.
+  core::Duration race{};
+  uint64_t race_winners = 0;
+  uint64_t race_losers = 0;
+
+  void merge(const Costs& other);
+  HOLDFAST_FIELDS(last_launch, last_opening, opening_bytes, bytes_beyond_data, sockets, idle, calm,
+                  struck, race, race_winners, race_losers)
+};
+
+inline constexpr std::string_view kCostsExtension = ".costs";
+
+// Rows of a report: a name and its figures.
+std::vector<std::pair<std::string, std::string>> to_rows(const Costs& costs);
+void to_json(nlohmann::ordered_json& json, const Costs& costs);
+
+}  // namespace holdfast::harness

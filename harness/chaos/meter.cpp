@@ -1,0 +1,59 @@
+#include "harness/chaos/meter.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "harness/history_file.h"
+
+namespace holdfast::harness {
+namespace {
+
+Duration processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
+}  // namespace
+
+uint64_t private_bytes() {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
+  return (resident - shared) * getpagesize();
+}
+
+Effort Meter::read(uint64_t messages) {
+  const Time now = wall_time();
+  const Duration processor = processor_time() - processor_;
+  const uint64_t bytes = read_sockets();
+  processor_ = processor_time();  // The reading itself is not charged.
+  return {now - std::exchange(read_at_, now), processor,
+          messages - std::exchange(messages_, messages), bytes};
+}
+
+// Misses what a socket sent between the last reading and being closed.
+uint64_t Meter::read_sockets() {
+  std::map<ino_t, uint64_t> before = std::exchange(sent_, {});
+  uint64_t bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    tcp_info info{};
+    socklen_t length = sizeof info;
+    struct stat file {};
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) != 0 ||
+        fstat(descriptor, &file) != 0) {
+      continue;
+    }
+    const uint64_t sent = sent_[file.st_ino] = info.tcpi_bytes_acked;
+    bytes += sent - std::min(sent, before[file.st_ino]);
+  }
+  return bytes;
+}
+
+}  // namespace holdfast::harness
