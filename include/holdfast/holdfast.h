@@ -157,8 +157,8 @@ HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* ke
                                            uint64_t newer_than, double timeout);
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
  * CANCELLED. UNKNOWN again means that its holders cannot be reached yet; ask again.
- * INVALID_ARGUMENT is final: the ticket is not among this store's last 262,144, or a guest got it
- * through a rank that has died. Only the key can tell then. */
+ * INVALID_ARGUMENT is final: the ticket is another store's, or too old (docs/guarantees.md). Only
+ * the key can tell then. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
 
 /* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */

@@ -12,7 +12,7 @@ constexpr size_t kMaxPendingCalls = 16384;
 constexpr size_t kMaxQueuedBytes = size_t{512} << 20;
 
 bool within_limits(const Call& call) {
-  return (!names_key(call.op) || call.key.size() <= kMaxKeyBytes) &&
+  return ((!names_key(call.op) && !call.author) || call.key.size() <= kMaxKeyBytes) &&
          call.value.size() <= kMaxValueBytes;
 }
 
@@ -20,14 +20,14 @@ bool within_limits(const Call& call) {
 
 void Gateway::adopt(ConnectionPtr connection) {
   // A guest whose host has lost power never closes, so the one silent for longest makes room.
-  if (guests_.size() > socket_allowance() / 16) {
-    guests_.erase(std::ranges::min_element(
+  if (guests_.size() > std::min<size_t>(socket_allowance() / 16, Passes::kDesks - 1)) {
+    dismiss(*std::ranges::min_element(
         guests_, {}, [](const ClientPtr& guest) { return guest->connection->last_heard(); }));
   }
   const ClientPtr& guest =
       guests_.emplace_back(std::make_shared<Client>(Client{std::move(connection)}));
   const std::weak_ptr weak = guest;
-  guest->connection->on.ended = [this, weak](Ending) { guests_.remove(weak.lock()); };
+  guest->connection->on.ended = [this, weak](Ending) { dismiss(weak.lock()); };
   guest->connection->on.packet = [this, weak](Packet&& packet) {
     on_packet(weak.lock(), std::move(packet));
   };
@@ -38,6 +38,9 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     submit(guest, std::move(*request));
   } else if (std::holds_alternative<Echo>(packet)) {
     answer(guest, packet);
+  } else if (std::holds_alternative<Pass>(packet)) {
+    take_pass_from(*guest);
+    answer(guest, guest->pass.emplace(passes_.issue(self_)));
   } else if (std::holds_alternative<Registration>(packet)) {
     answer(guest, Progress{Progress::Stage::kLaunched});  // Its sender has missed that word.
   }
@@ -67,8 +70,18 @@ void Gateway::submit(const ClientPtr& guest, GuestCall&& request) {
 void Gateway::answer(const ClientPtr& guest, const Packet& packet) {
   Connection& connection = *guest->connection;
   if (connection.queued_bytes() >= kMaxQueuedBytes || !connection.send(packet)) {
-    guests_.remove(guest);
+    dismiss(guest);
   }
+}
+
+void Gateway::take_pass_from(Client& guest) {
+  if (const auto pass = std::exchange(guest.pass, std::nullopt)) passes_.give_back(*pass);
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the caller's may be the one in the list.
+void Gateway::dismiss(ClientPtr guest) {
+  if (guest) take_pass_from(*guest);
+  guests_.remove(guest);
 }
 
 }  // namespace holdfast::core

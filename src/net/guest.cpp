@@ -15,7 +15,6 @@ constexpr Duration kCallDeadline = 1900ms;
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kGatewaySilence = 600ms;
 constexpr size_t kMaxPendingCalls = 16384;
-constexpr size_t kMaxTickets = 65536;
 
 }  // namespace
 
@@ -105,20 +104,24 @@ void Guest::use(ConnectionPtr gateway) {
   gateway_->on.packet = [this](Packet&& packet) {
     if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
       on_outcome(answer->number, std::move(answer->outcome));
+    } else if (const auto* pass = std::get_if<Pass>(&packet)) {
+      on_pass(*pass);
     }
   };
   echo_sent_.reset();
   for (const CallId id : pending_ids()) forward(id);
 }
 
-// A read is sent again through the next gateway. A write may already have happened.
+// Reads and settles are sent again through the next gateway. A write may already have happened.
 void Guest::lose_gateway() {
   for (Contact& contact : job_.contacts) {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
   gateway_.reset();
+  writes_.drop_pass();
+  pass_asked_ = false;
   for (const CallId id : pending_ids()) {
-    if (is_write(pending_[id].call.op)) give_up(id);
+    if (pending_[id].call.author) give_up(id);
   }
   if (!pending_.empty()) search();
 }
@@ -159,45 +162,61 @@ void Guest::submit(CallId id, Call&& call) {
 
 void Guest::forward(CallId id) {
   Pending& pending = pending_[id];
+  if (is_write(pending.call.op) && pending.call.op != Op::kSettle) {
+    if (!writes_.has_pass()) {
+      if (!std::exchange(pass_asked_, true)) gateway_->send(Pass{});
+      return;
+    }
+    pending.call.author = writes_.name_next();
+  }
   GuestCall request{id, pending.call};
   if (own_timeout(request.call) > 0s) {
     request.call.timeout =
         std::max<Duration>(pending.deadline - kCallDeadline - reactor_.now(), 1ms);
   } else if (request.call.op == Op::kSettle) {
-    const auto ticket = tickets_.find(request.call.argument);
-    if (ticket == tickets_.end() || ticket->second.gateway != gateway_->peer()) {
-      return finish(id, {Status::kInvalid});  // Nobody is left who could say.
-    }
-    request.call.argument = ticket->second.number;
+    std::optional<Call> settlement = writes_.settlement(request.call.argument);
+    if (!settlement) return finish(id, {Status::kInvalid});
+    request.call = std::move(*settlement);
   }
   pending.sent = true;
   if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
 }
 
+void Guest::on_pass(const Pass& pass) {
+  writes_.take(pass);
+  pass_asked_ = false;
+  for (const CallId id : pending_ids()) {
+    if (!pending_[id].sent) forward(id);
+  }
+}
+
 void Guest::on_outcome(CallId id, Outcome&& outcome) {
   const auto entry = pending_.find(id);
   if (entry == pending_.end()) return;
-  if (outcome.status == Status::kUnknown) {
-    if (entry->second.call.op == Op::kSettle) return give_up(id);
-    if (tickets_.size() >= kMaxTickets) tickets_.erase(tickets_.begin());
-    tickets_[id] = {gateway_->peer(), std::exchange(outcome.ticket, id)};
+  // From a settle, "unavailable" would be taken to mean that the write never happened.
+  const bool untold =
+      entry->second.call.op == Op::kSettle && outcome.status == Status::kUnavailable;
+  if (untold || (outcome.status == Status::kUnknown && is_write(entry->second.call.op))) {
+    return give_up(id);
   }
   finish(id, std::move(outcome));
 }
 
 void Guest::give_up(CallId id) {
-  const Pending& pending = pending_[id];
-  if (pending.call.op == Op::kSettle) {
-    finish(id, {.status = Status::kUnknown, .ticket = pending.call.argument});
-  } else if (is_write(pending.call.op) && pending.sent) {
-    finish(id, {.status = Status::kUnknown, .ticket = id});
+  const Call& call = pending_[id].call;
+  if (call.op == Op::kSettle) {
+    finish(id, {.status = Status::kUnknown, .ticket = call.argument});
+  } else if (call.author) {
+    finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(call.author->id, call.key)});
   } else {
     finish(id, {.status = Status::kUnavailable});
   }
 }
 
 void Guest::finish(CallId id, Outcome&& outcome) {
-  deadlines_.erase({pending_[id].deadline, id});
+  const Pending& pending = pending_[id];
+  if (pending.call.author) writes_.release(pending.call.author->id);
+  deadlines_.erase({pending.deadline, id});
   pending_.erase(id);
   calls.complete(id, std::move(outcome));
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "net/errands.h"
+#include "net/guest_writes.h"
 #include "net/loop.h"
 #include "net/rank.h"
 #include "net/search.h"
@@ -30,11 +31,6 @@ class Guest final : public Machine {
     Time deadline;
     bool sent = false;
   };
-  // Only the process that made a write can settle it.
-  struct Ticket {
-    Member gateway;
-    uint64_t number = 0;
-  };
   // Filled by an errand, as reading the file may block.
   struct LatestRecord {
     std::mutex mutex;
@@ -51,6 +47,7 @@ class Guest final : public Machine {
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
   void forward(CallId id);
+  void on_pass(const Pass& pass);
   void on_outcome(CallId id, Outcome&& outcome);
   void give_up(CallId id);
   void finish(CallId id, Outcome&& outcome);
@@ -67,7 +64,8 @@ class Guest final : public Machine {
   std::optional<Time> echo_sent_;
   absl::btree_map<CallId, Pending> pending_;
   absl::btree_set<std::pair<Time, CallId>> deadlines_;
-  absl::btree_map<CallId, Ticket> tickets_;
+  GuestWrites writes_;
+  bool pass_asked_ = false;
   Timer review_{reactor_, [this] { gateway_ ? watch_gateway() : review_search(); }};
 };
 

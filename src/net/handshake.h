@@ -26,7 +26,7 @@ enum class Purpose : uint32_t { kSmallLane, kBulkLane, kGuest, kStart, kProbe, k
 // A hello or an answer. They are equally long, so a socket that TCP has connected to itself fails
 // at once on its own hello.
 struct Greeting {
-  std::array<char, 8> protocol{'h', 'o', 'l', 'd', 'f', 's', 't', '1'};
+  std::array<char, 8> protocol{'h', 'o', 'l', 'd', 'f', 's', 't', '2'};
   Purpose purpose = Purpose::kProbe;
   Member from;
   Member to;

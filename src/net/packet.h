@@ -31,6 +31,14 @@ struct Echo {
   HOLDFAST_FIELDS()
 };
 
+// The names of a guest's next writes. The guest asks for them with an empty one.
+struct Pass {
+  static constexpr uint64_t kWrites = uint64_t{1} << 32;
+
+  WriteId first;
+  HOLDFAST_FIELDS(first)
+};
+
 // A rank's word to rank 0 that it is ready to start. It repeats this while it waits.
 struct Registration {
   Rank rank;
@@ -68,6 +76,6 @@ struct EncodedRoster {
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
-                            Progress, EncodedRoster>;
+                            Progress, EncodedRoster, Pass>;
 
 }  // namespace holdfast::core

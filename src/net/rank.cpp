@@ -137,7 +137,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Station station_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this};
+  Gateway gateway_{*this, station_.identity.self};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, station_.identity, errands_};
   std::optional<Epoch> reviewed_;

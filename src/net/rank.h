@@ -92,8 +92,8 @@ struct GuestConfig {
 };
 
 // Attaches to the job in config.dir without storing anything. Calls pass through one live rank,
-// and move to another if it dies; a write that was under way then ends kUnknown, with a ticket
-// whose kSettle ends kInvalid. Throws StartError.
+// and move to another if it dies; a write that was under way then ends kUnknown, and can be settled
+// there. Throws StartError.
 std::unique_ptr<Endpoint> attach(const GuestConfig& config);
 inline std::unique_ptr<Endpoint> attach(std::string dir) {
   return attach(GuestConfig{.dir = std::move(dir)});

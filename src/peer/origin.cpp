@@ -35,7 +35,7 @@ constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
 
 void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
-  if (op == Op::kSettle) return tickets_.settle(id, call.argument);
+  if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument);
   if (!context_.view->is_current(context_.self)) {
     return context_.host.complete(id, {Status::kClosed});
   }
@@ -56,7 +56,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   } else if (call.timeout > Duration{}) {
     limit = std::min(limit, call.timeout);
   }
-  const RangeId range = names_key(op) ? context_.layout().range_of(call.key) : RangeId{call.target};
+  const RangeId range =
+      names_key(op) || call.author ? context_.layout().range_of(call.key) : RangeId{call.target};
   const Time deadline = began + limit;
   const uint64_t number = draw_number();
   Pending& pending =
@@ -91,6 +92,10 @@ void Origin::send(uint64_t number, Pending& pending) {
                   .argument = call.argument,
                   .released = is_write(call.op) ? windows_[queue_of(pending)].lowest() : 0,
                   .hold = pending.heard_not_yet != Time::min()};
+  if (call.author) {
+    request.guest = call.author->id;
+    request.released = call.author->released;
+  }
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + patience(pending));
   ++pending.attempts;
@@ -220,6 +225,7 @@ void Origin::expire(uint64_t number, Pending& pending) {
     const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
+  if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
   pending_bytes_ -= pending.call.value.size();
   pending.call = {Op::kSettle};
@@ -234,7 +240,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   const auto found = pending_.find(number);
   const Op op = found->second.call.op;
   const Queue queue = queue_of(found->second);
-  if (op != Op::kSettle) {
+  if (op != Op::kSettle || found->second.call.author) {
     report(found->second, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {
     tickets_.resolve(number, outcome);

@@ -21,7 +21,7 @@ void Staging::add(Request&& request) {
 }
 
 void Staging::begin(Pending&& pending) {
-  const WriteId id{pending.request.path.origin, pending.request.path.number};
+  const WriteId id = pending.request.write_id();
   if (out_.contains(id)) return;
   for (const auto& link : pipeline_.links()) pending.awaited.push_back(link.member);
   pending.send_at = context_.now;

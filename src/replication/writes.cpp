@@ -35,14 +35,17 @@ void Writes::index(Sequence sequence) {
 
 bool Writes::admit(Request& request) {
   Context& context = services_.context;
-  const WriteId id{request.path.origin, request.path.number};
+  const WriteId id = request.write_id();
   if (const WriteResult* result = replica_.records.find(id)) {
     context.count("write_repeated_after_commit");
     services_.replier.answer(std::move(request.path), outcome_of(*result));
   } else if (const auto ordered = by_id_.find(id); ordered != by_id_.end()) {
     context.count("write_repeated_in_tail");
     askers_[ordered->second - replica_.committed() - 1] = std::move(request.path);
-  } else if (replica_.records.is_stale(id) || !context.view->is_current(id.origin)) {
+  } else if (request.guest && request.op == Op::kSettle && replica_.records.is_stale(id)) {
+    // Another guest has written under this name since, and the result may be gone.
+    services_.replier.answer(std::move(request.path), {Status::kInvalid});
+  } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
     context.count("write_stale");
   } else if (replica_.tail_bytes() > kMaxTailBytes) {
     context.count("write_shed");
@@ -75,7 +78,7 @@ bool Writes::would_conflict(const Request& request) const {
 bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
   const KeyState current = state_of(request);
-  Entry entry{generation_, {request.path.origin, request.path.number}, request.released};
+  Entry entry{generation_, request.write_id(), request.released};
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
   } else {

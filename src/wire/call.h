@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -58,6 +59,13 @@ enum class Status : uint8_t {
   kLast = kClosed,
 };
 
+// A guest names its own writes, so that they outlive the rank that passes them on.
+struct Authorship {
+  WriteId id;
+  uint64_t released = 0;  // As in Request.
+  HOLDFAST_FIELDS(id, released)
+};
+
 struct Call {
   Op op = Op::kGet;
   std::string key;
@@ -65,7 +73,8 @@ struct Call {
   uint64_t argument = 0;
   uint32_t target = 0;
   Duration timeout{};  // For kWait and kClose. It can only shorten other calls' deadline.
-  HOLDFAST_FIELDS(op, key, value, argument, target, timeout)
+  std::optional<Authorship> author;  // With kSettle, this and `key` stand for the ticket.
+  HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author)
 };
 
 struct Outcome {

@@ -13,18 +13,6 @@ struct Term {
   HOLDFAST_FIELDS(range, generation)
 };
 
-struct WriteId {
-  Member origin;
-  uint64_t number = 0;
-
-  auto operator<=>(const WriteId&) const = default;
-  template <class Hash>
-  friend Hash AbslHashValue(Hash hash, const WriteId& id) {
-    return Hash::combine(std::move(hash), id.origin, id.number);
-  }
-  HOLDFAST_FIELDS(origin, number)
-};
-
 struct WriteResult {
   Status status = Status::kOk;
   Version version = 0;

@@ -12,7 +12,7 @@ inline constexpr Duration kWaitHold = std::chrono::seconds(1);
 // Who asked, and the way back.
 struct ReturnPath {
   Member origin;
-  uint64_t number = 0;                // With the origin, this names a write for good.
+  uint64_t number = 0;                // With the origin, this names the call.
   absl::InlinedVector<Rank, 4> hops;  // Between the origin and here.
   uint64_t share = 0;                 // Names the read, where hops may merge it with others.
   HOLDFAST_FIELDS(origin, number, hops, share)
@@ -28,9 +28,14 @@ struct Request {
   std::string key;
   Value value;
   uint64_t argument = 0;
-  uint64_t released = 0;  // The origin needs no result of its writes below this number.
-  bool hold = false;      // For kWait: the answer may be kept back for kWaitHold.
-  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold)
+  uint64_t released = 0;         // The origin needs no result of its writes below this number.
+  bool hold = false;             // For kWait: the answer may be kept back for kWaitHold.
+  std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
+  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest)
+
+  [[nodiscard]] WriteId write_id() const {
+    return guest.value_or(WriteId{path.origin, path.number});
+  }
 };
 
 enum class Verdict : uint8_t {

@@ -69,6 +69,19 @@ struct Member {
   HOLDFAST_FIELDS(rank, incarnation)
 };
 
+// Names a write for good.
+struct WriteId {
+  Member origin;
+  uint64_t number = 0;
+
+  auto operator<=>(const WriteId&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const WriteId& id) {
+    return Hash::combine(std::move(hash), id.origin, id.number);
+  }
+  HOLDFAST_FIELDS(origin, number)
+};
+
 struct Address {
   std::array<uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it.
   uint16_t port = 0;

@@ -1,13 +1,25 @@
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "net/directory.h"
+#include "net/passes.h"
+#include "replication/decide.h"
 #include "test_job.h"
 
 namespace holdfast::core {
 namespace {
 
 using testing::HasSubstr;
+
+Outcome settle(Endpoint& guest, uint64_t ticket) {
+  Outcome outcome;
+  eventually([&] {
+    outcome = guest.run({.op = Op::kSettle, .argument = ticket});
+    return outcome.status != Status::kUnknown;
+  });
+  return outcome;
+}
 
 TEST(Guest, CarriesSmallAndLargeValues) {
   const TestJob job(3);
@@ -62,13 +74,69 @@ TEST_F(GuestOfRankZero, AWaitOutlivesItsGateway) {
   EXPECT_EQ(waiting.get().value.bytes(), "value");
 }
 
-TEST_F(GuestOfRankZero, AWriteWhoseGatewayFallsSilentCannotBeSettled) {
+TEST_F(GuestOfRankZero, AWriteHeldByAPausedGatewayIsCancelledForGood) {
+  ASSERT_TRUE(stores(*guest, "key", "first"));
   zero.pause();
-  const Outcome outcome = put(*guest, "key", "lost");
+  const Outcome outcome = put(*guest, "key", "late");
   ASSERT_EQ(outcome.status, Status::kUnknown);
   EXPECT_TRUE(stores(*guest, "key", "through another rank"));
-  // The next gateway numbers its own writes, and must not be asked about this one.
-  EXPECT_EQ(guest->run({.op = Op::kSettle, .argument = outcome.ticket}).status, Status::kInvalid);
+  EXPECT_EQ(settle(*guest, outcome.ticket).status, Status::kCancelled);
+
+  zero.resume();  // It finds the write in its socket, and passes it on.
+  EXPECT_EQ(fetch(*attach({job.dir(), Rank{0}}), "key"), "through another rank");
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(fetch(*guest, "key"), "through another rank");
+  EXPECT_EQ(settle(*attach(job.dir()), outcome.ticket).status, Status::kInvalid);
+}
+
+TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted) {
+  const Call add{.op = Op::kAdd, .key = "count", .argument = 1};
+  std::vector<Outcome> outcomes;
+  const auto start_adds = [&] {
+    std::vector<Call> adds(1000, add);
+    guest->start(adds, [&](size_t, Outcome&& outcome) { outcomes.push_back(std::move(outcome)); });
+  };
+  start_adds();
+  ASSERT_TRUE(guest->drive([&] { return !outcomes.empty(); }, kLong));
+  zero.pause();  // Some of those have happened, unheard. None of the next have.
+  start_adds();
+  ASSERT_TRUE(guest->drive([&] { return outcomes.size() == 2000; }, kLong));
+  zero.kill();
+  const auto again = open_async(job.config(0)).get();
+  ASSERT_TRUE(stores(*attach({job.dir(), Rank{0}}), "other", "another guest's"));
+
+  std::vector<int64_t> sums;
+  size_t settled = 0;
+  for (Outcome& outcome : outcomes) {
+    if (outcome.status == Status::kUnknown) {
+      outcome = settle(*guest, outcome.ticket);
+      ASSERT_THAT(outcome.status, testing::AnyOf(Status::kOk, Status::kCancelled));
+      ++settled;
+    }
+    if (outcome.status == Status::kOk) sums.push_back(outcome.number);
+  }
+  EXPECT_GT(settled, 0);
+  std::ranges::sort(sums);
+  EXPECT_EQ(std::ranges::adjacent_find(sums), sums.end());
+  EXPECT_EQ(read_counter(Value::copy_of(fetch(*guest, "count"))), sums.size());
+}
+
+TEST(Passes, NoNameIsGivenTwiceAndTheRangesKeepFew) {
+  Passes passes;
+  const Pass kept = passes.issue({Rank{7}});
+  std::set<WriteId> firsts{kept.first};
+  std::set<Rank> desks;
+  for (uint32_t turn = 0; turn < 3 * Passes::kDesks; ++turn) {
+    const Pass pass = passes.issue({Rank{7}});
+    EXPECT_TRUE(firsts.insert(pass.first).second);
+    desks.insert(pass.first.origin.rank);
+    passes.give_back(pass);
+  }
+  EXPECT_EQ(desks.size(), Passes::kDesks - 1);
+  EXPECT_FALSE(desks.contains(kept.first.origin.rank));
+  EXPECT_GE(desks.begin()->value, kMaxRanks);
+  EXPECT_FALSE(desks.contains(Passes().issue({Rank{7}, Incarnation{1}}).first.origin.rank));
+  EXPECT_FALSE(desks.contains(Passes().issue({Rank{8}}).first.origin.rank));
 }
 
 TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {

@@ -55,6 +55,23 @@ TEST_F(OneRank, ARepeatedParcelInTheTailDoesNotHideItsFirstKey) {
   EXPECT_EQ(replica.tail().back().result.version, item.version);
 }
 
+TEST_F(OneRank, AGuestsWriteIsSettledThroughAnyRankUntilItsNameIsUsedAgain) {
+  Pipeline pipeline(services, replica, kTerm);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+  const auto answer_to = [&](Member gateway, Op op, uint64_t number) {
+    Request request{.path = {gateway, 1}, .op = op, .key = "key", .released = number};
+    request.guest = {{Rank{kMaxRanks}}, number};
+    if (writes.admit(request) && writes.order(request, /*room_is_fresh=*/true))
+      writes.commit_next();
+    return (gateway == kSelf ? replier.own.back() : std::get<Reply>(sent.back())).outcome.status;
+  };
+  EXPECT_EQ(answer_to(kOther, Op::kErase, 5), Status::kNotFound);
+  EXPECT_EQ(answer_to(kSelf, Op::kSettle, 5), Status::kNotFound);
+  EXPECT_EQ(answer_to(kSelf, Op::kSettle, 6), Status::kCancelled);
+  EXPECT_EQ(answer_to(kOther, Op::kErase, 6), Status::kCancelled);
+  EXPECT_EQ(answer_to(kSelf, Op::kSettle, 5), Status::kInvalid);
+}
+
 TEST_F(OneRank, ABlockThatArrivesAfterItsWriteWasSettledIsNotKept) {
   Follower follower(services, replica, kTerm, kOther);
   const Value block = Value::copy_of(std::string(kLargeValueBytes, 'b'));
