@@ -7,6 +7,7 @@
 #include "client/failure.h"
 #include "client/queue.h"
 #include "client/translate.h"
+#include "wire/deadlines.h"
 
 namespace holdfast::core {
 namespace {
@@ -28,8 +29,7 @@ class Batch {
 
   // Leaves the message of a result null until its call has one.
   void run() {
-    const auto deadline =
-        Clock::now() + Settings().call_deadline - kConversion * std::ssize(calls_);
+    const auto deadline = Clock::now() + kCallDeadline - kConversion * std::ssize(calls_);
     std::optional<Session::Work> work(std::in_place, queue_.session());
     while (started_ < calls_.size() && time_until(deadline) > kLeastDeadline) {
       start_more(*work, time_until(deadline));

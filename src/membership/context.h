@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "membership/view.h"
+#include "wire/deadlines.h"
 #include "wire/message.h"
 #include "wire/stats.h"
 
@@ -19,8 +20,7 @@ struct Settings {
   ReadMode reads = ReadMode::kConfirmed;
   uint32_t link_budget = 384;
   uint64_t memory_budget = uint64_t{1} << 30;
-  // Under the promised 2 s by enough for a busy machine to wake the caller.
-  Duration call_deadline = std::chrono::milliseconds(1600);
+  Duration call_deadline = kCallDeadline;
   // How long a range that still serves waits for a silent holder before copying elsewhere.
   Duration repair_delay = std::chrono::seconds(30);
   // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.

@@ -64,7 +64,7 @@ void Gateway::submit(const ClientPtr& guest, GuestCall&& request) {
         answer(asker, GuestOutcome{number, std::move(outcome)});
       });
   const CallId id = machine_.calls.add(request.call.op, std::move(done), 0);
-  machine_.submit(id, std::move(request.call));
+  machine_.submit(id, std::move(request.call), {});
 }
 
 void Gateway::answer(const ClientPtr& guest, const Packet& packet) {

@@ -10,8 +10,6 @@
 namespace holdfast::core {
 namespace {
 
-// Later than the gateway's own deadline, so that its more exact answer comes first.
-constexpr Duration kCallDeadline = 1900ms;
 constexpr Duration kReviewInterval = 200ms;
 constexpr Duration kGatewaySilence = 600ms;
 constexpr size_t kMaxPendingCalls = 16384;
@@ -147,9 +145,9 @@ std::vector<CallId> Guest::pending_ids() const {
   return ids;
 }
 
-void Guest::submit(CallId id, Call&& call) {
+void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (pending_.size() >= kMaxPendingCalls) return calls.complete(id, {Status::kUnavailable});
-  const Time deadline = after(reactor_.now(), own_timeout(call)) + kCallDeadline;
+  const Time deadline = after(reactor_.now(), own_timeout(call)) + kGuestDeadline - waited;
   deadlines_.emplace(deadline, id);
   pending_.emplace(id, Pending{std::move(call), deadline});
   if (!review_.is_set()) review_.set_after(kReviewInterval);
@@ -172,7 +170,7 @@ void Guest::forward(CallId id) {
   GuestCall request{id, pending.call};
   if (own_timeout(request.call) > 0s) {
     request.call.timeout =
-        std::max<Duration>(pending.deadline - kCallDeadline - reactor_.now(), 1ms);
+        std::max<Duration>(pending.deadline - kGuestDeadline - reactor_.now(), 1ms);
   } else if (request.call.op == Op::kSettle) {
     std::optional<Call> settlement = writes_.settlement(request.call.argument);
     if (!settlement) return finish(id, {Status::kInvalid});

@@ -21,7 +21,7 @@ class Guest final : public Machine {
   Reactor& reactor() { return reactor_; }
 
   void set_time(Time /*now*/) override {}
-  void submit(CallId id, Call&& call) override;
+  void submit(CallId id, Call&& call, Duration waited) override;
   Time flush() override;
   void stop(std::string_view failure) override;
 

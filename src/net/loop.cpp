@@ -8,8 +8,6 @@
 namespace holdfast::core {
 namespace {
 
-// A caller gives up after this long even if the machine has not ended its call.
-constexpr Duration kBackstop = 1950ms;
 // Callers that never have to wait still poll the sockets this often.
 constexpr Duration kPollInterval = 200us;
 // A clock that is this far past the machine's next timer shows that the process stood still.
@@ -17,8 +15,6 @@ constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
 // A long batch lets the rank serve the job after each so many calls.
 constexpr size_t kCallsPerTurn = 512;
-// Those turns take as long as the rank's backlog needs, so a batch that is slow to start is cut.
-constexpr Duration kLongestSubmit = 1200ms;
 
 }  // namespace
 
@@ -37,7 +33,11 @@ class Loop::Visit {
     loop_.mutex_.unlock();
   }
 
+  // Deadlines count from here, as a starved rank can keep a caller waiting for the lock.
+  [[nodiscard]] Time began() const { return began_; }
+
  private:
+  Time began_ = read_clock();
   Loop& loop_;
 };
 
@@ -68,8 +68,8 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
 
   const Visit visit(*this);
-  submit(calls, {std::shared_ptr<void>(), &done});
-  const Time deadline = after(reactor_.now(), longest) + kBackstop;
+  submit(calls, {std::shared_ptr<void>(), &done}, visit.began());
+  const Time deadline = after(visit.began(), longest) + kBackstop;
   if (!await({[&] { return batch.left == 0; }, deadline})) {
     machine_.calls.give_up(&done, Status::kUnavailable);
   }
@@ -78,13 +78,13 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
 void Loop::start(std::span<Call> calls, PendingCalls::Done done) {
   const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
   const Visit visit(*this);
-  submit(calls, shared);
+  submit(calls, shared, visit.began());
 }
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
   const Visit visit(*this);
   guarded([&] { catch_up(); });
-  return await({ready, after(reactor_.now(), timeout)});
+  return await({ready, after(visit.began(), timeout)});
 }
 
 void Loop::locked(absl::FunctionRef<void()> action) {
@@ -97,15 +97,16 @@ void Loop::shutdown() {
   std::call_once(joined_, [&] { background_.join(); });
 }
 
-void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done) {
-  const Time give_up = reactor_.now() + kLongestSubmit;
+void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+                  Time began) {
+  const Time give_up = began + kLongestSubmit;
   size_t next = 0;
-  while (next < calls.size() && !stopped_ && reactor_.now() < give_up) {
+  while (next < calls.size() && !stopped_ && (next == 0 || reactor_.now() < give_up)) {
     guarded([&] {
-      catch_up();
+      poll_if_behind();
       for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
         const CallId id = machine_.calls.add(calls[next].op, done, next);
-        machine_.submit(id, std::move(calls[next++]));
+        machine_.submit(id, std::move(calls[next++]), reactor_.now() - began);
       }
       settle();
     });
@@ -113,6 +114,7 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
     // Other callers may have their answers, or their deadlines, by now.
     mutex_.unlock();
     mutex_.lock();
+    reactor_.tick();
   }
   const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
   for (; next < calls.size(); ++next) (*done)(next, {.status = refusal});
@@ -221,29 +223,39 @@ void Loop::turn(bool block) {
 
 // Brings the machine up to the present for a caller that may not get to poll otherwise.
 void Loop::catch_up() {
+  if (poll_if_behind()) settle();
+}
+
+bool Loop::poll_if_behind() {
   const Time now = reactor_.now();
   const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kPollInterval;
-  if (now < due_ && !unwatched) return machine_.set_time(now);
+  machine_.set_time(now);
+  if (now < due_ && !unwatched) return false;
+  poll();
+  return true;
+}
+
+void Loop::poll() {
   Reactor::Events events;
   reactor_.wait(events, false);
   absorb(events);
-  settle();
 }
 
 void Loop::absorb(const Reactor::Events& events) {
   last_poll_ = reactor_.tick();
+  more_to_poll_ = events.count == events.list.size();
   machine_.set_time(last_poll_);
   reactor_.dispatch(events);
 }
 
 // The clock is read after the last message, so that nothing is judged by a time before it came.
 // After a pause the sockets are read first: what waits there shows that the peers were not silent.
+// They are read once each, as a starved rank would never find them all empty.
 void Loop::flush() {
-  for (int poll = 0; reactor_.tick() - kPause > due_ && poll < kMaxPollsAfterPause; ++poll) {
-    Reactor::Events events;
-    reactor_.wait(events, false);
-    absorb(events);
-    if (events.count == 0) break;
+  if (reactor_.tick() - kPause > due_) {
+    poll();
+    for (int polls = 1; more_to_poll_ && polls < kMaxPollsAfterPause; ++polls) poll();
+    reactor_.tick();
   }
   machine_.set_time(reactor_.now());
   reactor_.run_timers();

@@ -17,7 +17,7 @@ class Machine {
  public:
   virtual ~Machine() = default;
   virtual void set_time(Time now) = 0;
-  virtual void submit(CallId id, Call&& call) = 0;
+  virtual void submit(CallId id, Call&& call, Duration waited) = 0;  // As in Peer.
   virtual Time flush() = 0;  // Returns when to call it again at the latest.
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;
@@ -63,7 +63,8 @@ class Loop {
   };
   class Visit;
 
-  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done);
+  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+              Time began);
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
@@ -72,6 +73,8 @@ class Loop {
 
   void turn(bool block);
   void catch_up();
+  bool poll_if_behind();
+  void poll();
   void absorb(const Reactor::Events& events);
   void flush();
   void settle(const Waiter* driver = nullptr);
@@ -88,6 +91,7 @@ class Loop {
   std::string failure_;
   Time due_;
   Time last_poll_;
+  bool more_to_poll_ = false;  // The last poll filled its list.
   Streak streak_;
   Spinner spinner_;           // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.

@@ -58,7 +58,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
   void set_time(Time now) override { peer_->set_time(now); }
-  void submit(CallId id, Call&& call) override { peer_->submit(id, std::move(call)); }
+  void submit(CallId id, Call&& call, Duration waited) override {
+    peer_->submit(id, std::move(call), waited);
+  }
 
   Time flush() override {
     const Time due = peer_->flush();

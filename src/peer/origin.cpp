@@ -21,9 +21,6 @@ constexpr Duration kLongestPatience = milliseconds(1600);
 constexpr Duration kPatienceAfterSetback = milliseconds(50);
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
-// Only a caller who asks for more than the promised bound may be kept past it.
-constexpr Duration kPromisedBound = milliseconds(2000);
-constexpr Duration kLongestShortWait = milliseconds(1920);
 constexpr Duration kTimerGrain = milliseconds(2);
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
@@ -65,7 +62,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   due_at_ = std::min(due_at_, deadline);
   pending.queued =
       takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
-  if (!pending.queued) send(number, pending);
+  if (!pending.queued && context_.now < deadline) send(number, pending);
 }
 
 void Origin::send(uint64_t number, Pending& pending) {
@@ -73,6 +70,8 @@ void Origin::send(uint64_t number, Pending& pending) {
   const Call& call = pending.call;
   pending.retry_at = kNever;
   pending.streaming = false;
+  if (!pending.sent || pending.cause != Cause::kSilence) pending.timed_from = context_.now;
+  pending.cause = Cause::kSilence;
   if (goes_to_rank(call.op)) {
     pending.target = Rank{call.target};
   } else {
@@ -98,7 +97,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   }
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + patience(pending));
-  ++pending.attempts;
+  pending.sent = true;
 
   const bool is_own = pending.target == context_.self.rank;
   pending.first_hop = is_own || (call.value.large() && pending.detours == 0)
@@ -114,10 +113,10 @@ void Origin::send(uint64_t number, Pending& pending) {
 Duration Origin::patience(const Pending& pending) const {
   // A lane that is only slow is made slower by a second copy, and one that breaks says so.
   if (pending.call.value.large()) return context_.settings.call_deadline;
-  if (context_.now < unsettled_until_) return kPatienceWhenUnsettled;
-  return pending.heard_not_yet != Time::min()
-             ? kWaitOverdue
-             : doubled(kPatience, pending.detours / 2, kLongestPatience);
+  const Duration usual = std::min(round_trips_.overdue_after(), kLongestPatience);
+  if (context_.now < unsettled_until_) return std::max(usual, kPatienceWhenUnsettled);
+  if (pending.heard_not_yet != Time::min()) return kWaitOverdue;
+  return std::max(usual, doubled(kPatience, pending.detours / 2, kLongestPatience));
 }
 
 void Origin::retry_by(Pending& pending, Time time) {
@@ -129,6 +128,7 @@ void Origin::on(Reply&& reply) {
   const auto found = pending_.find(reply.path.number);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
+  if (reply.verdict != Verdict::kRefused) note_answer(found->first, pending, reply);
   if (reply.verdict == Verdict::kRefused) {
     // The reply's epoch fetches the view that this rank lacks.
     retry_by(pending, context_.now + kPatienceAfterSetback);
@@ -140,6 +140,19 @@ void Origin::on(Reply&& reply) {
     renew_wait(found->first, pending);
   } else {
     finish(found->first, std::move(reply.outcome));
+  }
+}
+
+// An answer does not say which attempt it is to, so a call that a timer repeated is timed from its
+// first. That errs towards patience.
+void Origin::note_answer(uint64_t number, Pending& pending, const Reply& reply) {
+  const bool was_stuck = context_.now - pending.began > kPatience;
+  budget_.withdraw(number);
+  budget_.on_answer(std::exchange(pending.repeated, false) && was_stuck);
+  const Op op = pending.call.op;
+  if (is_user_call(op) && op != Op::kWait && !pending.call.value.large() &&
+      !reply.outcome.value.large()) {
+    round_trips_.add(context_.now - pending.timed_from);
   }
 }
 
@@ -168,7 +181,7 @@ void Origin::on_view(const ViewNews& news) {
     if (moved || (has_unseen_hops && !news.down.empty()) ||
         std::ranges::count(news.down, pending.first_hop) > 0) {
       pending.detours = 0;
-      pending.first_hop = context_.self.rank;  // Marks the next attempt as a fresh start.
+      pending.cause = moved ? Cause::kMoved : Cause::kHopDown;
       retry_by(pending, context_.now);
     }
   }
@@ -187,39 +200,66 @@ void Origin::on_link_lost(Member peer) {
 Time Origin::tick() {
   const Time now = context_.now;
   if (pending_.empty()) due_at_ = kNever;
-  if (now >= due_at_) {
-    std::vector<uint64_t> due;
-    due_at_ = kNever;
-    for (const auto& [number, pending] : pending_) {
-      const Time time = std::min(pending.deadline, pending.retry_at);
-      if (time <= now) {
-        due.push_back(number);
-      } else {
-        due_at_ = std::min(due_at_, std::max(time, now + kTimerGrain));
-      }
-    }
-    std::ranges::sort(due);
-    // Newest first, so that a call that expires does not let out a queued one that is due too.
-    for (auto number = due.rbegin(); number != due.rend(); ++number) {
-      Pending& pending = pending_.at(*number);
-      if (now >= pending.deadline) expire(std::exchange(*number, 0), pending);
-    }
-    for (const uint64_t number : due) {
-      if (number == 0) continue;
-      Pending& pending = pending_.at(number);
-      context_.count("call_sent_again");
-      if (pending.first_hop != context_.self.rank) ++pending.detours;
-      due_at_ = std::min(due_at_, pending.deadline);
-      send(number, pending);
+  if (now >= due_at_) run_due();
+  while (const std::optional<uint64_t> number = budget_.take(now)) {
+    Pending& pending = pending_.at(*number);
+    pending.repeated = true;
+    send_again(*number, pending);
+  }
+  return std::min({due_at_, budget_.due_at(), tickets_.tick()});
+}
+
+void Origin::run_due() {
+  const Time now = context_.now;
+  std::vector<uint64_t> due;
+  due_at_ = kNever;
+  for (const auto& [number, pending] : pending_) {
+    const Time time = std::min(pending.deadline, pending.retry_at);
+    if (time <= now) {
+      due.push_back(number);
+    } else {
+      due_at_ = std::min(due_at_, std::max(time, now + kTimerGrain));
     }
   }
-  return std::min(due_at_, tickets_.tick());
+  std::ranges::sort(due);
+  // Newest first, so that a call that expires does not let out a queued one that is due too.
+  for (auto number = due.rbegin(); number != due.rend(); ++number) {
+    Pending& pending = pending_.at(*number);
+    if (now >= pending.deadline) expire(std::exchange(*number, 0), pending);
+  }
+  for (const uint64_t number : due) {
+    if (number == 0) continue;
+    Pending& pending = pending_.at(number);
+    due_at_ = std::min(due_at_, pending.deadline);
+    retry(number, pending);
+  }
+}
+
+// A call's first failover must not wait for the budget, and a held wait is answered too slowly to
+// feed it. To a range that does not serve, nothing is sent anyway.
+void Origin::retry(uint64_t number, Pending& pending) {
+  const bool is_background = pending.deadline == kNever;
+  if (pending.heard_not_yet != Time::min() ||
+      (!goes_to_rank(pending.call.op) && !context_.view->serves(pending.range)) ||
+      (pending.cause == Cause::kMoved && !is_background &&
+       !std::exchange(pending.moved_freely, true))) {
+    return send_again(number, pending);
+  }
+  pending.retry_at = kNever;
+  budget_.enqueue(number);
+}
+
+void Origin::send_again(uint64_t number, Pending& pending) {
+  context_.count("call_sent_again");
+  budget_.withdraw(number);
+  if (pending.cause == Cause::kSilence && pending.target != context_.self.rank) ++pending.detours;
+  send(number, pending);
 }
 
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = !context_.view->is_current(context_.self);
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
-  if (!is_write(pending.call.op) || pending.attempts == 0) {
+  if (!is_write(pending.call.op) || !pending.sent) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.
     const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
     const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
@@ -232,7 +272,7 @@ void Origin::expire(uint64_t number, Pending& pending) {
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;
   windows_[queue_of(pending)].lighten(number);
-  send(number, pending);
+  retry(number, pending);
   refill(queue_of(pending));
 }
 
@@ -247,6 +287,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   }
   pending_bytes_ -= found->second.call.value.size();
   pending_.erase(found);
+  budget_.withdraw(number);
   if (!takes_window(op)) return;
   windows_[queue].leave(number);
   refill(queue);

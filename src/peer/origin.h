@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "membership/membership.h"
+#include "peer/retry_budget.h"
+#include "peer/round_trips.h"
 #include "peer/tickets.h"
 #include "peer/window.h"
 
@@ -15,7 +17,7 @@ namespace holdfast::core {
 class Origin {
  public:
   Origin(Context& context, const Router& router)
-      : context_(context), router_(router), tickets_(context) {}
+      : context_(context), router_(router), tickets_(context), budget_(context.now) {}
 
   void submit(CallId id, Call&& call, Time began);
   void on(Reply&& reply);
@@ -30,6 +32,13 @@ class Origin {
   std::vector<Request> own;
 
  private:
+  // Why a call is to be sent again.
+  enum class Cause : uint8_t {
+    kSilence,  // So the next attempt takes another first hop.
+    kHopDown,  // The view has suspended a rank that may be on its route, and routes avoid it now.
+    kMoved,    // Its range has a new generation, which has not seen the call.
+  };
+
   struct Pending {
     CallId id;
     Call call;
@@ -37,8 +46,12 @@ class Origin {
     Time began;
     Time deadline;
     Time retry_at = kNever;
+    Time timed_from;  // Its first attempt, or the last that a view caused.
+    Cause cause = Cause::kSilence;
     bool queued = false;    // Behind its range's window.
-    uint32_t attempts = 0;  // With none, a write cannot have happened.
+    bool sent = false;      // Until then, a write cannot have happened.
+    bool repeated = false;  // At the retry budget's expense.
+    bool moved_freely = false;
     uint32_t detours = 0;
     Generation generation;  // Of the last attempt, like the next two.
     Rank target;
@@ -55,6 +68,10 @@ class Origin {
 
   void send(uint64_t number, Pending& pending);
   [[nodiscard]] Duration patience(const Pending& pending) const;
+  void retry(uint64_t number, Pending& pending);
+  void send_again(uint64_t number, Pending& pending);
+  void run_due();
+  void note_answer(uint64_t number, Pending& pending, const Reply& reply);
   void renew_wait(uint64_t number, Pending& pending);
   void expire(uint64_t number, Pending& pending);
   void finish(uint64_t number, Outcome&& outcome);
@@ -65,6 +82,8 @@ class Origin {
   Context& context_;
   const Router& router_;
   Tickets tickets_;
+  RetryBudget budget_;
+  RoundTrips round_trips_;
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;
   absl::flat_hash_map<Queue, Window> windows_;

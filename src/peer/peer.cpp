@@ -27,7 +27,7 @@ class Peer::Parts final : private RouterHost {
         origin_(context, router),
         relay_(context, router, replier, origin_) {}
 
-  void submit(CallId id, Call&& call) {
+  void submit(CallId id, Call&& call, Time began) {
     switch (call.op) {
       case Op::kJoin:
       case Op::kRecover:
@@ -37,9 +37,9 @@ class Peer::Parts final : private RouterHost {
       case Op::kView:
         return context.host.complete(id, {.value = encode_value(context.view->image())});
       case Op::kLocate:
-        return locate(id, context.layout().range_of(call.key));
+        return locate(id, context.layout().range_of(call.key), began);
       default:
-        origin_.submit(id, std::move(call), context.now);
+        origin_.submit(id, std::move(call), began);
     }
   }
 
@@ -187,9 +187,8 @@ class Peer::Parts final : private RouterHost {
   }
 
   // Looks the range up, and then sends a request to its primary to see which way it goes.
-  void locate(CallId id, RangeId range) {
-    router.lookup(context.layout().id_of(range), [=, this,
-                                                  began = context.now](const auto& closest) {
+  void locate(CallId id, RangeId range, Time began) {
+    router.lookup(context.layout().id_of(range), [=, this](const auto& closest) {
       const RangeState& state = context.view->range(range);
       const Location location{
           range, state.generation, {state.holders.begin(), state.holders.end()}, {}, closest};
@@ -210,7 +209,9 @@ Peer::Peer(Member self, ViewPtr view, const Settings& settings, Host& host, Time
 Peer::~Peer() = default;
 
 void Peer::set_time(Time now) { parts_->context.now = now; }
-void Peer::submit(CallId id, Call&& call) { parts_->submit(id, std::move(call)); }
+void Peer::submit(CallId id, Call&& call, Duration waited) {
+  parts_->submit(id, std::move(call), parts_->context.now - waited);
+}
 void Peer::receive(Member from, Envelope&& envelope) { parts_->receive(from, std::move(envelope)); }
 void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss); }
 Time Peer::flush() { return parts_->flush(); }

@@ -22,7 +22,8 @@ class Peer {
 
   void set_time(Time now);  // Never backwards.
   // Host::complete follows exactly once, perhaps at once. The caller checks key and value sizes.
-  void submit(CallId id, Call&& call);
+  // `waited` is how long ago the call was made, and counts against its deadline.
+  void submit(CallId id, Call&& call, Duration waited = {});
   void receive(Member from, Envelope&& envelope);
   void link_lost(Member peer, LinkLoss loss);
   // Sends what has been batched and runs due timers. Returns when to flush again at the latest.

@@ -84,7 +84,7 @@ void Relay::on(Reply&& reply) {
     }
     if (is_merged && reply.verdict == Verdict::kStreaming) {
       group.overdue_at = context_.now + context_.settings.call_deadline;
-      group.next_hop = context_.self.rank;  // Any rank may be the one to bring the value.
+      group.next_hop.reset();
       return;
     }
     group.sharers.clear();
@@ -124,7 +124,7 @@ void Relay::send_again(absl::FunctionRef<bool(const Group&)> affected) {
 void Relay::on_view(const ViewNews& news) {
   if (news.down.empty()) return;
   send_again([&](const Group& group) {
-    return group.next_hop != group.upstream.target || !context_.view->is_up(group.next_hop);
+    return group.next_hop != group.upstream.target || !context_.view->is_up(group.upstream.target);
   });
 }
 

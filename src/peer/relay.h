@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "peer/origin.h"
@@ -27,7 +28,8 @@ class Relay {
   // answer may be older than a write that was acknowledged before they began.
   struct Group {
     Request upstream;
-    Rank next_hop;
+    // Empty while a large answer is on its way, which any rank may be the one to bring.
+    std::optional<Rank> next_hop;
     Time overdue_at;
     std::vector<ReturnPath> sharers;  // Empty if the upstream request is somebody else's own.
     std::vector<ReturnPath> waiting;

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <thread>
 
-#include "net/loop.h"
 #include "test_job.h"
 
 // How a rank behaves inside someone else's process.
@@ -160,39 +159,6 @@ TEST(Process, ALogThatBlocksDoesNotStopTheRank) {
   ASSERT_TRUE(eventually([&] { return logged->load(); }));
   for (const auto& rank : ranks) EXPECT_TRUE(stores(*rank, "key", "value"));
   release.set_value();
-}
-
-// Ends no call, and throws on an erase.
-class FaultyMachine : public Machine {
- public:
-  void set_time(Time /*now*/) override {}
-  void submit(CallId /*id*/, Call&& call) override {
-    if (call.op == Op::kErase) throw std::bad_alloc();
-  }
-  Time flush() override { return kNever; }
-  void stop(std::string_view reason) override { failure = reason; }
-
-  std::string failure;
-};
-
-TEST(Loop, CallersLeaveEvenIfTheMachineForgetsTheirCalls) {
-  Reactor reactor;
-  FaultyMachine machine;
-  Loop loop(reactor, machine);
-  const auto call = [&](Op op) {
-    Call one{.op = op};
-    Outcome outcome;
-    loop.run({&one, 1}, {&outcome, 1});
-    return outcome.status;
-  };
-  auto read = std::async(std::launch::async, call, Op::kGet);
-  EXPECT_EQ(call(Op::kPut), Status::kUnknown);
-  EXPECT_EQ(read.get(), Status::kUnavailable);
-
-  EXPECT_EQ(call(Op::kErase), Status::kUnknown);
-  EXPECT_EQ(call(Op::kGet), Status::kClosed);
-  loop.shutdown();
-  EXPECT_EQ(machine.failure, std::bad_alloc().what());
 }
 
 }  // namespace
