@@ -163,6 +163,10 @@ class Peer::Parts final : private RouterHost {
     if (!is_rank(Rank{message.term.range.value})) return;
     const Generation current = context.view->range(message.term.range).generation;
     if (message.term.generation == current) {
+      // The ranks that a recovery left for dead may have decided a view that no survivor saw, so
+      // their late messages can bear a generation that has since been given to another primary.
+      const std::optional<Member> primary = context.view->primary(message.term.range);
+      if (primary != from && primary != context.self) return context.count("false_primary_refused");
       ranges.on(from, std::move(message));
     } else if (message.term.generation > current) {
       park(from, epoch, std::move(message));

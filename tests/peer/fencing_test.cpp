@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "peer/peer.h"
+#include "replication/replica.h"
+
+namespace holdfast::core {
+namespace {
+
+class Unheard : public Host {
+  void send(Member /*to*/, const Address& /*address*/, Envelope&& /*envelope*/) override {}
+  void complete(CallId /*call*/, Outcome&& /*outcome*/) override {}
+  void log(std::string_view /*line*/) override {}
+  Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
+};
+
+TEST(Fencing, AFollowerTakesEntriesOnlyFromItsPrimary) {
+  const ViewPtr view = View::launch(std::make_shared<Layout>(uniform_sites(3, 1, 1), 3),
+                                    std::vector<Address>(3), {2});
+  const RangeId range = view->layout().range_of("key");
+  const RangeState& state = view->range(range);
+  Unheard host;
+  Peer follower(state.holders[1], view, {}, host, {}, 1);
+  Append append{.term = {range, state.generation}, .round = 1, .first = 1};
+  append.entries.push_back({.generation = state.generation});
+
+  follower.receive(state.holders[2], {{}, append});
+  EXPECT_EQ(follower.replica(range)->last(), 0);
+  follower.receive(state.holders[0], {{}, append});
+  EXPECT_EQ(follower.replica(range)->last(), 1);
+}
+
+}  // namespace
+}  // namespace holdfast::core
