@@ -122,6 +122,7 @@ void declare_scale(CLI::App& app, Options& options) {
   add("--copies", scale.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
   add("--links", scale.links, "Link budget of a rank", 1, 1e6);
   add("--gigabits", scale.gigabits, "A node's bandwidth", 0.01, 1e4);
+  add("--packets", scale.packets, "A node's packets a second; 0 sets no limit", 0, 1e9);
   add("--drop-share", scale.drop_share, "Share of messages that TCP must resend", 0, 1);
   add("--block-megabytes", scale.block_megabytes, "Blocks for each rank, in one copy", 0, 1000);
   add("--ledger-entries", scale.ledger_entries, "Small keys for each rank", 0, 1e6);

@@ -13,6 +13,9 @@ struct Model {
   Span latency = 20us;  // One way.
   Span jitter = 10us;   // The most that is added to it.
   double node_bytes_per_second = 25e9 / 8;
+  // If not zero, a node sends small messages no faster than one packet in this time. A message
+  // joins a packet of its connection that is still waiting.
+  Span packet_gap = 0us;
   // A connection that delivers nothing for this long ends, and what it held is lost.
   Span stall_limit = 5s;
 

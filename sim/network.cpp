@@ -85,7 +85,15 @@ Instant Network::upload(const Packet& packet) {
   const Instant start = std::max(agenda_.now(), port.upload_free);
   port.upload_free = start + transfer_time(packet.bytes);
   if (packet.lane == Lane::kBulk) return start;
+  if (model_.packet_gap > Span{}) return queue_packet(packet);
   return std::min(start, agenda_.now() + kPortQueue) + transfer_time(packet.bytes);
+}
+
+Instant Network::queue_packet(const Packet& packet) {
+  Instant& leaves = packet_leaves_[path_of(*packet.from, *packet.to, packet.lane)];
+  if (leaves > agenda_.now()) return leaves;
+  Instant& next = port_of(*packet.from).next_packet;
+  return leaves = next = std::max(next, agenda_.now()) + model_.packet_gap;
 }
 
 void Network::set_aside(Packet& packet) {

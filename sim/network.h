@@ -72,10 +72,12 @@ class Network {
   struct Port {
     Instant upload_free{};
     Instant download_free{};
+    Instant next_packet{};
   };
 
   Packet& allocate();
   Instant upload(const Packet& packet);
+  Instant queue_packet(const Packet& packet);
   void set_aside(Packet& packet);
   void lose(Packet& packet);
   void arrive(Packet& packet);
@@ -91,6 +93,7 @@ class Network {
   std::vector<Port> ports_;
   // By sending process, then by receiving process and lane.
   std::vector<absl::flat_hash_map<uint32_t, Instant>> last_arrival_;
+  absl::flat_hash_map<Path, Instant> packet_leaves_;
   Instant last_bulk_arrival_{};
   std::list<Obstacle> obstacles_;
   std::map<Path, std::vector<Packet*>> held_;

@@ -30,6 +30,7 @@ Job job_for(const ScaleOptions& options) {
           .model = {.latency = 25us,
                     .jitter = 10us,
                     .node_bytes_per_second = options.gigabits * 1e9 / 8,
+                    .packet_gap = span_of(options.packets > 0 ? 1 / options.packets : 0),
                     .wake_cost = 2us,
                     .packet_cost = 3us,
                     .message_cost = 500ns,

@@ -18,6 +18,7 @@ struct ScaleOptions {
   uint32_t copies = 0;
   uint32_t links = 384;
   double gigabits = 25;   // A second, for a node, each way.
+  double packets = 0;     // The most that a node sends a second; 0 sets no limit.
   double drop_share = 0;  // Of messages. TCP resends each, which holds its connection up to 400 ms.
 
   // What each rank holds one copy of at the start. Block bytes are counted and not stored.
