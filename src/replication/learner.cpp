@@ -37,7 +37,7 @@ Learner::Learner(Services& services, Replica& replica, Member primary, const Cop
 
 void Learner::prepare_ask(uint64_t from) {
   written_.clear();
-  backoff_ = {};
+  asks_ = 0;
   ask_.from = from;
   ask_.to = kLastPosition;
   auto& manifest = ask_.manifest;
@@ -121,7 +121,7 @@ Time Learner::tick() {
   if (context.now >= ask_at_) {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
-    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? backoff_.next() : kReportAgain);
+    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? wait_before_repeat(asks_++) : kReportAgain);
   }
   return ask_at_;
 }

@@ -32,7 +32,7 @@ class Learner {
   Member primary_;
   CopyAsk ask_;
   Time ask_at_;
-  Backoff backoff_;
+  uint32_t asks_ = 0;  // For this page.
   // Keys that the log has written since the manifest was made. The page may be older than that
   // write, so for these keys the log decides.
   absl::flat_hash_set<std::string> written_;

@@ -28,6 +28,7 @@ Pipeline::Pipeline(Services& services, Replica& replica, Term term)
     if (holder == services.context.self || !view.is_up(holder)) continue;
     links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
   }
+  if (services.context.settings.reads == ReadMode::kLeased) lease_.emplace();
   round_wanted_ = term.generation != view.range(term.range).born;
 }
 
@@ -52,18 +53,14 @@ uint64_t Pipeline::want_round() {
 }
 
 uint64_t Pipeline::want_read_round() {
-  const Context& context = services_.context;
-  if (context.settings.reads != ReadMode::kLeased || lease_.wants_renewal(context.now)) {
-    round_wanted_ = true;
-  }
+  if (!lease_ || lease_->wants_renewal(services_.context.now)) round_wanted_ = true;
   return round_ + 1;
 }
 
 uint64_t Pipeline::readable_round() {
-  const Context& context = services_.context;
-  if (context.settings.reads != ReadMode::kLeased) return confirmed();
-  lease_.on_confirmed(confirmed());
-  if (lease_.holds(context.now)) return round_ + 1;
+  if (!lease_) return confirmed();
+  lease_->on_confirmed(confirmed());
+  if (lease_->holds(services_.context.now)) return round_ + 1;
   round_wanted_ = true;
   return confirmed();
 }
@@ -131,7 +128,7 @@ void Pipeline::rewind(Link& link) {
 void Pipeline::restage(Link& link) {
   Context& context = services_.context;
   if (context.now < link.restage_at) return;
-  link.restage_at = context.now + link.restage_backoff.next();
+  link.restage_at = context.now + wait_before_repeat(link.restages++);
   for (Sequence sequence = link.matched + 1; sequence <= replica_.last(); ++sequence) {
     const Entry& entry = replica_.at(sequence);
     if (entry.effect != Effect::kStoreStaged) continue;
@@ -181,8 +178,11 @@ void Pipeline::chase() {
 }
 
 void Pipeline::begin_round() {
-  lease_.on_confirmed(confirmed());
-  lease_.on_round_begun(++round_, services_.context.now);
+  if (lease_) {
+    lease_->on_confirmed(confirmed());
+    lease_->on_round_begun(round_ + 1, services_.context.now);
+  }
+  ++round_;
   round_wanted_ = false;
   shipped_ = replica_.last();
   announced_ = replica_.committed();
@@ -194,7 +194,7 @@ void Pipeline::ship(Link& link) {
   link.sent = std::max(link.sent, link.matched);
   do {
     Append append{term_, round_, replica_.committed(), inherited_, link.sent + 1};
-    append.leases = services_.context.settings.reads == ReadMode::kLeased;
+    append.leases = lease_.has_value();
     append.entries.reserve(std::min(shipped_ - std::min(shipped_, link.sent), Sequence{256}));
     for (size_t bytes = 0; link.sent < shipped_ && bytes < kAppendBytes;) {
       Entry& entry = append.entries.emplace_back(replica_.at(++link.sent));

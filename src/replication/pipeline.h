@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replication/lease.h"
@@ -23,7 +24,7 @@ class Pipeline {
     uint64_t room = 0;
     bool lacks_value = false;
     Time restage_at = Time::min();
-    Backoff restage_backoff;
+    uint32_t restages = 0;
   };
 
   Pipeline(Services& services, Replica& replica, Term term);
@@ -69,7 +70,7 @@ class Pipeline {
   std::vector<Link> links_;
   uint64_t round_ = 0;
   bool round_wanted_ = false;
-  Lease lease_;
+  std::optional<Lease> lease_;  // Only in a job that chose leased reads.
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.
   Time announce_at_ = kNever;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "membership/membership.h"
+#include "membership/timing.h"
 #include "replication/replier.h"
 
 namespace holdfast::core {
@@ -23,15 +24,9 @@ class Pacer {
 
 // When to repeat a request for many bytes. The first answer may only be queued, so each repeat
 // waits twice as long, or a slow link would fill up with copies.
-class Backoff {
- public:
-  Duration next() { return wait_ = std::clamp(2 * wait_, kFirst, kLongest); }
-
- private:
-  static constexpr Duration kFirst = std::chrono::seconds(2);
-  static constexpr Duration kLongest = std::chrono::seconds(16);
-  Duration wait_{};
-};
+constexpr Duration wait_before_repeat(uint32_t repeats) {
+  return doubled(seconds(2), repeats, seconds(16));
+}
 
 // What all the ranges of one rank share.
 struct Services {
