@@ -19,7 +19,12 @@ constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 }  // namespace
 
 Copy::Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number)
-    : services_(services), replica_(replica), term_(term), learner_(learner), number_(number) {
+    : services_(services),
+      replica_(replica),
+      term_(term),
+      learner_(learner),
+      number_(number),
+      began_at_(make_version(term.generation, replica.committed())) {
   services_.context.count("copy_started");
   Context& context = services_.context;
   if (replica.table.data_bytes() > kPacedPageBytes) {
@@ -54,9 +59,9 @@ uint64_t Copy::rate() const {
   return std::max(kLeastRate, replica_.table.data_bytes() / seconds);
 }
 
-Time Copy::tick(const Pipeline::Link& link) {
+Time Copy::tick(Pipeline& pipeline) {
   Context& context = services_.context;
-  if (link.round > 0) start_again_at_ = kNever;
+  if (pipeline.find(learner_)->round > 0) start_again_at_ = kNever;
   if (context.now >= start_again_at_) start();
   if (!ask_) return start_again_at_;
 
@@ -67,6 +72,10 @@ Time Copy::tick(const Pipeline::Link& link) {
 
   CopyPage page = page_for(*ask_, paced ? kPacedPageBytes : kUrgentPageBytes);
   ask_.reset();
+  if (page.to == kLastPosition &&
+      make_version(term_.generation, replica_.committed()) > began_at_) {
+    last_round_ = pipeline.want_round();
+  }
   const uint64_t bytes = repair_bytes(page);
   context.stats.repair_bytes_sent += bytes;
   if (paced) {
@@ -95,7 +104,7 @@ CopyPage Copy::page_for(const CopyAsk& ask, size_t byte_limit) const {
     const auto match = std::ranges::lower_bound(ask.manifest, fingerprint);
     if (match != ask.manifest.end() && *match == fingerprint) {
       current[match - ask.manifest.begin()] = true;
-    } else {
+    } else if (row.version() <= began_at_) {
       bytes += row.key().size() + row.value_size();
       page.items.push_back({std::string(row.key()), row.version(), row.value()});
     }

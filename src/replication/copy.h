@@ -14,9 +14,11 @@ class Copy {
   [[nodiscard]] Member learner() const { return learner_; }
   [[nodiscard]] uint32_t number() const { return number_; }
   [[nodiscard]] bool done() const { return done_; }
+  // Once the learner confirms this round, it has applied the writes that the pages left out.
+  [[nodiscard]] uint64_t last_round() const { return last_round_; }
 
   void on(CopyAsk&& ask);
-  Time tick(const Pipeline::Link& link);
+  Time tick(Pipeline& pipeline);
 
  private:
   void start();
@@ -28,9 +30,11 @@ class Copy {
   Term term_;
   Member learner_;
   uint32_t number_;
+  Version began_at_;  // The learner gets every later write from the log.
   Time start_again_at_;
   std::optional<CopyAsk> ask_;
   uint64_t reached_ = 0;
+  uint64_t last_round_ = 0;
   bool done_ = false;
   Pacer pacer_;
 };

@@ -1,13 +1,10 @@
 #include "replication/learner.h"
 
-#include <limits>
-
 namespace holdfast::core {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t kOverdraft = 2;
 constexpr size_t kManifestRows = 2048;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
@@ -121,7 +118,8 @@ Time Learner::tick() {
   if (context.now >= ask_at_) {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
-    ask_at_ = context.now + (ask_.step == CopyStep::kPage ? wait_before_repeat(asks_++) : kReportAgain);
+    ask_at_ =
+        context.now + (ask_.step == CopyStep::kPage ? wait_before_repeat(asks_++) : kReportAgain);
   }
   return ask_at_;
 }

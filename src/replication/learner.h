@@ -2,12 +2,15 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <limits>
 #include <string>
 
 #include "replication/replica.h"
 #include "replication/services.h"
 
 namespace holdfast::core {
+
+inline constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
 
 // The receiving end of a copy. It walks the table in order, tells the primary what it has, and is
 // sent only what differs. An empty rank and one back from a pause take the same path.

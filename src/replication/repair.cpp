@@ -132,7 +132,8 @@ void Repair::on(Member from, CopyAsk&& ask) {
 void Repair::promote_if_ready() {
   // The inherited tail may hold acknowledged writes that this primary cannot tell from the rest.
   const bool ready = std::ranges::all_of(copies_, [&](const Copy& copy) {
-    return copy.done() && pipeline_.find(copy.learner())->matched >= pipeline_.inherited();
+    const Pipeline::Link& link = *pipeline_.find(copy.learner());
+    return copy.done() && link.round >= copy.last_round() && link.matched >= pipeline_.inherited();
   });
   if (!ready) return;
   asked_ = true;
@@ -143,7 +144,7 @@ void Repair::promote_if_ready() {
 Time Repair::tick() {
   if (services_.context.now >= plan_at_) plan();
   Time next = plan_at_;
-  for (Copy& copy : copies_) next = std::min(next, copy.tick(*pipeline_.find(copy.learner())));
+  for (Copy& copy : copies_) next = std::min(next, copy.tick(pipeline_));
   if (!asked_ && !next_list_.empty()) promote_if_ready();
   return next;
 }

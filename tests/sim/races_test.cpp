@@ -114,6 +114,24 @@ TEST(Race, NoWriteIsAcknowledgedWithoutALearnerWhosePromotionIsPending) {
   job.check();
 }
 
+TEST(Race, AValueWrittenDuringACopyIsNotCopiedAsWell) {
+  Script job(Script::job(9, 4));
+  // Large enough for its page to wait for its turn.
+  const std::string block(300'000, 'x');
+  job.put(block);
+  job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+  job.until_sent(job.outsider(), "CopyAsk");
+  const std::string newer(block.size(), 'y');
+  ASSERT_EQ(job.put(newer).status, Status::kOk);
+  job.until([&] { return job.is_listed(job.outsider()); });
+  EXPECT_LT(job.cluster.process(job.outsider()).stats().repair_bytes_received, block.size());
+
+  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, kForGood);
+  job.until([&] { return job.view().suspended().size() == 4 && job.serves(); });
+  EXPECT_TRUE(job.get(job.client()) == newer);
+  job.check();
+}
+
 // A follower that cleared its tail on hearing of a new generation would lose the write here.
 TEST(Race, ATailOutlivesASecondFailoverDuringTailAgreement) {
   Script job(Script::job(11, 5));
