@@ -3,16 +3,61 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "harness/timeliness.h"
+#include "membership/view.h"
 
 namespace holdfast::harness {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// Each key's last write during the absence, once for each victim that held the key at launch.
+uint64_t count_missed(const History& history, const Incident& absence, const Plan& plan) {
+  std::map<KeyIndex, const Record*> last_writes;
+  for (const Record& record : history.records) {
+    const Response& response = record.response;
+    if (!core::is_write(record.request.op) || record.request.op == core::Op::kSettle ||
+        response.status != core::Status::kOk || response.end < absence.begin ||
+        response.end >= absence.end) {
+      continue;
+    }
+    const Record*& last = last_writes[record.key];
+    if (last == nullptr || last->response.version < response.version) last = &record;
+  }
+  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
+  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  uint64_t bytes = 0;
+  for (const auto& [index, write] : last_writes) {
+    const std::string& key = history.key(index);
+    for (const core::Member holder : view->range(layout->range_of(key)).holders) {
+      if (std::ranges::binary_search(absence.victims, holder.rank)) {
+        bytes += key.size() + write->request.value.size;
+      }
+    }
+  }
+  return bytes;
+}
+
+// Takes writes to be spread evenly, which holds only if the victims were sent many blocks.
+uint64_t estimate_missed(const Incident& absence, const Report& report) {
+  uint64_t written = 0;
+  Time begin(report.timeline.start);
+  for (const Tick& tick : report.timeline.ticks) {
+    if (absence.begin <= begin && begin < absence.end) written += tick.written_bytes;
+    begin += report.plan.tick();
+  }
+  return written * report.script.copies * absence.victims.size() / report.plan.shape.ranks();
+}
+
+}  // namespace
+
 Report::Report(const History& history, Timeline merged)
     : timeline(std::move(merged)), plan(plan_from_json_text(timeline.plan)), script(plan) {
   measure_load();
+  measure_absences(history);
   measure_views();
   judge(history);
 }
@@ -41,13 +86,15 @@ void Report::measure_load() {
       calm.merge(tick);
       calm_requests_per_second = per_second(calm.requests_sent, ++calm_ticks);
     }
-    // An estimate: it takes writes to be spread evenly, and counts overwritten ones too.
-    for (const Strike& strike : script.strikes) {
-      const Incident incident = strike.incident({});
-      if (strike.loses_memory() || begin < incident.begin || begin >= incident.end) continue;
-      missed_bytes +=
-          tick.written_bytes * script.copies * incident.victims.size() / plan.shape.ranks();
-    }
+  }
+}
+
+void Report::measure_absences(const History& history) {
+  for (const Strike& strike : script.strikes) {
+    const Incident absence = strike.incident(Time(timeline.start));
+    if (strike.loses_memory() || absence.victims.empty()) continue;
+    missed_bytes +=
+        plan.sample == 1 ? count_missed(history, absence, plan) : estimate_missed(absence, *this);
   }
 }
 

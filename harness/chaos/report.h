@@ -25,7 +25,9 @@ struct Report {
   Tick repair;  // The ticks in which copies moved.
   double calm_requests_per_second = 0;
   double peak_requests_per_second = 0;  // In any one second from the first fault on.
-  uint64_t missed_bytes = 0;            // Written to ranks while they were away with their data.
+  // What ranks that were away with their data lacked on their return. An estimate, if the history
+  // is a sample.
+  uint64_t missed_bytes = 0;
   std::optional<Duration> full_copies;  // From the last fault's start, if they came to be.
   uint32_t fewest_copies = 0;           // At any time.
   uint64_t healthy_suspensions = 0;
@@ -34,6 +36,7 @@ struct Report {
 
  private:
   void measure_load();
+  void measure_absences(const History& history);
   void measure_views();
   void judge(const History& history);
 };

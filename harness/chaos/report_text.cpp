@@ -32,8 +32,8 @@ std::string repair_line(const Report& report) {
   std::string line =
       fmt::format("{:.1f} MB copied, {:.1f} MB lost{}", copied, lost, times(copied, lost));
   if (report.missed_bytes > 0) {
-    line += fmt::format("; about {:.1f} MB written to ranks that were away",
-                        megabytes(report.missed_bytes));
+    line += fmt::format("; {}{:.1f} MB written to ranks that were away",
+                        report.plan.sample == 1 ? "" : "about ", megabytes(report.missed_bytes));
   }
   return line;
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "membership/view.h"
+
 namespace holdfast::harness {
 namespace {
 
@@ -46,6 +48,32 @@ TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
   EXPECT_FALSE(after([](Timeline& run) { --run.findings.audited_keys; }).verdict.kept(5));
   EXPECT_FALSE(after([](Timeline& run) { run.troubles = {"rank 9 hung"}; }).ok());
   EXPECT_FALSE(after([](Timeline& run) { run.views.pop_back(); }).full_copies);
+}
+
+TEST(Report, CountsOnlyTheLastWriteOfEachKeyThatAPausedRankHolds) {
+  const Plan plan{.faults = {"pause:node=1@5+2"}, .seconds = 10};
+  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
+  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  const auto key_where = [&](bool paused_node_holds_it) {
+    for (int number = 1000;; ++number) {
+      std::string key = std::to_string(number);
+      const auto& holders = view->range(layout->range_of(key)).holders;
+      const auto is_paused = [&](core::Member who) { return layout->node_of(who.rank).value == 1; };
+      if (std::ranges::any_of(holders, is_paused) == paused_node_holds_it) return key;
+    }
+  };
+  History history;
+  core::Version version = 0;
+  const auto put = [&](const std::string& key, size_t size, Duration at) {
+    const core::Call call{core::Op::kPut, key, core::Value::copy_of(std::string(size, 'x'))};
+    history.end(history.begin({}, call, Time(at)), {.version = ++version}, Time(at + 1ms));
+  };
+  put(key_where(true), 10'000, 4s);
+  put(key_where(true), 1000, 5500ms);
+  put(key_where(true), 100, 6s);
+  put(key_where(false), 20'000, 6s);
+  put(key_where(true), 30'000, 8s);
+  EXPECT_EQ(Report(history, {.plan = to_json_text(plan)}).missed_bytes, 4 + 100);
 }
 
 TEST(Latencies, QuantilesAreWithinAFewPercent) {
