@@ -161,10 +161,11 @@ void Links::on_ended(Link& link, const Connection& connection, Ending ending) {
     link.spare.reset();
   } else {
     link.current.reset();
-    if (link.opened) {
-      link.backoff = kFirstBackoff;
-      link.next_dial = reactor_.now();
-    }
+    // A dying process closes its listener last, which resets the dials that wait there. The next
+    // one is refused, and that is the proof of death that everyone is waiting for.
+    const bool first_dial_broke = ending == Ending::kBroken && link.backoff == 2 * kFirstBackoff;
+    if (link.opened) link.backoff = kFirstBackoff;
+    if (link.opened || first_dial_broke) link.next_dial = reactor_.now();
     if (link.spare) {
       use(link, std::move(link.spare));
     } else {

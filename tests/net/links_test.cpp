@@ -114,6 +114,18 @@ TEST_F(LinkPair, TheEndThatWasDialedReportsACrash) {
   EXPECT_THAT(b.losses, ElementsAre(LinkLoss::kBroken));
 }
 
+TEST_F(LinkPair, ADialThatADyingListenerResetsIsRepeatedAtOnce) {
+  a.send(b, 1);
+  run_for({&a}, 1ms);
+  b.station.listener.reset();
+  ASSERT_TRUE(core::run({&a}, [&] { return !a.losses.empty(); }));
+
+  b.station.listener.emplace(b.station.reactor, b.station.identity,
+                             listen_socket(b.address, {b.address.port, b.address.port}, 0));
+  a.send(b, 2);
+  EXPECT_EQ(a.connections(), 1);
+}
+
 TEST_F(LinkPair, DialsOfADeadRankBackOff) {
   b.station.listener.reset();
   const Time start = read_clock();
