@@ -30,6 +30,9 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   const View& view = *context_.view;
   if (epoch <= view.epoch()) prune(requests, view);
   if (is_empty(requests)) return;
+  for (const Accusation& accusation : requests.accusations) {
+    if (accusation.dead) vigils_.on_dead(accusation.suspect);
+  }
   if (agenda_.accusations.empty())
     accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
   new_accusations_ = new_accusations_ || !requests.accusations.empty();

@@ -2,14 +2,15 @@
 
 #include "membership/proposer.h"
 #include "membership/steward.h"
+#include "membership/vigils.h"
 
 namespace holdfast::core {
 
 // A seat's agenda: gathers the requests that reach it, and proposes them in batches.
 class Council {
  public:
-  Council(Context& context, Proposer& proposer, const Steward& steward)
-      : context_(context), proposer_(proposer), steward_(steward) {}
+  Council(Context& context, Proposer& proposer, const Steward& steward, Vigils& vigils)
+      : context_(context), proposer_(proposer), steward_(steward), vigils_(vigils) {}
 
   // `epoch` is the latest view that any of the requests arose in.
   void on_requests(Requests&& requests, Epoch epoch);
@@ -28,6 +29,7 @@ class Council {
   Context& context_;
   Proposer& proposer_;
   const Steward& steward_;
+  Vigils& vigils_;
   std::vector<Member> greeted_;
   Requests agenda_;
   Epoch agenda_epoch_;

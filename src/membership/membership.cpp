@@ -88,6 +88,7 @@ class Membership::Roles {
     const Time sent = time_of(answer.stamp);
     inquiries_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
+    vigils_.on_probe_answer(from, sent);
     steward_.on_probe_answer(from, sent);
     recoveries_.on_probe_answer(from, sent);
     roll_call_.on_answer(from, answer.finished);
@@ -164,6 +165,7 @@ class Membership::Roles {
     heartbeats_.listen_afresh();
     inquiries_.listen_afresh();
     witness_.listen_afresh();
+    vigils_.listen_afresh();
     council_.listen_afresh();
     recoveries_.listen_afresh();
   }
@@ -187,11 +189,19 @@ class Membership::Roles {
     return due_ = std::min(due_, closer_.tick());
   }
 
+  Time tick_vigils() {
+    Requests requests;
+    const Time next = vigils_.tick(requests.accusations);
+    if (!requests.accusations.empty())
+      council_.on_requests(std::move(requests), context_.view->epoch());
+    return next;
+  }
+
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next =
-        std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(), comebacks_.tick(),
-                  joins_.tick(), petitions_.tick(), steward_.tick(), recoveries_.tick()});
+    const Time next = std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(),
+                                comebacks_.tick(), joins_.tick(), petitions_.tick(), tick_vigils(),
+                                steward_.tick(), recoveries_.tick()});
     return std::min(
         {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
@@ -202,9 +212,10 @@ class Membership::Roles {
   Acceptor acceptor_;
   Proposer proposer_;
   Steward steward_{context_};
-  Council council_{context_, proposer_, steward_};
-  Petitions petitions_;
   Patience patience_{context_};
+  Vigils vigils_{context_, patience_};
+  Council council_{context_, proposer_, steward_, vigils_};
+  Petitions petitions_;
   Heartbeats heartbeats_{context_, patience_, inquiries_};
   Inquiries inquiries_{context_, patience_, heartbeats_, petitions_};
   Witness witness_{context_, patience_};

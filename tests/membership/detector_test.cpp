@@ -227,6 +227,42 @@ TEST_F(Detector, ASilentRankThatThenDiesIsKnownDead) {
   EXPECT_EQ(job.view().state({11}).standing, Standing::kDead);
 }
 
+// The first `killed` ranks of a node have closed their sockets, and the rest are in `state`.
+class DyingNode : public testing::Test {
+ protected:
+  DyingNode() { job.run(1s); }
+  void strike(size_t killed, State state) {
+    job.set({node.begin(), node.begin() + killed}, State::kKilled);
+    job.set({node.begin() + killed, node.end()}, state);
+  }
+
+  Troupe job{16, 8, 4};
+  std::vector<Rank> node = job.node_of({40});
+};
+
+TEST_F(DyingNode, IsSuspendedBeforeItsSlowestRankHasClosedItsSockets) {
+  strike(2, State::kPaused);
+  EXPECT_LT(job.run_until([&] { return job.all_agree_on(node); }, 2s), 40ms);
+  job.set(node, State::kKilled);
+  job.run(2s);
+  for (const Rank rank : node) EXPECT_TRUE(job.view().is_dead(job.view().member(rank)));
+}
+
+TEST_F(DyingNode, KeepsItsOtherRanksIfOneOfThemAnswers) {
+  strike(2, State::kPaused);
+  job.set({node.back()}, State::kRunning);
+  job.run(100ms);
+  EXPECT_THAT(job.ever_suspended, ElementsAre(node[0], node[1]));
+}
+
+TEST_F(DyingNode, IsNotInferredFromOneCrash) {
+  strike(1, State::kPaused);
+  job.run(150ms);
+  job.set({node.begin() + 1, node.end()}, State::kRunning);
+  job.run(1s);
+  EXPECT_THAT(job.ever_suspended, ElementsAre(node[0]));
+}
+
 TEST(Launch, WaitsForALateRankButNotForEver) {
   Troupe job(16, 2, 4);
   job.set({{4}, {5}, {20}}, State::kFrozen);
