@@ -88,7 +88,13 @@ int put(const Arguments& arguments) {
   Result result = arguments.if_version ? store.put_if(key, value, *arguments.if_version)
                                        : store.put(key, value);
   for (int tries = 0; result.status() == Status::kUnknown && tries < 15; ++tries) {
-    result = store.settle(result.ticket());
+    Result settled = store.settle(result.ticket());
+    // These are about the question, and say nothing of the put.
+    const Status status = settled.status();
+    if (status == Status::kInvalidArgument || status == Status::kClosed ||
+        status == Status::kFailed)
+      break;
+    result = std::move(settled);
   }
   if (result && !arguments.guest.json) fmt::print("version {}\n", result.version());
   return report(arguments, result);

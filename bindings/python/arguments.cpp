@@ -118,6 +118,18 @@ void Argument::take_value(py::handle data) {
   call.value = PyBytes_AS_STRING(packed_.ptr());
 }
 
+void Argument::keep_value(const Argument* before) {
+  if (call.value == nullptr || packed_ || call.value_size > HOLDFAST_MAX_VALUE_SIZE ||
+      (view_.obj != nullptr && PyBytes_Check(view_.obj)))
+    return;
+  const bool same = before != nullptr && before->call.value != nullptr && before->packed_ &&
+                    before->call.value_size == call.value_size &&
+                    std::memcmp(before->call.value, call.value, call.value_size) == 0;
+  packed_ = same ? before->packed_ : packed(view_);
+  call.value = PyBytes_AS_STRING(packed_.ptr());
+  PyBuffer_Release(&view_);
+}
+
 void Argument::take_buffer(py::handle data) {
   view(data, "the destination");
   if (view_.readonly != 0) refuse("the destination is read-only; pass a bytearray or an array");

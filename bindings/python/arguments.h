@@ -35,6 +35,10 @@ class Argument {
   Argument(const Argument&) = delete;
   ~Argument() = default;
 
+  // Copies the value if its owner could still change it, as a generator that refills one buffer
+  // does. It shares the copy of the call `before` if that is the same.
+  void keep_value(const Argument* before);
+
   // Every result passes through here. It fills a destination that is not contiguous in C order
   // element by element, as put reads one, so that any array comes back as it was put.
   [[nodiscard]] holdfast_result delivered(const holdfast_result& result) const;
@@ -55,7 +59,8 @@ class Argument {
 
   Key key_;
   mutable View view_;  // Before 3.11, Python's copying functions take no const view.
-  py::object packed_;  // Stands in for a value or destination that is not contiguous in C order.
+  py::object packed_;  // Stands in for a value or destination that is not contiguous in C order,
+  // or for a value that is kept.
 };
 
 // A Python ticket also names its write's op, which decides what settle returns.

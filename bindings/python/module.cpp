@@ -50,8 +50,12 @@ Handle<Raw> create(void (*free)(Raw*), const Create& create) {
 struct Batch {
   Batch() = default;
   explicit Batch(const py::iterable& each) {
+    const bool lazy = !PyList_Check(each.ptr()) && !PyTuple_Check(each.ptr());
     for (const py::handle call : each) {
-      calls.push_back(arguments.emplace_back(call.cast<py::tuple>()).call);
+      const Argument* before = arguments.empty() ? nullptr : &arguments.back();
+      Argument& argument = arguments.emplace_back(call.cast<py::tuple>());
+      if (lazy) argument.keep_value(before);
+      calls.push_back(argument.call);
       if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.
     }
   }
@@ -94,8 +98,8 @@ struct Task {
 };
 
 struct Queue {
-  // Returns the first call's tag; the others count up from it.
-  uint64_t submit(const py::iterable& each) {
+  // Returns the first call's tag, and the one after the last's.
+  std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
     const auto batch = std::make_shared<Batch>(each);
     const uint64_t first = next_tag;
     for (holdfast_call& call : batch->calls) {
@@ -104,7 +108,7 @@ struct Queue {
     }
     const holdfast_result result = without_gil(
         [&] { return holdfast_submit(queue.get(), batch->calls.data(), batch->calls.size()); });
-    if (result.status == HOLDFAST_OK) return first;
+    if (result.status == HOLDFAST_OK) return {first, first + batch->calls.size()};
     for (const holdfast_call& call : batch->calls) in_flight.erase(call.tag);
     raise(result);
   }

@@ -156,7 +156,7 @@ HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key
 HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                                            uint64_t newer_than, double timeout);
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
- * CANCELLED. UNKNOWN again means that its holders cannot be reached yet; ask again.
+ * CANCELLED. UNKNOWN again, and never UNAVAILABLE, means that nobody can tell yet; ask again.
  * INVALID_ARGUMENT is final: the ticket is another store's, or too old (docs/guarantees.md). Only
  * the key can tell then. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);

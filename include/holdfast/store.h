@@ -10,9 +10,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <iterator>
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -124,19 +126,18 @@ class Store {
     holdfast_batch(raw(), Call::raw(calls.data()), calls.size(), results.data());
     return detail::adopt(results);
   }
-  // `keys` is a container of strings.
+  // `keys` is a container or a view of strings.
   template <class Keys = std::vector<std::string_view>>
   [[nodiscard]] std::vector<Result> get_many(const Keys& keys) {
-    std::vector<Call> calls;
-    for (const auto& key : keys) calls.push_back(Call::get(key));
-    return batch(calls);
+    return batch_over(keys, [](const auto& key) { return Call::get(key); });
   }
-  // `pairs` is a container of keys and values, such as a std::map.
+  // `pairs` is a container or a view of keys and values, such as a std::map.
   template <class Pairs = std::vector<std::pair<std::string_view, Bytes>>>
   [[nodiscard]] std::vector<Result> put_many(const Pairs& pairs) {
-    std::vector<Call> calls;
-    for (const auto& [key, value] : pairs) calls.push_back(Call::put(key, value));
-    return batch(calls);
+    return batch_over(pairs, [](const auto& pair) {
+      const auto& [key, value] = pair;
+      return Call::put(key, value);
+    });
   }
 
   // The non-blocking form of batch().
@@ -169,6 +170,21 @@ class Store {
   [[nodiscard]] holdfast_store* raw() const { return store_.get(); }
 
  private:
+  template <class Range, class CallOn>
+  std::vector<Result> batch_over(const Range& range, const CallOn& call_on) {
+    using Element = decltype(*std::begin(range));
+    if constexpr (std::is_reference_v<Element>) {
+      std::vector<Call> calls;
+      for (const auto& element : range) calls.push_back(call_on(element));
+      return batch(calls);
+    } else {
+      // A view makes each element on the fly, and a Call only points into it.
+      std::vector<std::remove_cv_t<Element>> kept;
+      for (auto element : range) kept.push_back(std::move(element));
+      return batch_over(kept, call_on);
+    }
+  }
+
   template <class Wrapper, class Raw, class Create>
   static Expected<Wrapper> make(const Create& create) {
     Raw* handle = nullptr;

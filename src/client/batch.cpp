@@ -110,7 +110,7 @@ void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast
     rest = result_of_exception();
   }
   for (size_t index = 0; index < calls.size(); ++index) {
-    if (results[index].message == nullptr) results[index] = tagged(rest, calls[index].tag);
+    if (results[index].message == nullptr) results[index] = reported(Shape(calls[index]), rest);
   }
 }
 

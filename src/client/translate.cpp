@@ -103,11 +103,21 @@ Call translate(const holdfast_call& call) {
 
 holdfast_status translate(Status status) { return kStatuses[static_cast<size_t>(status)]; }
 
+holdfast_result reported(const Shape& shape, holdfast_result result) {
+  const bool undecided = result.status == HOLDFAST_UNAVAILABLE || result.status == HOLDFAST_UNKNOWN;
+  if (shape.op == HOLDFAST_SETTLE && undecided) {
+    result = result_of(HOLDFAST_UNKNOWN);
+    result.ticket = shape.ticket;
+  }
+  return tagged(result, shape.tag);
+}
+
 holdfast_result translate(const Shape& shape, Outcome&& outcome) {
-  holdfast_result result = tagged(result_of(translate(outcome.status)), shape.tag);
+  holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
   result.number = outcome.number;
   if (outcome.status == Status::kUnknown) result.ticket = outcome.ticket;
+  result = reported(shape, result);
   if (outcome.status == Status::kInvalid) {
     result.message =
         shape.op == HOLDFAST_SETTLE

@@ -11,11 +11,16 @@ namespace holdfast::core {
 // What is remembered of a public call until its outcome arrives.
 struct Shape {
   explicit Shape(const holdfast_call& call)
-      : op(call.op), buffer(call.buffer), capacity(call.capacity), tag(call.tag) {}
+      : op(call.op),
+        buffer(call.buffer),
+        capacity(call.capacity),
+        ticket(call.ticket),
+        tag(call.tag) {}
 
   holdfast_op op;
   void* buffer;
   size_t capacity;
+  uint64_t ticket;
   uint64_t tag;
 };
 
@@ -34,6 +39,9 @@ Call translate(const holdfast_call& call);
 holdfast_status translate(Status status);
 // Copies the value to the caller's buffer, or makes the result own it.
 holdfast_result translate(const Shape& shape, Outcome&& outcome);
+// The result as that call reports it. A settle that found nothing out leaves its write unknown:
+// "unavailable" would say that the write never happened, and the caller would repeat it.
+holdfast_result reported(const Shape& shape, holdfast_result result);
 void release(holdfast_result& result);
 
 inline holdfast_result tagged(holdfast_result result, uint64_t tag) {

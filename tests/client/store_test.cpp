@@ -24,6 +24,21 @@ bool all_ok(const std::vector<Result>& results) {
   return std::ranges::all_of(results, &Result::ok);
 }
 
+// Like a std::views::transform of 0, 1 and 2, which Clang 14 cannot compile.
+template <class Make>
+struct MadeOnTheFly {
+  [[nodiscard]] MadeOnTheFly begin() const { return *this; }
+  [[nodiscard]] int end() const { return 3; }
+  bool operator==(int end) const { return number == end; }
+  void operator++() { ++number; }
+  auto operator*() const { return make(number); }
+
+  Make make;
+  int number = 0;
+};
+template <class Make>
+MadeOnTheFly(Make) -> MadeOnTheFly<Make>;
+
 TEST_F(Job, OneRankReadsWhatAnotherWrote) {
   const std::vector<double> block(100'000, 1.5);
   const Result put = store().put("block", block);
@@ -125,6 +140,17 @@ TEST_F(Job, AStartedBatchKeepsItsOrder) {
   EXPECT_THAT(task.results().message(), HasSubstr("already"));
 }
 
+TEST_F(Job, KeysAndValuesMayBeMadeOnTheFly) {
+  const auto text = [](int number) { return std::string(40, 'k') + std::to_string(number); };
+  const auto pair = [&](int number) { return std::pair(text(number), text(-number)); };
+  ASSERT_TRUE(all_ok(store().put_many(MadeOnTheFly{pair})));
+  for (int number = 0; number < 3; ++number) {
+    EXPECT_EQ(other().get(text(number)).value(), text(-number));
+  }
+  const std::vector<Result> items = other().get_many(MadeOnTheFly{text});
+  for (int number = 0; number < 3; ++number) EXPECT_EQ(items.at(number).value(), text(-number));
+}
+
 TEST_F(Job, ScansAndErasesAPrefix) {
   const auto pairs = numbered("old/", 2000);
   ASSERT_TRUE(all_ok(store().put_many(pairs)));
@@ -193,6 +219,32 @@ TEST_F(Job, AGuestMakesCallsButIsNoRank) {
   guest.put("from", "guest").check();
   EXPECT_TRUE(guest.close());
   EXPECT_EQ(store().get("from").value(), "guest");
+}
+
+// "Unavailable" would say that the write never happened, and the caller would repeat it.
+TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
+  Store guest = Store::attach({.dir = scratch.path()}).value();
+  Queue queue = guest.queue().value();
+  queue.submit(std::vector(20'000, Call::wait("never", 0, kForever))).check();
+  std::vector<Result> shed;
+  queue.collect(shed).check();
+  ASSERT_EQ(shed.at(0).status(), Status::kUnavailable);
+
+  const Result settled = guest.settle(7);
+  EXPECT_EQ(settled.status(), Status::kUnknown);
+  EXPECT_EQ(settled.ticket(), 7);
+  guest.leave();
+}
+
+TEST_F(Job, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
+  for (int rank = 1; rank < kRanks; ++rank) ranks[rank].leave();
+  std::vector calls(5'000, Call::get("stuck"));
+  calls.push_back(Call::settle(7).tagged(8));
+  const std::vector<Result> results = store().batch(calls);
+  EXPECT_THAT(results.rbegin()[1].message(), HasSubstr("before this call started"));
+  EXPECT_EQ(results.back().status(), Status::kUnknown);
+  EXPECT_EQ(results.back().ticket(), 7);
+  EXPECT_EQ(results.back().tag(), 8);
 }
 
 }  // namespace

@@ -141,6 +141,26 @@ class Calls(JobTest):
         )
         self.assertEqual((loaded.size, buffer, conflict.version, count), (1, b"1..", last, 4))
 
+    def test_a_generator_may_refill_one_buffer(self):
+        store = self.open()
+
+        def pairs(prefix):
+            buffer = bytearray(1)
+            for index, number in enumerate([1, 1, 2, 3]):
+                buffer[0] = number
+                yield f"{prefix}{index}", buffer
+
+        store.put_many(pairs("a"))
+        store.put_many_async(pairs("b")).wait()
+        store.batch(Call.put_if(key, value, 0) for key, value in pairs("c"))
+        queue = store.queue()
+        self.assertEqual(len(queue.submit(Call.put(*pair) for pair in pairs("d"))), 4)
+        while queue.collect():
+            pass
+        for prefix in "abcd":
+            items = store.get_many(f"{prefix}{index}" for index in range(4))
+            self.assertEqual(b"".join(item.value for item in items), b"\1\1\2\3", prefix)
+
     def test_non_blocking_forms(self):
         store = self.open()
         waiting = store.start(Call.wait("go", timeout=None))

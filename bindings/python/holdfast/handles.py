@@ -60,9 +60,7 @@ class Queue:
 
     def submit(self, calls: Iterable[Call]) -> range:
         """Starts the calls without blocking, and returns a tag for each."""
-        batch = list(calls)
-        first = self._queue.submit(batch)
-        return range(first, first + len(batch))
+        return range(*self._queue.submit(calls))
 
     def collect(self, timeout: float | None = None) -> list[tuple[int, Any]]:
         """Waits for a call to finish, and returns (tag, result or Error) for those that have.

@@ -194,4 +194,6 @@ def _gets(keys: Iterable[Key]) -> Iterable[Call]:
 
 def _puts(pairs: Pairs) -> Iterable[Call]:
     each = pairs.items() if isinstance(pairs, Mapping) else pairs
-    return (Call.put(key, value) for key, value in each)
+    calls = (Call.put(key, value) for key, value in each)
+    # Values that are all there already need no copy against a generator that reuses its buffer.
+    return list(calls) if isinstance(pairs, (list, tuple, dict)) else calls
