@@ -1,11 +1,11 @@
 #include "client/memory.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
-#include <limits>
 #include <string>
 #include <vector>
 
@@ -16,32 +16,74 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Slurm limits the job's group and runs tasks in groups below it, so every ancestor counts.
-uint64_t least_limit(const fs::path& mount, fs::path group, const char* file) {
-  uint64_t least = std::numeric_limits<uint64_t>::max();
-  for (;; group = group.parent_path()) {
-    uint64_t limit = 0;
-    if (std::ifstream(mount / group.relative_path() / file) >> limit)
-      least = std::min(least, limit);
-    if (!group.has_relative_path()) return least;
+using Words = std::vector<std::string>;
+
+// A version of cgroups. The second has one hierarchy, whose list of controllers is empty.
+struct CgroupVersion {
+  std::string file_system;
+  std::string controller;
+  Words limit_files;
+};
+
+std::vector<Words> split_lines(const fs::path& path, const auto& separator) {
+  std::vector<Words> lines;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);)
+    lines.push_back(absl::StrSplit(line, separator));
+  return lines;
+}
+
+bool lists(const std::string& commas, const std::string& word) {
+  return std::ranges::count(Words(absl::StrSplit(commas, ',')), word) > 0;
+}
+
+// The kernel writes blanks and backslashes in octal.
+fs::path unescaped(std::string path) {
+  absl::CUnescape(path, &path);
+  return path;
+}
+
+// Empty if the system has no such hierarchy.
+fs::path own_group(const fs::path& root, const CgroupVersion& version) {
+  for (const Words& line : split_lines(root / "proc/self/cgroup", absl::MaxSplits(':', 2))) {
+    if (line.size() == 3 && lists(line[1], version.controller)) return line[2];
   }
+  return {};
+}
+
+// The directories of this process's group and its ancestors: Slurm limits the job's group, and runs
+// tasks in groups below it. A hierarchy may be mounted anywhere, and in a container only in part.
+std::vector<fs::path> group_directories(const fs::path& root, const CgroupVersion& version) {
+  const fs::path group = own_group(root, version);
+  std::vector<fs::path> directories;
+  // Each line is "ID PARENT DEVICE TOP PLACE ... - TYPE SOURCE OPTIONS".
+  for (const Words& mount : split_lines(root / "proc/self/mountinfo", ' ')) {
+    if (mount.size() < 10 || mount.end()[-3] != version.file_system) continue;
+    if (!version.controller.empty() && !lists(mount.back(), version.controller)) continue;
+    const fs::path below = group.lexically_relative(unescaped(mount[3]));
+    if (below.empty() || *below.begin() == "..") continue;
+    directories.push_back(root / unescaped(mount[4]).relative_path());
+    for (const fs::path& step : below) directories.push_back(directories.back() / step);
+  }
+  return directories;
 }
 
 }  // namespace
 
 uint64_t memory_limit(const fs::path& root) {
-  auto limit = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  std::ifstream groups(root / "proc/self/cgroup");
-  const fs::path mount = root / "sys/fs/cgroup";
-  for (std::string line; std::getline(groups, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() != 3) continue;
-    if (fields[1].empty()) limit = std::min(limit, least_limit(mount, fields[2], "memory.max"));
-    if (fields[1] == "memory") {
-      limit = std::min(limit, least_limit(mount / "memory", fields[2], "memory.limit_in_bytes"));
+  auto least = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  // Past memory.high the kernel throttles a process, and the job would take it for paused.
+  for (const CgroupVersion& version :
+       {CgroupVersion{"cgroup", "memory", {"memory.limit_in_bytes"}},
+        CgroupVersion{"cgroup2", "", {"memory.max", "memory.high"}}}) {
+    for (const fs::path& directory : group_directories(root, version)) {
+      for (const std::string& file : version.limit_files) {
+        if (uint64_t limit = 0; std::ifstream(directory / file) >> limit)
+          least = std::min(least, limit);
+      }
     }
   }
-  return limit;
+  return least;
 }
 
 uint64_t default_memory_budget(uint64_t limit, uint32_t ranks_on_host) {

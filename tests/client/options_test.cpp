@@ -140,10 +140,13 @@ class Memory : public testing::Test {
     std::filesystem::create_directories((root.path() / file).parent_path());
     std::ofstream(root.path() / file) << text << '\n';
   }
+  static constexpr const char* kUnifiedMount =
+      "35 24 0:30 / /sys/fs/cgroup rw,nosuid shared:9 - cgroup2 cgroup2 rw,nsdelegate";
   harness::ScratchDirectory root;
 };
 
 TEST_F(Memory, TheTightestAncestorCounts) {
+  write("proc/self/mountinfo", kUnifiedMount);
   write("proc/self/cgroup", "0::/slurm/job_1/task_0");
   write("sys/fs/cgroup/slurm/job_1/task_0/memory.max", "max");
   write("sys/fs/cgroup/slurm/job_1/memory.max", "1000000");
@@ -152,8 +155,38 @@ TEST_F(Memory, TheTightestAncestorCounts) {
 }
 
 TEST_F(Memory, ReadsTheFirstKindOfCgroupToo) {
-  write("proc/self/cgroup", "5:cpu:/\n4:memory:/job");
+  write("proc/self/mountinfo",
+        "37 36 0:33 / /sys/fs/cgroup/cpu rw - cgroup cgroup rw,cpu\n"
+        "40 36 0:36 / /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
+        "46 36 0:42 / /sys/fs/cgroup/unified rw - cgroup2 cgroup2 rw");
+  write("proc/self/cgroup", "5:cpu:/other\n4:memory:/job\n0::/");
+  write("sys/fs/cgroup/memory/other/memory.limit_in_bytes", "1000000");
   write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000000");
+  EXPECT_EQ(memory_limit(root.path()), 3000000);
+}
+
+TEST_F(Memory, TheLimitAtWhichTheKernelThrottlesCounts) {
+  write("proc/self/mountinfo", kUnifiedMount);
+  write("proc/self/cgroup", "0::/job");
+  write("sys/fs/cgroup/job/memory.max", "2000000");
+  write("sys/fs/cgroup/job/memory.high", "1000000");
+  EXPECT_EQ(memory_limit(root.path()), 1000000);
+}
+
+TEST_F(Memory, ControllersMayShareAMountAnywhere) {
+  write("proc/self/mountinfo", R"(40 36 0:36 / /my\040groups rw - cgroup none rw,cpuset,memory)");
+  write("proc/self/cgroup", "4:cpuset,memory:/job");
+  write("my groups/job/memory.limit_in_bytes", "3000000");
+  EXPECT_EQ(memory_limit(root.path()), 3000000);
+}
+
+TEST_F(Memory, AContainerMayMountOnlyItsOwnPart) {
+  write("proc/self/mountinfo",
+        "40 36 0:36 /docker/1 /sys/fs/cgroup/memory ro - cgroup cgroup rw,memory\n"
+        "41 36 0:36 /docker/2 /neighbour ro - cgroup cgroup rw,memory");
+  write("proc/self/cgroup", "4:memory:/docker/1/job");
+  write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000000");
+  write("neighbour/memory.limit_in_bytes", "1000000");
   EXPECT_EQ(memory_limit(root.path()), 3000000);
 }
 
