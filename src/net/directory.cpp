@@ -12,6 +12,7 @@
 #include "net/address.h"
 #include "net/descriptor.h"
 #include "net/rank.h"
+#include "storage/file.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -36,17 +37,20 @@ std::optional<Record> unseal(std::string_view bytes) {
   return value ? decode_value<Record>(*value) : std::nullopt;
 }
 
-Descriptor open_in(int directory, const char* name, int flags) {
-  // Opened outside the lock on descriptors, so that a stalled file system never holds up a fork or
-  // a socket.
-  const int opened = TEMP_FAILURE_RETRY(openat(directory, name, flags | O_CLOEXEC, 0600));
+// Files are opened outside the lock on descriptors, so that a stalled file system never holds up a
+// fork or a socket.
+Descriptor adopt_opened(int opened) {
   return Descriptor([&] { return opened; });
+}
+
+Descriptor open_path(const char* path, int flags) {
+  return adopt_opened(TEMP_FAILURE_RETRY(open(path, flags | O_CLOEXEC, 0600)));
 }
 
 // An NFS client remembers for up to a minute that a name is missing, unless its directory is
 // opened.
 Descriptor open_afresh(const std::filesystem::path& directory) {
-  const auto open = [&] { return open_in(AT_FDCWD, directory.c_str(), O_RDONLY | O_DIRECTORY); };
+  const auto open = [&] { return open_path(directory.c_str(), O_RDONLY | O_DIRECTORY); };
   Descriptor opened = open();
   if (opened || errno != ENOENT || !directory.has_relative_path()) return opened;
   open_afresh(directory.parent_path());
@@ -94,7 +98,7 @@ std::string Directory::read_file(const char* name) const {
   if (path_.empty()) return {};
   const Descriptor directory = open_afresh(path_);
   const Descriptor file =
-      directory ? open_in(directory.get(), name, O_RDONLY | O_NONBLOCK) : Descriptor();
+      directory ? adopt_opened(open_to_read(directory.get(), name)) : Descriptor();
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) fail("read", name);
@@ -116,7 +120,7 @@ void Directory::write_file(const char* name, const std::string& bytes) const {
   std::error_code ignored;  // The open that follows gives the reason.
   std::filesystem::create_directories(path_, ignored);
   const std::string draft = fmt::format("{}/.{}.{:x}", path_, name, random_number());
-  Descriptor file = open_in(AT_FDCWD, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
+  Descriptor file = open_path(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
   if (!file) fail("write", name);
   errno = ENOSPC;  // The cause of a short write, which sets no error.
   // On NFS a full quota shows only when the bytes are synced.

@@ -27,10 +27,8 @@ std::string_view advice_for(std::error_code cause) {
   }
 }
 
-int open_flags(File::Mode mode) {
-  // O_NONBLOCK does nothing to a file, but keeps a FIFO in its place from blocking for ever.
-  return O_CLOEXEC |
-         (mode == File::Mode::kRead ? O_RDONLY | O_NONBLOCK : O_WRONLY | O_CREAT | O_EXCL);
+int open_at(int directory, const char* name, int flags) {
+  return static_cast<int>(TEMP_FAILURE_RETRY(openat(directory, name, flags | O_CLOEXEC, 0666)));
 }
 
 }  // namespace
@@ -44,10 +42,20 @@ std::string quoted_path(const std::filesystem::path& path) {
   return fmt::format("{:?}", path.native());
 }
 
+// O_NONBLOCK keeps a FIFO from blocking for ever, but it must not outlast the open: on Lustre it
+// makes reads refuse to wait for a lock. And it refuses a file on which somebody has a lease.
+int open_to_read(int directory, const char* name) {
+  const int opened = open_at(directory, name, O_RDONLY | O_NONBLOCK);
+  if (opened < 0) return errno == EWOULDBLOCK ? open_at(directory, name, O_RDONLY) : opened;
+  fcntl(opened, F_SETFL, 0);
+  return opened;
+}
+
 File::File(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
-      descriptor_(
-          static_cast<int>(TEMP_FAILURE_RETRY(open(path_.c_str(), open_flags(mode), 0666)))) {
+      descriptor_(mode == Mode::kRead
+                      ? open_to_read(AT_FDCWD, path_.c_str())
+                      : open_at(AT_FDCWD, path_.c_str(), O_WRONLY | O_CREAT | O_EXCL)) {
   if (descriptor_ < 0) fail(mode == Mode::kRead ? "open" : "create");
 }
 

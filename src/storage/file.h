@@ -20,6 +20,9 @@ class SnapshotError : public std::runtime_error {
 // In quotes, with control characters escaped.
 std::string quoted_path(const std::filesystem::path& path);
 
+// Like openat. It waits for a file that is busy, but not for a FIFO in its place.
+int open_to_read(int directory, const char* name);
+
 // An open file or directory of a snapshot. Every failure is a SnapshotError.
 class File {
  public:

@@ -1,0 +1,61 @@
+// Files that something else has a hold on, or that are no files.
+#include "storage/file.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <thread>
+
+#include "harness/files.h"
+#include "net/directory.h"
+
+namespace holdfast::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Takes a lease on a file, as a file server does for a client, and gives it up once it is wanted.
+class Leased : public testing::Test {
+ protected:
+  void lease(const std::filesystem::path& path) {
+    harness::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    ASSERT_EQ(fcntl(file.get(), F_SETSIG, SIGURG), 0);  // Which is ignored, unlike SIGIO.
+    if (fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "no leases here";
+    holder = std::jthread([file = std::move(file)](const std::stop_token& stop) {
+      while (!stop.stop_requested() && fcntl(file.get(), F_GETLEASE) == F_WRLCK) {
+        std::this_thread::sleep_for(1ms);
+      }
+    });
+  }
+
+  harness::ScratchDirectory scratch;
+  std::jthread holder;
+};
+
+TEST_F(Leased, ASnapshotsFileIsWaitedFor) {
+  harness::write_file(scratch.path() / "part", "abc");
+  lease(scratch.path() / "part");
+  std::string bytes(4, '.');
+  EXPECT_EQ(File(scratch.path() / "part", File::Mode::kRead).read(bytes), 3);
+}
+
+TEST_F(Leased, AJobsRecordIsWaitedFor) {
+  const Directory directory(scratch.path());
+  directory.write(JobRecord{.host = "here"});
+  lease(directory.job_path());
+  EXPECT_EQ(directory.read_job().value_or(JobRecord{}).host, "here");
+}
+
+TEST(NoFile, AFifoBlocksNobody) {
+  const harness::ScratchDirectory scratch;
+  const Directory directory(scratch.path());
+  ASSERT_EQ(mkfifo(directory.job_path().c_str(), 0600), 0);
+  std::string bytes(4, '.');
+  EXPECT_EQ(File(directory.job_path(), File::Mode::kRead).read(bytes), 0);
+  EXPECT_FALSE(directory.read_job());
+}
+
+}  // namespace
+}  // namespace holdfast::core
