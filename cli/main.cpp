@@ -1,13 +1,50 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cstring>
 #include <exception>
 #include <map>
+#include <span>
 
 #include "cli/command.h"
 #include "holdfast/holdfast.h"
 
 namespace {
+
+// CLI11 takes a word in brackets for a list, and would split a program's argument "[1,2]" in two.
+// So such a word is parsed with this at its end.
+constexpr const char* kShield = "\x1f\x1f";
+
+// Last first, as CLI11 wants them.
+std::vector<std::string> shielded_words(std::span<char*> arguments) {
+  std::vector<std::string> words(arguments.rbegin(), arguments.rend());
+  for (std::string& word : words) {
+    if (word.starts_with('[') && (word.ends_with(']') || word.ends_with(kShield))) word += kShield;
+  }
+  return words;
+}
+
+std::string unshielded(std::string word) {
+  if (word.starts_with('[') && word.ends_with(kShield))
+    word.resize(word.size() - std::strlen(kShield));
+  return word;
+}
+
+// CLI11 reads 010 as octal, so `--dead-ranks 010` would name rank 8.
+std::string decimal(std::string word) {
+  while (word.size() > 1 && word[0] == '0' && absl::ascii_isdigit(word[1])) word.erase(0, 1);
+  return word;
+}
+
+void read_as_typed(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string type = option->get_type_name();
+    option->transform(type.starts_with("INT") || type.starts_with("UINT") ? decimal : unshielded);
+  }
+}
 
 // CLI11 reports a mistyped subcommand as a missing one, and has exit codes of its own.
 [[noreturn]] void refuse(const CLI::App& app, const CLI::ParseError& error) {
@@ -15,24 +52,26 @@ namespace {
   const std::string help = chosen.empty() ? "holdfast" : "holdfast " + chosen.front()->get_name();
   const std::string cause =
       chosen.empty() && app.remaining_size() > 0
-          ? fmt::format("there is no subcommand {:?}", app.remaining().front())
+          ? fmt::format("there is no subcommand {:?}", unshielded(app.remaining().front()))
           : error.what();
-  throw std::invalid_argument(fmt::format("{}; see `{} --help`", cause, help));
+  throw std::invalid_argument(
+      fmt::format("{}; see `{} --help`", absl::StrReplaceAll(cause, {{kShield, ""}}), help));
 }
 
 }  // namespace
 
 int main(int argc, char** argv) try {
-  CLI::App app("Holdfast: a key/value store that outlives its job's failing nodes");
+  CLI::App app("Holdfast: a key/value store that outlives its job's failing nodes", "holdfast");
   app.set_version_flag("--version", holdfast_version());
   app.require_subcommand(1);
   std::map<const CLI::App*, holdfast::cli::Action> actions;
   for (const auto* command : holdfast::cli::commands()) {
     CLI::App* subcommand = app.add_subcommand(command->name, command->summary);
     actions[subcommand] = command->declare(*subcommand);
+    read_as_typed(*subcommand);
   }
   try {
-    app.parse(argc, argv);
+    app.parse(shielded_words({argv + 1, argv + std::max(argc, 1)}));
   } catch (const CLI::Success& answered) {
     return app.exit(answered);
   } catch (const CLI::ParseError& error) {

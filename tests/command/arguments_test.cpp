@@ -1,0 +1,27 @@
+// What is typed is what a command gets.
+#include <gmock/gmock.h>
+
+#include "shell.h"
+
+namespace holdfast::harness {
+namespace {
+
+TEST(Arguments, RunPassesOnTheProgramsWordsUnchanged) {
+  const std::string words = " printf '<%s>' '[1,2]' '[ -f x ]' '[]' '[[a]]' '{}' '' 010";
+  EXPECT_EQ(shell("holdfast run --nodes 1 --quiet --" + words).output, shell(words).output);
+  EXPECT_EQ(shell("holdfast run --nodes 1 --quiet printf %s '[1,2]'").output, "[1,2]");
+}
+
+TEST(Arguments, NumbersWithLeadingZerosAreDecimal) {
+  const auto plan = shell("holdfast plan --nodes 010 --ranks-per-node=08 --json").json();
+  EXPECT_EQ(plan["nodes"], 10);
+  EXPECT_EQ(plan["ranks"], 80);
+}
+
+TEST(Arguments, AWordTooManyIsNamed) {
+  EXPECT_THAT(shell("holdfast plan --nodes 5 '[a]' 2>&1").output,
+              testing::HasSubstr("[a]; see `holdfast plan --help`"));
+}
+
+}  // namespace
+}  // namespace holdfast::harness
