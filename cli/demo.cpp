@@ -82,7 +82,7 @@ int demo(bool json) {
   fmt::print("{}  all five promises hold in the history of {} calls\n", mark(kept),
              stormy.verdict.calls);
   if (!kept) fmt::print("\n{}", to_text(calm.verdict.ok() ? stormy.verdict : calm.verdict));
-  fmt::print("\n{} The longest stall was {:.0f} ms, and healthy ranks saw {} errors.\n",
+  fmt::print("\n{} The longest stall was {:.0f} ms. Errors on healthy ranks: {}.\n",
              passed ? "Passed." : "FAILED.", stall_ms, stormy.verdict.healthy_errors);
   return passed ? 0 : 1;
 }

@@ -7,6 +7,7 @@
 #include "cli/shape_options.h"
 #include "harness/interrupts.h"
 #include "harness/job.h"
+#include "harness/start_watch.h"
 
 namespace holdfast::cli {
 namespace {
@@ -50,6 +51,7 @@ int stop(harness::Job& job, harness::Interrupts& interrupts, int signal) {
 
 int run(const harness::JobOptions& options, bool quiet) {
   harness::Interrupts interrupts;
+  harness::StartWatch start(options.directory);
   harness::Job job(options);
   if (!quiet) {
     fmt::print(stderr, "holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
@@ -61,7 +63,9 @@ int run(const harness::JobOptions& options, bool quiet) {
     for (const harness::Exit& exit : job.reap(50ms)) {
       if (exit.code != 0 || exit.signal != 0) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
       code.note(exit);
+      start.note(exit);
     }
+    start.review(job.directory());
   }
   return code.get();
 }
@@ -76,8 +80,9 @@ Action declare(CLI::App& app) {
       app.add_flag("--quiet")->description("Do not print the job's directory");
   app.add_option("program", options->command, "What each rank runs, after --")->required();
   app.footer(
-      "The job goes on when ranks die. The exit code is that of the first rank that failed or\n"
-      "crashed. Ranks ended by SIGKILL or SIGTERM count only if no rank finished.");
+      "Once it has started, the job goes on when ranks die. The exit code is that of the first "
+      "rank\n"
+      "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count only if no rank finished.");
   return [options, quiet] { return run(*options, quiet->count() > 0); };
 }
 

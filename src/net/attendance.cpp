@@ -61,8 +61,10 @@ std::optional<Progress> Attendance::await_end() {
 
 ChannelPtr Attendance::reach_rank_zero() {
   abandoned_ = true;
+  // A rendezvous is also the way back into a running job, whose rank 0 may have been restarted.
+  const Member zero = opening_.arranged ? kAnyone : Member{};
   for (auto address = meeting_.addresses.begin(); address != meeting_.addresses.end(); ++address) {
-    ChannelPtr channel = opening_.dial(secret(), Purpose::kStart, Member{}, *address);
+    ChannelPtr channel = opening_.dial(secret(), Purpose::kStart, zero, *address);
     opening_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
                   kAnswerTimeout);
     if (channel->is_open()) {

@@ -132,12 +132,14 @@ std::string Gathering::describe_missing() const {
 }
 
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
-void Gathering::check_meeting_is_ours() const {
+void Gathering::check_meeting_is_ours() {
   const auto published = opening_.directory.read_meeting();
   if (!published) {
     opening_.directory.write(meeting_);
   } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
     opening_.reject_duplicate(published->addresses.front());
+  } else if (published->addresses.empty() && meeting_.failure.empty()) {
+    meeting_.failure = published->failure;  // The launcher has called the start off.
   }
 }
 

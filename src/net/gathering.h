@@ -23,7 +23,7 @@ class Gathering {
   Progress admit(const Registration& registration, const Channel& channel);
   [[nodiscard]] std::string disagreement(const Registration& theirs) const;
   [[nodiscard]] std::string describe_missing() const;
-  void check_meeting_is_ours() const;
+  void check_meeting_is_ours();
   void settle_addresses();
   ViewPtr launch();
   [[noreturn]] void fail();

@@ -1,13 +1,20 @@
 """What a program sees when ranks fail, are interrupted, or end badly."""
 
 import os
+import re
 import signal
+import socket
+import sys
 import time
 
 import holdfast
-from jobs import JobTest, eventually
+from jobs import HOLDFAST, SERVE, JobTest, eventually, run_job, shell
 
 KEYS = [f"key/{i}" for i in range(200)]
+
+
+def status(directory):
+    return shell(HOLDFAST, "status", "--interval", 0.1, "--dir", directory, code=None)
 
 
 class Faults(JobTest):
@@ -64,6 +71,33 @@ class Faults(JobTest):
         self.assertEqual(store.down_ranks(), [])
 
 
+class Rendezvous(JobTest):
+    """Each rank has a directory of its own, as on hosts that share no file system."""
+
+    def start(self, rank, host):
+        program = (
+            "import holdfast, jobs\nstore = holdfast.open()\n"
+            "print(jobs.eventually(lambda: store.add('starts', 1)))\n"
+            "store.wait('end', timeout=None)"
+        )
+        place = {"RENDEZVOUS": f"127.0.0.1:{self.port}", "SECRET": f"secret of {self.scratch}"}
+        return self.start_rank(rank, program, DIR=self.scratch / host, TIMEOUT=60, **place)
+
+    def test_every_rank_can_be_restarted_in_turn(self):
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            self.port = free.getsockname()[1]
+        ranks = [self.start(rank, f"host{rank}") for rank in range(self.size)]
+        starts = max(int(process.stdout.readline()) for process in ranks)
+        # Rank 0 while its host's record is old, and then another on a host that is new to the job.
+        for rank, host in [*((rank, f"host{rank}") for rank in (1, 2, 3, 4, 5, 0)), (3, "new")]:
+            ranks[rank].kill()
+            ranks[rank].wait()
+            ranks[rank] = self.start(rank, host)
+            before, starts = starts, int(ranks[rank].stdout.readline())
+            self.assertGreater(starts, before)
+            eventually(lambda host=host: "SAFE" in status(self.scratch / host))
+
+
 class Endings(JobTest):
     def interrupt(self, process):
         self.assertEqual(process.stdout.readline(), "blocking\n")
@@ -117,6 +151,22 @@ class Endings(JobTest):
     def test_open_names_the_rank_that_never_came(self):
         with self.assertRaisesRegex(holdfast.Error, r"rank\D*1"):
             holdfast.open(self.scratch, rank=0, size=2, address="127.0.0.1", timeout=0.5)
+
+    def test_run_ends_a_start_that_has_lost_a_rank(self):
+        for rank, ending, how, code in (
+            (3, "exit(7)", "exited with code 7", 7),
+            (0, "os.kill(os.getpid(), 9)", "died of signal 9", 1),
+            (0, "exit(0)", "exited with code 0", 1),
+        ):
+            program = (
+                f"import holdfast, os, time\nrank = int(os.environ['HOLDFAST_RANK'])\n"
+                f"if rank == {rank}: {ending}\nif rank == 4: time.sleep(3)\nholdfast.open()"
+            )
+            output = run_job(
+                sys.executable, "-c", program, code=code, env={"HOLDFAST_DIR": self.scratch}
+            )
+            self.assertEqual(len(re.findall(f"rank {rank} {how}.*? before it", output)), 5, output)
+        run_job(sys.executable, "-c", SERVE, env={"HOLDFAST_DIR": self.scratch})
 
     def test_a_start_that_is_held_up_says_why_before_it_fails(self):
         process = self.start_rank(1, LOG="stderr", TIMEOUT=60)
