@@ -153,7 +153,7 @@ class Peer::Parts final : private RouterHost {
     } else if (is_target) {
       serve(std::move(request));
     } else {
-      relay_.forward(std::move(request));
+      relay_.forward(std::move(request), epoch);
     }
   }
 

@@ -10,6 +10,7 @@ using std::chrono::milliseconds;
 constexpr size_t kMaxHops = 40;
 constexpr size_t kMaxGroups = size_t{1} << 16;
 constexpr size_t kMaxSharers = size_t{1} << 16;
+constexpr size_t kMaxEarly = 256;
 constexpr Duration kOverdue = milliseconds(300);
 constexpr Duration kSweepInterval = milliseconds(100);
 
@@ -33,7 +34,11 @@ Rank Relay::send_on(Request request) {
   return next;
 }
 
-void Relay::forward(Request&& request) {
+void Relay::forward(Request&& request, Epoch epoch) {
+  if (epoch > context_.view->epoch() && early_.size() < kMaxEarly && !request.value.large()) {
+    const Rank next_hop = router_.next_hop(request.target);
+    if (next_hop != request.target) early_.push_back({request, epoch, next_hop});
+  }
   if ((request.op == Op::kGet || request.op == Op::kWait) && groups_.size() < kMaxGroups) {
     if (request.path.share == 0) request.path.share = share_of(request);
     const auto [found, is_new] = groups_.try_emplace(request.path.share);
@@ -122,10 +127,20 @@ void Relay::send_again(absl::FunctionRef<bool(const Group&)> affected) {
 }
 
 void Relay::on_view(const ViewNews& news) {
-  if (news.down.empty()) return;
-  send_again([&](const Group& group) {
-    return group.next_hop != group.upstream.target || !context_.view->is_up(group.upstream.target);
-  });
+  if (!news.down.empty()) {
+    send_again([&](const Group& group) {
+      return group.next_hop != group.upstream.target ||
+             !context_.view->is_up(group.upstream.target);
+    });
+  }
+  for (Early& early : std::exchange(early_, {})) {
+    if (!context_.view->is_up(early.next_hop)) {
+      context_.count("request_rerouted");
+      forward(std::move(early.request), early.epoch);
+    } else if (early.epoch > context_.view->epoch()) {
+      early_.push_back(std::move(early));
+    }
+  }
 }
 
 Time Relay::tick() {

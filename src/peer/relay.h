@@ -17,7 +17,8 @@ class Relay {
   Relay(Context& context, const Router& router, Replier& replier, Origin& origin)
       : context_(context), router_(router), replier_(replier), origin_(origin) {}
 
-  void forward(Request&& request);
+  // `epoch` is that of the sender's view.
+  void forward(Request&& request, Epoch epoch);
   // Any reply that reaches this rank, its own included.
   void on(Reply&& reply);
   void on_view(const ViewNews& news);
@@ -35,6 +36,14 @@ class Relay {
     std::vector<ReturnPath> waiting;
   };
 
+  // A request from a view that this rank lacks. That view may suspend the hop that it went to, and
+  // its origin, which has seen the view already, would then wait for a timer.
+  struct Early {
+    Request request;
+    Epoch epoch;
+    Rank next_hop;
+  };
+
   Rank send_on(Request request);
   void send_next(Group& group);
   void send_again(absl::FunctionRef<bool(const Group&)> affected);
@@ -44,6 +53,7 @@ class Relay {
   Replier& replier_;
   Origin& origin_;
   absl::flat_hash_map<uint64_t, Group> groups_;
+  std::vector<Early> early_;
   Time sweep_at_ = kNever;
 };
 
