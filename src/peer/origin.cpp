@@ -32,7 +32,7 @@ constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
 
 void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
-  if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument);
+  if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument, began);
   if (!context_.view->is_current(context_.self)) {
     return context_.host.complete(id, {Status::kClosed});
   }
@@ -59,10 +59,10 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const uint64_t number = draw_number();
   Pending& pending =
       pending_.emplace(number, Pending{id, std::move(call), range, began, deadline}).first->second;
-  due_at_ = std::min(due_at_, deadline);
+  due_at_ = std::min(due_at_, give_up_at(pending));
   pending.queued =
       takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
-  if (!pending.queued && context_.now < deadline) send(number, pending);
+  if (!pending.queued && context_.now < give_up_at(pending)) send(number, pending);
 }
 
 void Origin::send(uint64_t number, Pending& pending) {
@@ -119,6 +119,11 @@ Duration Origin::patience(const Pending& pending) const {
   return std::max(usual, doubled(kPatience, pending.detours / 2, kLongestPatience));
 }
 
+Time Origin::give_up_at(const Pending& pending) const {
+  if (pending.deadline == kNever || !takes_window(pending.call.op)) return pending.deadline;
+  return pending.deadline - haste_applied_;
+}
+
 void Origin::retry_by(Pending& pending, Time time) {
   pending.retry_at = std::min(pending.retry_at, time);
   due_at_ = std::min(due_at_, time);
@@ -148,6 +153,7 @@ void Origin::on(Reply&& reply) {
 void Origin::note_answer(uint64_t number, Pending& pending, const Reply& reply) {
   const bool was_stuck = context_.now - pending.began > kPatience;
   budget_.withdraw(number);
+  haste_.note_answer();
   budget_.on_answer(std::exchange(pending.repeated, false) && was_stuck);
   const Op op = pending.call.op;
   if (is_user_call(op) && op != Op::kWait && !pending.call.value.large() &&
@@ -200,13 +206,16 @@ void Origin::on_link_lost(Member peer) {
 Time Origin::tick() {
   const Time now = context_.now;
   if (pending_.empty()) due_at_ = kNever;
-  if (now >= due_at_) run_due();
+  do {
+    const Duration haste = haste_.at(now);
+    if (std::exchange(haste_applied_, haste) < haste || now >= due_at_) run_due();
+  } while (haste_.at(now) > haste_applied_);
   while (const std::optional<uint64_t> number = budget_.take(now)) {
     Pending& pending = pending_.at(*number);
     pending.repeated = true;
     send_again(*number, pending);
   }
-  return std::min({due_at_, budget_.due_at(), tickets_.tick()});
+  return std::min({due_at_, budget_.due_at(), tickets_.tick(haste_applied_)});
 }
 
 void Origin::run_due() {
@@ -214,7 +223,7 @@ void Origin::run_due() {
   std::vector<uint64_t> due;
   due_at_ = kNever;
   for (const auto& [number, pending] : pending_) {
-    const Time time = std::min(pending.deadline, pending.retry_at);
+    const Time time = std::min(give_up_at(pending), pending.retry_at);
     if (time <= now) {
       due.push_back(number);
     } else {
@@ -225,12 +234,12 @@ void Origin::run_due() {
   // Newest first, so that a call that expires does not let out a queued one that is due too.
   for (auto number = due.rbegin(); number != due.rend(); ++number) {
     Pending& pending = pending_.at(*number);
-    if (now >= pending.deadline) expire(std::exchange(*number, 0), pending);
+    if (now >= give_up_at(pending)) expire(std::exchange(*number, 0), pending);
   }
   for (const uint64_t number : due) {
     if (number == 0) continue;
     Pending& pending = pending_.at(number);
-    due_at_ = std::min(due_at_, pending.deadline);
+    due_at_ = std::min(due_at_, give_up_at(pending));
     retry(number, pending);
   }
 }
@@ -259,6 +268,11 @@ void Origin::send_again(uint64_t number, Pending& pending) {
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = !context_.view->is_current(context_.self);
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
+  // A call that a window held back says only that the caller asked for too much.
+  if (is_user_call(pending.call.op) && pending.call.op != Op::kWait && !pending.queued &&
+      !pending.streaming && !pending.call.value.large()) {
+    haste_.note_expiry(round_trips_.overdue_after(), context_.now);
+  }
   if (!is_write(pending.call.op) || !pending.sent) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.
     const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "membership/membership.h"
+#include "peer/haste.h"
 #include "peer/retry_budget.h"
 #include "peer/round_trips.h"
 #include "peer/tickets.h"
@@ -23,6 +24,8 @@ class Origin {
   void on(Reply&& reply);
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
+  // The rank's timers have just run this much late.
+  void note_lateness(Duration late) { haste_.note_lateness(late, context_.now); }
   Time tick();
 
   // A number that no call of this process has.
@@ -68,6 +71,7 @@ class Origin {
 
   void send(uint64_t number, Pending& pending);
   [[nodiscard]] Duration patience(const Pending& pending) const;
+  [[nodiscard]] Time give_up_at(const Pending& pending) const;
   void retry(uint64_t number, Pending& pending);
   void send_again(uint64_t number, Pending& pending);
   void run_due();
@@ -83,6 +87,8 @@ class Origin {
   const Router& router_;
   Tickets tickets_;
   RetryBudget budget_;
+  Haste haste_;
+  Duration haste_applied_{};  // To due_at_.
   RoundTrips round_trips_;
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;

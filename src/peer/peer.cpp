@@ -57,6 +57,7 @@ class Peer::Parts final : private RouterHost {
   }
 
   Time flush() {
+    if (context.now > due_) origin_.note_lateness(context.now - due_);
     Time next = kNever;
     do {
       deliver_own();
@@ -67,7 +68,7 @@ class Peer::Parts final : private RouterHost {
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
     while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
-    return parked_.empty() ? next : std::min(next, parked_.front().expires);
+    return due_ = parked_.empty() ? next : std::min(next, parked_.front().expires);
   }
 
   [[nodiscard]] Stats stats() const {
@@ -205,6 +206,7 @@ class Peer::Parts final : private RouterHost {
   Origin origin_;
   Relay relay_;
   std::deque<Parked> parked_;
+  Time due_ = kNever;
   bool view_changed_ = false;
 };
 

@@ -32,24 +32,24 @@ void Tickets::resolve(uint64_t number, const Outcome& outcome) {
   });
 }
 
-void Tickets::settle(CallId id, uint64_t ticket) {
+void Tickets::settle(CallId id, uint64_t ticket, Time began) {
   const auto found = outcomes_.find(ticket);
   if (found == outcomes_.end()) {
     context_.host.complete(id, {.status = Status::kInvalid, .ticket = ticket});
   } else if (const std::optional<Outcome>& outcome = found->second) {
     context_.host.complete(id, Outcome(*outcome));
   } else {
-    askers_.push_back({id, ticket, context_.now + context_.settings.call_deadline});
+    askers_.push_back({id, ticket, began + context_.settings.call_deadline});
   }
 }
 
-Time Tickets::tick() {
+Time Tickets::tick(Duration haste) {
   auto asker = askers_.begin();
-  for (; asker != askers_.end() && asker->deadline <= context_.now; ++asker) {
+  for (; asker != askers_.end() && asker->deadline - haste <= context_.now; ++asker) {
     context_.host.complete(asker->id, {.status = Status::kUnknown, .ticket = asker->ticket});
   }
   askers_.erase(askers_.begin(), asker);
-  return askers_.empty() ? kNever : askers_.front().deadline;
+  return askers_.empty() ? kNever : askers_.front().deadline - haste;
 }
 
 }  // namespace holdfast::core

@@ -19,8 +19,8 @@ class Tickets {
   void resolve(uint64_t number, const Outcome& outcome);
   // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
   // kUnknown would have the caller ask again for ever.
-  void settle(CallId id, uint64_t ticket);
-  Time tick();
+  void settle(CallId id, uint64_t ticket, Time began);
+  Time tick(Duration haste);
 
  private:
   struct Asker {

@@ -38,6 +38,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     origin_.tick();
   }
 
+  void run_late(Duration late) { origin_.note_lateness(late); }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
@@ -118,6 +119,46 @@ TEST_F(Unanswered, CallsThatAreOnlySlowAreSoonNoLongerRepeated) {
     answer(requests);
   }
   EXPECT_EQ(sent, 20);
+}
+
+TEST_F(Unanswered, ARankThatIsCutOffGivesUpSoonerUntilItsCallsStopExpiring) {
+  start(Op::kGet, 100);
+  pass(kCallDeadline);
+  start(Op::kGet, 1);
+  pass(1s);
+  EXPECT_EQ(ended(Status::kUnavailable), 101);
+
+  pass(3s);
+  start(Op::kGet, 1);
+  pass(kCallDeadline - 1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 101);
+}
+
+TEST_F(Unanswered, AFewExpiriesOrSlowAnswersShortenNoDeadline) {
+  start(Op::kGet, 3);
+  pass(kCallDeadline);
+  take_sent();
+  start(Op::kGet, 100);
+  const std::vector<Request> slow = take_sent();
+  pass(kCallDeadline - 1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 3);
+  answer({slow.begin(), slow.begin() + 50});
+  pass(1ms);
+
+  start(Op::kGet, 1);
+  pass(kCallDeadline - 100ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 53);
+}
+
+TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
+  start(Op::kGet, 1);
+  pass(1100ms);
+  run_late(50ms);
+  pass(1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 0);
+  run_late(300ms);
+  pass(1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 1);
 }
 
 TEST_F(Unanswered, TheWaitToBeSubmittedCountsAgainstTheDeadline) {
