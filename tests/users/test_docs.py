@@ -40,7 +40,7 @@ class Pages(PageTest):
 
     def test_launchers(self):
         output = self.follow("launchers.md")
-        self.assertEqual(output.count(SUM), 5 + 3 + 5, output)
+        self.assertEqual(output.count(SUM), 5 + 3 + 5 + 5, output)
         self.assert_ring(output, ranks=3)
 
     def assert_ledger(self, output, ranks):

@@ -1,8 +1,8 @@
-"""Jobs under both MPIs that lose a rank, beyond those that docs/launchers.md shows."""
+"""Jobs under both MPIs that lose a rank or a node, beyond those that docs/launchers.md shows."""
 
 import sys
 
-from jobs import BUILD, MPI_ON_LOOPBACK, SOURCE, Test, shell
+from jobs import BUILD, HOLDFAST, MPI_ON_LOOPBACK, SOURCE, Test, eventually, shell
 
 LIBRARY = [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"]
 LAUNCH = {
@@ -20,6 +20,19 @@ int main() {
   std::puts(holdfast::open_mpi(MPI_COMM_WORLD, {.copies = rank == 4 ? 1 : 3}).message().c_str());
   MPI_Finalize();
 }
+"""
+# Rank 3 dies with the launcher's daemon for its node. The others go on once the launcher has gone.
+LOSES_A_NODE = """
+import os, time, holdfast
+with holdfast.open() as store:
+    store.put(f"block/{store.rank}", b"x")
+    if store.rank == 3:
+        for rank in range(store.size):
+            store.wait(f"block/{rank}", timeout=60)
+        os.kill(int(os.environ["DAEMON"]), 9)
+        os.kill(os.getpid(), 9)
+    store.wait("launcher gone", timeout=60)
+    print(f"found {len(list(store.scan('block/')))} blocks")
 """
 
 
@@ -53,6 +66,17 @@ class Mpi(Test):
         for mpi in LAUNCH:
             output = self.build_and_launch("mpif90", mpi, module, "f08.f90", "-lholdfast_fortran")
             self.assertEqual(output.count("has every block: sum 15"), 5, output)
+
+    def test_detached_ranks_outlive_a_node_under_mpich(self):
+        nodes = ["-launcher", "fork", "-hosts", ",".join(f"127.0.0.{n}" for n in range(2, 8))]
+        noting_daemon = ["sh", "-c", 'DAEMON=$PPID exec "$@"', "-"]
+        program = [SOURCE / "examples/mpi/detach", sys.executable, "-uc", LOSES_A_NODE]
+        env = {**MPI_ON_LOOPBACK, "HOLDFAST_DIR": self.scratch}
+        launch = ["mpiexec.mpich", "-disable-auto-cleanup", "-n", 6, *nodes]
+        shell(*launch, *noting_daemon, *program, code=None, env=env, cwd=self.scratch)
+        shell(HOLDFAST, "put", "launcher gone", "", code=None, env=env)
+        (log,) = self.scratch.glob("*.log")
+        eventually(lambda: log.read_text().count("found 6 blocks") == 5)
 
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)
