@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench_target.h"
+#include "harness/bench/target.h"
 #include "harness/files.h"
 
 namespace holdfast::bench {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "harness/bench_target.h"
+#include "harness/bench/target.h"
 
 namespace holdfast::bench {
 

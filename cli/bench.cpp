@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "harness/bench_store.h"
+#include "harness/bench/store.h"
 
 namespace holdfast::cli {
 namespace {
@@ -35,7 +35,7 @@ Action declare(CLI::App& app) {
   app.add_option("--ranks-per-node", arguments->ranks_per_node, "Ranks that count as one node")
       ->check(CLI::Range(1, 1024));
   app.add_option("--copies", arguments->copies, "Default: as HOLDFAST_COPIES")
-      ->check(CLI::Range(3, 8))
+      ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}))
       ->default_str("");
   app.add_option("--links", arguments->links, "Default: as HOLDFAST_LINKS")
       ->check(CLI::Range(1, 1'000'000))

@@ -142,7 +142,7 @@ class DemoJob {
 
   void report_progress() try {
     harness::Reading now = harness::read_job(*guest_, fetch_view(*guest_, earlier_.view));
-    const harness::Health health = harness::assess(earlier_, now);
+    const harness::HealthReport health = harness::assess(earlier_, now);
     earlier_ = std::move(now);
     say("step {:2} of {}   ranks up {:2}   fewest copies {}   {}", step_, plan_.ensemble.steps,
         health["ranks"]["up"].get<int>(), health["ranges"]["fewest_copies"].get<int>(),

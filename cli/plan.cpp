@@ -10,6 +10,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "client/setting.h"
 #include "client/topology.h"
 #include "client/topology_hosts.h"
 #include "kademlia/copies.h"
@@ -32,7 +33,7 @@ struct Question {
   std::string topology;
   std::string hosts;
   uint32_t copies = 0;
-  double data_bytes = 0;
+  std::string data = "0";
   uint32_t links = core::Settings{}.link_budget;
   bool json = false;
 };
@@ -139,10 +140,14 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
 }
 
 nlohmann::ordered_json answer(const Question& question) {
+  const std::optional<double> data_bytes = core::bytes_in(question.data);
+  if (!data_bytes || *data_bytes > 1e18) {
+    throw std::invalid_argument("--data must be a size from 0 to 1000PB, such as 4TB or 512GiB");
+  }
   const Layout layout(sites_of(question), question.copies);
   const Odds odds = core::odds_of(layout);
   const auto digits = core::Digits::choose(layout, question.links);
-  const double per_rank = question.data_bytes * layout.copies() / layout.size();
+  const double per_rank = *data_bytes * layout.copies() / layout.size();
   std::map<std::string, uint32_t> domains;
   for (core::DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
     if (!question.topology.empty()) domains[layout.name_of(domain)] = layout.nodes_in(domain);
@@ -191,16 +196,6 @@ void print_table(const nlohmann::ordered_json& plan) {
   for (const auto& line : plan.at("advice")) fmt::print("Advice: {}\n", line.get<std::string>());
 }
 
-CLI::Validator size_with_unit() {
-  std::map<std::string, double> units{{"b", 1}};
-  double power = 0;
-  for (const std::string prefix : {"k", "m", "g", "t", "p"}) {
-    units[prefix + "b"] = std::pow(1000, ++power);
-    units[prefix] = units[prefix + "ib"] = std::pow(1024, power);
-  }
-  return CLI::AsNumberWithUnit(units).description("SIZE");
-}
-
 Action declare(CLI::App& app) {
   auto question = std::make_shared<Question>();
   const auto count = CLI::Range(1U, core::kMaxRanks);
@@ -218,16 +213,13 @@ Action declare(CLI::App& app) {
       ->excludes(nodes);
   app.add_option("--copies", question->copies, "Copies of each key; by default from the job's size")
       ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
-  app.add_option("--data", question->data_bytes, "One copy of all keys and values, such as 4TB")
-      ->transform(size_with_unit());
+  app.add_option("--data", question->data, "One copy of all keys and values, such as 4TB")
+      ->type_name("SIZE");
   app.add_option("--links", question->links, "Link budget of a rank")
       ->check(count)
       ->capture_default_str();
   app.add_flag("--json", question->json, "Print JSON");
   return [question] {
-    if (!(question->data_bytes >= 0 && question->data_bytes <= 1e18)) {
-      throw std::invalid_argument("--data must be from 0 to 1000PB");
-    }
     const auto plan = answer(*question);
     if (question->json) {
       fmt::print("{}\n", plan.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));

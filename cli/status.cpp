@@ -22,7 +22,7 @@ struct Arguments {
   double interval_seconds = 1;
 };
 
-void print(const Arguments& arguments, const harness::Health& health) {
+void print(const Arguments& arguments, const harness::HealthReport& health) {
   if (arguments.guest.json) {
     print_json(health);
   } else if (arguments.prometheus) {
@@ -41,7 +41,7 @@ int status(const Arguments& arguments) {
     std::this_thread::sleep_until(earlier.time +
                                   std::chrono::duration<double>(arguments.interval_seconds));
     harness::Reading now = harness::read_job(*job, fetch_view(*job, earlier.view));
-    const harness::Health health = harness::assess(earlier, now);
+    const harness::HealthReport health = harness::assess(earlier, now);
     print(arguments, health);
     if (!arguments.watch || now.view->closing()) {
       return health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;

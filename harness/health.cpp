@@ -17,11 +17,11 @@ using core::View;
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
 
-Health assess_ranks(const Reading& now) {
+HealthReport assess_ranks(const Reading& now) {
   const core::Layout& layout = now.view->layout();
   std::map<core::DomainId, std::vector<core::Rank>> down;
   for (const core::Rank rank : now.view->suspended()) down[layout.domain_of(rank)].push_back(rank);
-  Health domains = Health::array();
+  HealthReport domains = HealthReport::array();
   for (const auto& [domain, ranks] : down) {
     std::vector<uint32_t> silent;
     std::vector<uint32_t> dead;
@@ -58,7 +58,7 @@ bool domains_known(const core::Layout& layout) {
          std::ranges::none_of(layout.sites(), [](const auto& site) { return site.domain.empty(); });
 }
 
-void assess_ranges(const Reading& now, Health& health) {
+void assess_ranges(const Reading& now, HealthReport& health) {
   const View& view = *now.view;
   const core::Layout& layout = view.layout();
   std::set<core::NodeId> nodes_up;
@@ -125,7 +125,7 @@ uint64_t quantile_us(const decltype(Stats::latency)& counts, double share) {
   return 0;
 }
 
-void assess_figures(const Reading& earlier, const Reading& now, Health& health) {
+void assess_figures(const Reading& earlier, const Reading& now, HealthReport& health) {
   Stats total;
   Stats lately;
   double fullest = 0;
@@ -190,10 +190,10 @@ Reading read_job(core::Endpoint& job, core::ViewPtr view) {
   return reading;
 }
 
-Health assess(const Reading& earlier, const Reading& now) {
+HealthReport assess(const Reading& earlier, const Reading& now) {
   const core::Layout& layout = now.view->layout();
   const auto& council = now.view->council();
-  Health health{{"verdict", ""}};
+  HealthReport health{{"verdict", ""}};
   health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
                    {"domains", layout.domain_count()}, {"copies", layout.copies()},
                    {"view", now.view->epoch().value},  {"closing", now.view->closing()}};

@@ -12,7 +12,7 @@
 // The answer to "is my data safe now?". docs/command.md describes its fields.
 namespace holdfast::harness {
 
-using Health = nlohmann::ordered_json;
+using HealthReport = nlohmann::ordered_json;
 
 // A job at one moment.
 struct Reading {
@@ -26,10 +26,10 @@ struct Reading {
 Reading read_job(core::Endpoint& job, core::ViewPtr view);
 
 // Rates and latencies are those since `earlier`.
-Health assess(const Reading& earlier, const Reading& now);
+HealthReport assess(const Reading& earlier, const Reading& now);
 
-std::string health_text(const Health& health);
+std::string health_text(const HealthReport& health);
 // In Prometheus's text format.
-std::string health_metrics(const Health& health);
+std::string health_metrics(const HealthReport& health);
 
 }  // namespace holdfast::harness

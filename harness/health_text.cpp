@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kDomainsListed = 12;
 constexpr size_t kNodesListed = 4;
 
-uint64_t count(const Health& health, const char* section, const char* name) {
+uint64_t count(const HealthReport& health, const char* section, const char* name) {
   return static_cast<uint64_t>(std::llround(health[section][name].get<double>()));
 }
 
@@ -24,7 +24,7 @@ std::string in_bytes(uint64_t bytes) {
                    : fmt::format("{:.1f} {}iB", amount, std::string_view(" KMGTP")[unit]);
 }
 
-std::string headline(const Health& health) {
+std::string headline(const HealthReport& health) {
   const auto ranges = [&](const char* name) {
     return fmt::format("{} of {} ranges", count(health, "ranges", name),
                        count(health, "job", "ranks"));
@@ -53,7 +53,7 @@ std::string headline(const Health& health) {
                      count(health, "job", "copies"));
 }
 
-std::string survival(const Health& health) {
+std::string survival(const HealthReport& health) {
   if (count(health, "ranges", "fewest_copies") == 0) return "some ranges have no copy that is up";
   const uint64_t nodes = count(health, "survives", "nodes");
   const bool on_one_host = health["job"]["on_one_host"];
@@ -67,7 +67,7 @@ std::string survival(const Health& health) {
                     : fmt::format("any {} more of its {}s{}", nodes, unit, beyond);
 }
 
-std::string odds(const Health& health) {
+std::string odds(const HealthReport& health) {
   const double chance = health["survives"]["five_percent_loss_chance"];
   return fmt::format("if a random 5% of nodes ({}) die at once, {}",
                      count(health, "survives", "five_percent_nodes"),
@@ -76,10 +76,10 @@ std::string odds(const Health& health) {
                          : "the chance of a loss is at most " + core::describe_chance(chance));
 }
 
-std::string down_list(const Health& domains) {
+std::string down_list(const HealthReport& domains) {
   std::string text;
   for (size_t i = 0; i < std::min(domains.size(), kDomainsListed); ++i) {
-    const Health& nodes = domains[i]["nodes"];
+    const HealthReport& nodes = domains[i]["nodes"];
     std::vector<std::string> names;
     for (size_t n = 0; n < std::min(nodes.size(), kNodesListed); ++n) {
       names.push_back(shown(nodes[n].get<std::string>()));
@@ -98,7 +98,7 @@ std::string down_list(const Health& domains) {
   return text;
 }
 
-std::string repair(const Health& health) {
+std::string repair(const HealthReport& health) {
   const uint64_t missing = count(health, "ranges", "missing_copies");
   const uint64_t under_way = count(health, "repair", "copies_under_way");
   if (missing == 0 && under_way == 0) return "nothing to do";
@@ -109,7 +109,7 @@ std::string repair(const Health& health) {
 
 }  // namespace
 
-std::string health_text(const Health& health) {
+std::string health_text(const HealthReport& health) {
   const auto of = [&](const char* section, const char* name) {
     return count(health, section, name);
   };
@@ -146,7 +146,7 @@ std::string health_text(const Health& health) {
   return text;
 }
 
-std::string health_metrics(const Health& health) {
+std::string health_metrics(const HealthReport& health) {
   std::string text = "# TYPE holdfast_verdict gauge\n";
   for (const char* verdict : {"safe", "degraded", "unavailable", "lost"}) {
     text += fmt::format("holdfast_verdict{{verdict=\"{}\"}} {:d}\n", verdict,
@@ -160,7 +160,7 @@ std::string health_metrics(const Health& health) {
     }
   }
   text += "# TYPE holdfast_domain_ranks_down gauge\n";
-  for (const Health& domain : health["ranks"]["down_by_domain"]) {
+  for (const HealthReport& domain : health["ranks"]["down_by_domain"]) {
     const std::string label = absl::StrReplaceAll(shown(domain["domain"].get<std::string>()),
                                                   {{"\\", "\\\\"}, {"\"", "\\\""}});
     text += fmt::format("holdfast_domain_ranks_down{{domain=\"{}\"}} {}\n", label,

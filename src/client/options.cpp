@@ -6,6 +6,7 @@
 #include "client/memory.h"
 #include "client/setting.h"
 #include "client/topology.h"
+#include "client/topology_text.h"
 #include "net/address.h"
 
 namespace holdfast::core {
@@ -13,8 +14,6 @@ namespace {
 
 constexpr uint64_t kLeastMemory = 1 << 20;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
-
-std::string short_name(const std::string& host) { return host.substr(0, host.find('.')); }
 
 // Each setting comes from its option if that is given, else from its variable.
 class Sources {
@@ -80,7 +79,7 @@ std::string slurm_domain(const Sources& sources, const Launcher* launcher,
                          const std::string& node) {
   const std::string address = sources.variable("SLURM_TOPOLOGY_ADDR").text;
   const bool may_be_copied = launcher != nullptr && !started_by_srun(sources, *launcher);
-  if (may_be_copied && !address.ends_with('.' + short_name(node))) return "";
+  if (may_be_copied && !address.ends_with(fmt::format(".{}", short_name(node)))) return "";
   return domain_from_slurm(address, sources.variable("SLURM_TOPOLOGY_ADDR_PATTERN").text);
 }
 
@@ -100,7 +99,7 @@ Site read_site(const holdfast_options& options, const Sources& sources, const La
 
 void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
   if (const Setting copies = sources.number("copies", options.copies); copies.given()) {
-    config.copies = copies.as_number(3, kMaxCopies);
+    config.copies = copies.as_number(kMinCopies, kMaxCopies);
   }
   if (const Setting links = sources.number("links", options.links); links.given()) {
     config.settings.link_budget = links.as_number(1, kMaxRanks);

@@ -23,7 +23,7 @@ std::optional<uint32_t> number_in(const std::string& text, uint32_t least, uint3
 // 0 if it is no unit.
 double bytes_in_unit(const std::string& unit) {
   if (unit.empty() || unit == "b") return 1;
-  const size_t power = std::string_view("kmgt").find(unit[0]);
+  const size_t power = std::string_view("kmgtp").find(unit[0]);
   if (power == std::string_view::npos) return 0;
   const std::string rest = unit.substr(1);
   if (rest == "b") return std::pow(1000, power + 1);
@@ -32,17 +32,25 @@ double bytes_in_unit(const std::string& unit) {
 
 }  // namespace
 
+std::optional<double> bytes_in(std::string text) {
+  absl::StripAsciiWhitespace(&text);
+  absl::AsciiStrToLower(&text);
+  const size_t digits = text.find_last_of("0123456789. ") + 1;
+  const double unit = bytes_in_unit(text.substr(digits));
+  double number = 0;
+  if (unit == 0 || !absl::SimpleAtod(text.substr(0, digits), &number) || !(number >= 0))
+    return std::nullopt;
+  return number * unit;
+}
+
 uint32_t Setting::as_number(uint32_t least, uint32_t most) const {
   if (const auto number = number_in(text, least, most)) return *number;
   refuse(fmt::format("give a whole number from {} to {}", least, most));
 }
 
 uint64_t Setting::as_bytes(uint64_t least) const {
-  const size_t digits = std::min(text.find_first_not_of("0123456789. "), text.size());
-  double number = 0;
-  const bool is_number = absl::SimpleAtod(text.substr(0, digits), &number);
-  const double bytes = number * bytes_in_unit(absl::AsciiStrToLower(text.substr(digits)));
-  if (!is_number || bytes < static_cast<double>(least) || bytes > std::pow(1024, 5)) {
+  const double bytes = bytes_in(text).value_or(0);
+  if (bytes < static_cast<double>(least) || bytes > std::pow(1024, 5)) {
     refuse(fmt::format("give a size from {}MiB to 1024TiB, such as 512MiB or 4GiB", least >> 20));
   }
   return static_cast<uint64_t>(bytes);

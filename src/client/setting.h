@@ -2,12 +2,16 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "net/rank.h"
 
 namespace holdfast::core {
+
+// "4GiB", "1.5G", "500MB" or "1048576". A unit without B, or with iB, is a power of 1,024.
+std::optional<double> bytes_in(std::string text);
 
 // A setting's text and where it came from, so that an error can name both. The methods throw
 // std::invalid_argument.
@@ -17,7 +21,6 @@ struct Setting {
 
   [[nodiscard]] bool given() const { return !text.empty(); }
   [[nodiscard]] uint32_t as_number(uint32_t least, uint32_t most) const;
-  // "4GiB", "1.5G", "500MB" or "1048576". A unit without B, or with iB, is a power of 1,024.
   [[nodiscard]] uint64_t as_bytes(uint64_t least) const;
   [[nodiscard]] PortRange as_ports() const;
   [[nodiscard]] Duration as_seconds() const;

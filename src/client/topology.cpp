@@ -10,6 +10,7 @@
 
 #include "client/topology_hosts.h"
 #include "client/topology_rows.h"
+#include "client/topology_text.h"
 
 namespace holdfast::core {
 namespace {
@@ -40,11 +41,6 @@ std::string read_text(const std::filesystem::path& path) {
 std::string canonical(std::string_view host) {
   if (host.ends_with('.')) host.remove_suffix(1);
   return lower_case(host);
-}
-
-// An IPv4 address has dots but no short form.
-std::string_view short_name(std::string_view host) {
-  return host.find_first_not_of("0123456789.") == host.npos ? host : host.substr(0, host.find('.'));
 }
 
 // With each run of blanks as one space.

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <stdexcept>
 
+#include "client/topology_text.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -101,34 +103,6 @@ void expand(const std::vector<Part>& parts, size_t index, const std::string& sta
 }
 
 }  // namespace
-
-std::string_view trim_blanks(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
-  return text.substr(0, text.find_last_not_of(" \t") + 1);
-}
-
-std::vector<std::string_view> split_outside_brackets(std::string_view text,
-                                                     std::string_view separators) {
-  std::vector<std::string_view> parts;
-  size_t start = 0;
-  char closer = 0;
-  for (size_t i = 0; i < text.size(); ++i) {
-    const char c = text[i];
-    // An apostrophe inside a word is not a quote.
-    const bool quote =
-        c == '"' || (c == '\'' && (i == 0 || std::isalnum(static_cast<uint8_t>(text[i - 1])) == 0));
-    if (closer != 0) {
-      if (c == closer) closer = 0;
-    } else if (c == '[' || quote) {
-      closer = quote ? c : ']';
-    } else if (separators.find(c) != separators.npos) {
-      parts.push_back(text.substr(start, i - start));
-      start = i + 1;
-    }
-  }
-  parts.push_back(text.substr(start));
-  return parts;
-}
 
 std::vector<std::string> expand_hosts(std::string_view list, size_t limit) {
   std::vector<std::string> names;

@@ -12,10 +12,4 @@ inline constexpr size_t kMaxHosts = 1'000'000;
 // std::invalid_argument if it is malformed or has more than `limit` names.
 std::vector<std::string> expand_hosts(std::string_view list, size_t limit = kMaxHosts);
 
-// Splits at any of `separators` outside brackets and quotes. Keeps empty parts.
-std::vector<std::string_view> split_outside_brackets(std::string_view text,
-                                                     std::string_view separators);
-
-std::string_view trim_blanks(std::string_view text);
-
 }  // namespace holdfast::core

@@ -9,12 +9,13 @@
 #include <span>
 #include <stdexcept>
 
-#include "client/topology_hosts.h"
+#include "client/topology_text.h"
 
 namespace holdfast::core {
 namespace {
 
 using Fields = std::vector<std::string_view>;
+using Line = TopologyLine;
 
 // Column names, the likeliest first.
 constexpr auto kHostNames = std::to_array<std::string_view>({"host", "node", "server", "name"});
@@ -24,11 +25,6 @@ constexpr auto kDomainNames =
 
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
     {"-", "?", "n/a", "nan", "inf", "infinity", "null", "none", "unknown", "tbd"});
-
-struct Line {
-  size_t number = 0;
-  std::string text;
-};
 
 struct Columns {
   std::string_view separators;
@@ -40,67 +36,6 @@ struct Columns {
 [[noreturn]] void refuse(const Line& line, std::string_view why) {
   throw std::invalid_argument(
       fmt::format("line {}: {:?} {}", line.number, line.text.substr(0, 80), why));
-}
-
-// Makes plain what editors add unseen: marks of no width, odd spaces, line endings, and the
-// full-width forms of ASCII that East Asian keyboards type.
-std::string plain(std::string_view text) {
-  constexpr auto kChanges =
-      std::to_array<std::pair<std::string_view, std::string_view>>({{"\uFEFF", ""},
-                                                                    {"\u200B", ""},
-                                                                    {"\u00A0", " "},
-                                                                    {"\u202F", " "},
-                                                                    {"\u3000", " "},
-                                                                    {"\u2013", "-"},
-                                                                    {"\u2212", "-"},
-                                                                    {"\u201C", "\""},
-                                                                    {"\u201D", "\""},
-                                                                    {"\r\n", "\n"},
-                                                                    {"\r", "\n"}});
-  std::string result;
-  while (!text.empty()) {
-    if (const std::string_view wide = text.substr(0, 3);
-        wide.size() == 3 && wide >= "\uFF01" && wide <= "\uFF5E") {
-      result += static_cast<char>(' ' + ((wide[1] & 1) << 6 | (wide[2] & 0x3F)));
-      text.remove_prefix(3);
-      continue;
-    }
-    const auto* change =
-        std::ranges::find_if(kChanges, [&](const auto& c) { return text.starts_with(c.first); });
-    result += change == kChanges.end() ? text.substr(0, 1) : change->second;
-    text.remove_prefix(change == kChanges.end() ? 1 : change->first.size());
-  }
-  return result;
-}
-
-// "#" inside a word, as in "rack#1", starts no comment: cutting there would merge the racks.
-std::string_view without_comment(std::string_view line) {
-  const Fields parts = split_outside_brackets(line, "#");
-  for (size_t i = 0; i + 1 < parts.size(); ++i) {
-    const std::string_view before(line.begin(), parts[i].end());
-    const bool numbers_a_name = parts[i + 1].find_first_of("0123456789") == 0;
-    if (trim_blanks(before).empty() || !numbers_a_name) return before;
-  }
-  return line;
-}
-
-std::vector<Line> lines_of(std::string_view text) {
-  std::vector<Line> lines;
-  bool continued = false;
-  for (size_t number = 1; !text.empty(); ++number) {
-    const size_t end = std::min(text.find('\n'), text.size());
-    std::string_view line = without_comment(text.substr(0, end));
-    text.remove_prefix(std::min(end + 1, text.size()));
-    const bool continues = trim_blanks(line).ends_with('\\');
-    if (continues) line = line.substr(0, line.rfind('\\'));
-    if (continued) {
-      lines.back().text += lines.back().text.ends_with(',') ? trim_blanks(line) : line;
-    } else if (line.find_first_not_of(" \t,;|\"-") != line.npos || continues) {
-      lines.push_back({number, std::string(line)});
-    }
-    continued = continues;
-  }
-  return lines;
 }
 
 std::string_view unquoted(std::string_view field) {
@@ -281,14 +216,8 @@ void refuse_if_title(const TopologyRow& suspect, std::span<const TopologyRow> ot
 
 }  // namespace
 
-std::string lower_case(std::string_view text) {
-  std::string result(text);
-  for (char& c : result) c = c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
-  return result;
-}
-
 std::vector<TopologyRow> topology_rows(std::string_view text) {
-  const std::vector<Line> lines = lines_of(plain(text));
+  const std::vector<Line> lines = topology_lines(text);
   // What stands above the first header is a title.
   constexpr ptrdiff_t kMaxTitleLines = 10;
   const auto titles_end = lines.begin() + std::min(std::ssize(lines), kMaxTitleLines);

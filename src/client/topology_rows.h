@@ -17,6 +17,4 @@ struct TopologyRow {
 // std::invalid_argument, with a message that starts "line N: ".
 std::vector<TopologyRow> topology_rows(std::string_view text);
 
-std::string lower_case(std::string_view text);
-
 }  // namespace holdfast::core

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "kademlia/odds.h"
 #include "kademlia/placement.h"
 #include "membership/restoring.h"
 #include "membership/seating.h"
@@ -146,7 +147,7 @@ Floor View::span_of(std::span<const Member> members) const {
 }
 
 Floor full_floor(const Layout& layout) {
-  return {std::min(3U, layout.node_count()), std::min(2U, layout.domain_count())};
+  return {std::min(kHoldersToServe, layout.node_count()), std::min(2U, layout.domain_count())};
 }
 
 }  // namespace holdfast::core

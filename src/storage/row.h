@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "wire/block_pool.h"
 #include "wire/types.h"
 #include "wire/value.h"
 
@@ -27,7 +28,7 @@ class Row {
   // sequence; the key; and the value if it is packed. The word is a packed value's checksum, or
   // else the value's number among the leaf's shared values.
   using Record = absl::InlinedVector<char, 512>;
-  static constexpr size_t kMaxPackedBytes = 2048;
+  static constexpr size_t kMaxPackedBytes = BlockPool::kLeastBlockBytes - 1;
 
   static Record record_of(std::string_view key, Version version, const Value& value);
   Row(const char* record, const Value* shared_values);

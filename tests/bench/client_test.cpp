@@ -3,7 +3,7 @@
 #include <map>
 #include <thread>
 
-#include "harness/bench_client.h"
+#include "harness/bench/client.h"
 
 namespace holdfast::bench {
 namespace {

@@ -47,7 +47,7 @@ class FakeJob : public core::Endpoint {
   uint64_t reads_;
 };
 
-Health health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
+HealthReport health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
   FakeJob before(first_answering, 100);
   FakeJob after(first_answering, 120);
   const Reading earlier = read_job(before, view);
@@ -58,7 +58,7 @@ Health health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
 
 TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
   const core::ViewPtr whole = launch(Shape{2000, 8, 64}.sites());
-  const Health calm = health_of(whole);
+  const HealthReport calm = health_of(whole);
   EXPECT_EQ(calm["verdict"], "safe");
   EXPECT_EQ(calm["survives"]["nodes"], 4);
   EXPECT_NEAR(calm["survives"]["five_percent_loss_chance"], 0.00011, 0.00001);
@@ -66,7 +66,7 @@ TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
   EXPECT_EQ(calm["calls"]["reads_per_second"], 160'000);
   EXPECT_EQ(calm["calls"]["p99_microseconds"], 128);
 
-  const Health health = health_of(View::advance(whole, {.silent = first_ranks(512)}));
+  const HealthReport health = health_of(View::advance(whole, {.silent = first_ranks(512)}));
   EXPECT_EQ(health["verdict"], "degraded");
   EXPECT_EQ(health["ranges"]["short_of_copies"], 512 * 5);
   EXPECT_EQ(health["survives"]["nodes"], 3);
@@ -76,7 +76,7 @@ TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
 }
 
 TEST(Health, DoesNotTrustAViewThatCannotChange) {
-  const Health health = health_of(launch(Shape{4, 1, 1}.sites()), 2);
+  const HealthReport health = health_of(launch(Shape{4, 1, 1}.sites()), 2);
   EXPECT_EQ(health["verdict"], "unavailable");
   EXPECT_EQ(health["ranks"]["not_answering"], 2);
   EXPECT_THAT(health_text(health), HasSubstr("holdfast recover"));
@@ -92,10 +92,10 @@ TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
 
 TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {
   EXPECT_EQ(health_of(launch(core::uniform_sites(8, 1, 2)))["survives"]["any_domain"], true);
-  const Health unknown = health_of(launch(core::uniform_sites(8, 1, 0)));
+  const HealthReport unknown = health_of(launch(core::uniform_sites(8, 1, 0)));
   EXPECT_EQ(unknown["survives"]["any_domain"], false);
   EXPECT_THAT(health_text(unknown), HasSubstr("failure domains are not known"));
-  const Health one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
+  const HealthReport one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
   EXPECT_EQ(one_host["survives"]["any_domain"], false);
   EXPECT_THAT(health_text(one_host), HasSubstr("ranks, but not the one host"));
 }
@@ -103,7 +103,7 @@ TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {
 TEST(Health, NamesStayText) {
   std::vector<core::Site> sites = Shape{8, 1, 1}.sites();
   sites[0] = {"no\x1b[2Jde", "a\"} 1\nforged 2"};
-  const Health health = health_of(View::advance(launch(sites), {.dead = first_ranks(1)}));
+  const HealthReport health = health_of(View::advance(launch(sites), {.dead = first_ranks(1)}));
   EXPECT_THAT(health_text(health), HasSubstr(R"(no\x1b[2Jde)"));
   EXPECT_THAT(health_metrics(health), Not(HasSubstr("\nforged")));
   EXPECT_THAT(health_metrics(health), HasSubstr(R"({domain="\"a\\\"} 1\\nforged 2\""} 1)"));

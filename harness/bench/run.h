@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "harness/bench_plan.h"
-#include "harness/bench_team.h"
+#include "harness/bench/plan.h"
+#include "harness/bench/team.h"
 
 namespace holdfast::bench {
 

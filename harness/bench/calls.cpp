@@ -1,4 +1,4 @@
-#include "harness/bench_calls.h"
+#include "harness/bench/calls.h"
 
 #include <fmt/core.h>
 

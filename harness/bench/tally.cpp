@@ -1,4 +1,4 @@
-#include "harness/bench_tally.h"
+#include "harness/bench/tally.h"
 
 #include <algorithm>
 #include <bit>

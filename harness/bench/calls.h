@@ -1,6 +1,6 @@
 #pragma once
 
-#include "harness/bench_run.h"
+#include "harness/bench/run.h"
 #include "holdfast/store.h"
 
 namespace holdfast::bench {

@@ -1,4 +1,4 @@
-#include "harness/bench_team.h"
+#include "harness/bench/team.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "harness/bench_client.h"
+#include "harness/bench/client.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "harness/bench_data.h"
+#include "harness/bench/data.h"
 
 #include <algorithm>
 #include <cstring>

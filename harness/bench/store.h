@@ -1,6 +1,6 @@
 #pragma once
 
-#include "harness/bench_plan.h"
+#include "harness/bench/plan.h"
 
 namespace holdfast::bench {
 

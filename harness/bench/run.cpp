@@ -1,4 +1,4 @@
-#include "harness/bench_run.h"
+#include "harness/bench/run.h"
 
 #include <fmt/core.h>
 #include <sys/prctl.h>

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench_data.h"
-#include "harness/bench_tally.h"
-#include "harness/bench_target.h"
+#include "harness/bench/data.h"
+#include "harness/bench/tally.h"
+#include "harness/bench/target.h"
 #include "harness/workload.h"
 
 namespace holdfast::bench {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "harness/bench_client.h"
+#include "harness/bench/client.h"
 #include "harness/job.h"
 
 namespace CLI {

@@ -1,4 +1,4 @@
-#include "harness/bench_plan.h"
+#include "harness/bench/plan.h"
 
 #include <fmt/core.h>
 #include <sched.h>

@@ -1,10 +1,10 @@
-#include "harness/bench_store.h"
+#include "harness/bench/store.h"
 
 #include <cstdlib>
 #include <vector>
 
-#include "harness/bench_calls.h"
-#include "harness/bench_run.h"
+#include "harness/bench/calls.h"
+#include "harness/bench/run.h"
 #include "holdfast/store.h"
 
 namespace holdfast::bench {
