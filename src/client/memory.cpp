@@ -16,17 +16,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-using Words = std::vector<std::string>;
+using Strings = std::vector<std::string>;
 
 // A version of cgroups. The second has one hierarchy, whose list of controllers is empty.
 struct CgroupVersion {
   std::string file_system;
   std::string controller;
-  Words limit_files;
+  Strings limit_files;
 };
 
-std::vector<Words> split_lines(const fs::path& path, const auto& separator) {
-  std::vector<Words> lines;
+std::vector<Strings> split_lines(const fs::path& path, const auto& separator) {
+  std::vector<Strings> lines;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);)
     lines.push_back(absl::StrSplit(line, separator));
@@ -34,7 +34,7 @@ std::vector<Words> split_lines(const fs::path& path, const auto& separator) {
 }
 
 bool lists(const std::string& commas, const std::string& word) {
-  return std::ranges::count(Words(absl::StrSplit(commas, ',')), word) > 0;
+  return std::ranges::count(Strings(absl::StrSplit(commas, ',')), word) > 0;
 }
 
 // The kernel writes blanks and backslashes in octal.
@@ -45,7 +45,7 @@ fs::path unescaped(std::string path) {
 
 // Empty if the system has no such hierarchy.
 fs::path own_group(const fs::path& root, const CgroupVersion& version) {
-  for (const Words& line : split_lines(root / "proc/self/cgroup", absl::MaxSplits(':', 2))) {
+  for (const Strings& line : split_lines(root / "proc/self/cgroup", absl::MaxSplits(':', 2))) {
     if (line.size() == 3 && lists(line[1], version.controller)) return line[2];
   }
   return {};
@@ -57,7 +57,7 @@ std::vector<fs::path> group_directories(const fs::path& root, const CgroupVersio
   const fs::path group = own_group(root, version);
   std::vector<fs::path> directories;
   // Each line is "ID PARENT DEVICE TOP PLACE ... - TYPE SOURCE OPTIONS".
-  for (const Words& mount : split_lines(root / "proc/self/mountinfo", ' ')) {
+  for (const Strings& mount : split_lines(root / "proc/self/mountinfo", ' ')) {
     if (mount.size() < 10 || mount.end()[-3] != version.file_system) continue;
     if (!version.controller.empty() && !lists(mount.back(), version.controller)) continue;
     const fs::path below = group.lexically_relative(unescaped(mount[3]));
