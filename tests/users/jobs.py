@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -53,6 +54,11 @@ def shell(*command, code=0, timeout=120, env=None, **options):
 
 def run_job(*command, nodes=6, launcher=HOLDFAST, **options):
     return shell(launcher, "run", "--nodes", nodes, "--", *command, **options)
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
 
 
 def eventually(truth, seconds=60):

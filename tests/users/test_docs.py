@@ -3,7 +3,7 @@
 import re
 import sys
 
-from jobs import SOURCE, PageTest, blocks, run_job
+from jobs import BUILD, SOURCE, PageTest, blocks, run_job, shell
 
 SUM = "has every block: sum 15"
 # Rank 1 dies holding a claim. Rank 2 is paused with one until it has been taken over.
@@ -37,6 +37,24 @@ class Pages(PageTest):
     def test_api(self):
         (program,) = blocks("api.md", "python")
         run_job(sys.executable, "-c", program)
+
+    def test_the_example_in_the_cpp_header(self):
+        header = (SOURCE / "include/holdfast/store.h").read_text()
+        lines = "".join(re.findall(r"^//   (.*\n)", header, re.M))
+        (self.scratch / "main.cpp").write_text(
+            '#include <iostream>\n#include "holdfast/store.h"\n'
+            "void use(std::string_view value, uint64_t) { std::cout << value; }\n"
+            f'int main() {{ std::string block = "a block";\n{lines}}}\n'
+        )
+        library = f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"
+        shell("c++", "-std=c++20", f"-I{SOURCE}/include", "main.cpp", *library, cwd=self.scratch)
+        self.assertEqual(run_job(self.scratch / "a.out").count("a block"), 6)
+
+    def test_every_page_with_an_example_has_a_test(self):
+        tests = "".join(path.read_text() for path in SOURCE.glob("tests/users/test_*.py"))
+        for page in SOURCE.glob("docs/*.md"):
+            if blocks(page.name, "(?:sh|python|console|json)"):
+                self.assertIn(f'"{page.name}"', tests)
 
     def test_launchers(self):
         output = self.follow("launchers.md")

@@ -3,12 +3,11 @@
 import os
 import re
 import signal
-import socket
 import sys
 import time
 
 import holdfast
-from jobs import HOLDFAST, SERVE, JobTest, eventually, run_job, shell
+from jobs import HOLDFAST, SERVE, JobTest, eventually, free_port, run_job, shell
 
 KEYS = [f"key/{i}" for i in range(200)]
 
@@ -84,8 +83,7 @@ class Rendezvous(JobTest):
         return self.start_rank(rank, program, DIR=self.scratch / host, TIMEOUT=60, **place)
 
     def test_every_rank_can_be_restarted_in_turn(self):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.port = free_port()
         ranks = [self.start(rank, f"host{rank}") for rank in range(self.size)]
         starts = max(int(process.stdout.readline()) for process in ranks)
         # Rank 0 while its host's record is old, and then another on a host that is new to the job.
