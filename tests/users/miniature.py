@@ -21,8 +21,8 @@ def shrink(command, words):
     sizes |= ALWAYS[command]
     faults = [index + 1 for index, word in enumerate(words) if word.endswith("-fault")]
     for turn, index in enumerate(faults, 1):
-        what, when = words[index].split("@")
-        words[index] = f"{what}@{turn * FAULT_GAP}{'+0.5' if '+' in when else ''}"
+        # Each is undone, as a job waits 30 s for a silent rank before it closes.
+        words[index] = f"{words[index].split('@')[0]}@{turn * FAULT_GAP}+0.5"
     if command == "chaos":
         sizes["--seconds"] = str((len(faults) + 1) * FAULT_GAP)
     for option, size in sizes.items():

@@ -51,7 +51,8 @@ class Miniatures(Test):
         shutil.which("valkey-server") or shutil.which("redis-server"), "it needs Valkey or Redis"
     )
     def test_comparison(self):
-        self.assertIn("| small-1 | Holdfast", self.follow_page("performance.md"))
+        script = "".join(block for block in blocks("performance.md", "sh") if "compare.py" in block)
+        self.assertIn("| small-1 | Holdfast", self.follow(script))
 
     def test_bench(self):
         page = (SOURCE / "docs/performance.md").read_text()

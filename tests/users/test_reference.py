@@ -65,7 +65,7 @@ class Examples(JobTest):
         self.assertTrue((self.scratch / "step-1200/manifest").exists())
 
     def test_snapshot_speed(self):
-        (script,) = blocks("snapshots.md", "sh")
+        (script,) = (block for block in blocks("performance.md", "sh") if "snapshot_bench" in block)
         self.type(script, {"4000000": "4000", "/tmp/": "", "build/bin/": ""})
         self.assertTrue((self.scratch / "saved/manifest").exists())
 
