@@ -36,6 +36,15 @@ bool holds_objects(const char* format) {
   return false;
 }
 
+// NumPy's masked array is a class written in Python, so other buffers are spared the look-up.
+bool hides_elements(py::handle data) {
+  if (PyType_HasFeature(Py_TYPE(data.ptr()), Py_TPFLAGS_HEAPTYPE) == 0) return false;
+  const py::object masked = py::module_::import("sys").attr("modules").attr("get")("numpy.ma");
+  if (masked.is_none() || !py::isinstance(data, masked.attr("MaskedArray"))) return false;
+  const py::object mask = masked.attr("getmask")(data);
+  return py::module_::import("numpy").attr("count_nonzero")(mask).cast<size_t>() > 0;
+}
+
 py::bytes packed(Py_buffer& view) {
   py::bytes bytes(nullptr, view.len);
   if (PyBuffer_ToContiguous(PyBytes_AS_STRING(bytes.ptr()), &view, view.len, 'C') != 0) {
@@ -105,6 +114,9 @@ void Argument::view(py::handle data, const char* what) {
   }
   if (holds_objects(view_.format)) {
     refuse("an array of Python objects holds only pointers; use an array of numbers, or pickle it");
+  }
+  if (hides_elements(data)) {
+    refuse("a value has no mask, so masked elements would pass for data; use .filled() or .data");
   }
 }
 

@@ -37,6 +37,13 @@ for read in (
     for layout in (numpy.zeros((3, 4), order="F"), wide[::-1, ::2]):
         read(holdfast.Call.get_into("grid", layout))
         assert (layout == grid).all() and not wide[:, 1::2].any()
+store.put("dry", numpy.ma.masked_less(grid, 0))
+for masked in (numpy.ma.masked_less(grid, 1), numpy.ma.masked_all(6, "f8,f8")):
+    for call in (store.put, store.get_into):
+        try:
+            raise AssertionError(call("dry", masked))
+        except holdfast.InvalidArgument as error:
+            assert "masked" in str(error)
 store.put("short", b"abc")
 pairs = numpy.full((2, 2), b"..", order="F")
 assert store.get_into("short", pairs).size == 3 and store.get_into("none", pairs) is None
