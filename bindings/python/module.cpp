@@ -49,8 +49,11 @@ Handle<Raw> create(void (*free)(Raw*), const Create& create) {
 
 struct Batch {
   Batch() = default;
-  explicit Batch(const py::iterable& each) {
-    const bool lazy = !PyList_Check(each.ptr()) && !PyTuple_Check(each.ptr());
+  // `source` is what the user gave, and `each` its calls. Only a plain container is sure not to
+  // change a value as it makes the next.
+  Batch(const py::iterable& each, py::handle source) {
+    const bool lazy =
+        !PyList_Check(source.ptr()) && !PyTuple_Check(source.ptr()) && !PyDict_Check(source.ptr());
     for (const py::handle call : each) {
       const Argument* before = arguments.empty() ? nullptr : &arguments.back();
       Argument& argument = arguments.emplace_back(call.cast<py::tuple>());
@@ -100,7 +103,7 @@ struct Task {
 struct Queue {
   // Returns the first call's tag, and the one after the last's.
   std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
-    const auto batch = std::make_shared<Batch>(each);
+    const auto batch = std::make_shared<Batch>(each, each);
     const uint64_t first = next_tag;
     for (holdfast_call& call : batch->calls) {
       call.tag = next_tag++;
@@ -190,8 +193,8 @@ struct Store {
     return returned(argument.answers, argument.delivered(result));
   }
 
-  [[nodiscard]] py::list batch(const py::iterable& each) const {
-    const Batch batch(each);
+  [[nodiscard]] py::list batch(const py::iterable& each, py::handle source) const {
+    const Batch batch(each, source);
     std::vector<holdfast_result> raw(batch.calls.size());
     without_gil(
         [&] { return holdfast_batch(store.get(), batch.calls.data(), raw.size(), raw.data()); });
@@ -202,8 +205,8 @@ struct Store {
     return batch.outcomes(raw);
   }
 
-  [[nodiscard]] Task start(const py::iterable& each) const {
-    auto batch = std::make_unique<Batch>(each);
+  [[nodiscard]] Task start(const py::iterable& each, py::handle source) const {
+    auto batch = std::make_unique<Batch>(each, source);
     auto task = create(holdfast_task_free, [&](holdfast_task** out) {
       return holdfast_start(store.get(), batch->calls.data(), batch->calls.size(), out);
     });

@@ -92,7 +92,7 @@ class Store:
 
     def batch(self, calls: Iterable[Call]) -> list[Any]:
         """Makes the calls together, in no set order. Each gives its result, or an Error object."""
-        return self._store.batch(calls)
+        return self._store.batch(calls, calls)
 
     def get_many(self, keys: Iterable[Key]) -> list[Item | None | Error]:
         """For each key, in order: its item, None, or the Error that `get` would have raised."""
@@ -100,11 +100,12 @@ class Store:
 
     def put_many(self, pairs: Pairs) -> list[int | Error]:
         """For each pair, in order: its version, or the Error that `put` would have raised."""
-        return self.batch(_puts(pairs))
+        return self._store.batch(_puts(pairs), pairs)
 
     def start(self, call: Call) -> Task[Any]:
         """Starts one call without blocking."""
-        return Task(self._store.start([call]), only_result)
+        calls = [call]
+        return Task(self._store.start(calls, calls), only_result)
 
     def get_async(self, key: Key) -> Task[Item | None]:
         return self.start(Call.get(key))
@@ -114,13 +115,13 @@ class Store:
         return self.start(Call.put(key, value))
 
     def batch_async(self, calls: Iterable[Call]) -> Task[list[Any]]:
-        return Task(self._store.start(calls), all_results)
+        return Task(self._store.start(calls, calls), all_results)
 
     def get_many_async(self, keys: Iterable[Key]) -> Task[list[Item | None | Error]]:
         return self.batch_async(_gets(keys))
 
     def put_many_async(self, pairs: Pairs) -> Task[list[int | Error]]:
-        return self.batch_async(_puts(pairs))
+        return Task(self._store.start(_puts(pairs), pairs), all_results)
 
     def queue(self) -> Queue:
         return Queue(self._store.queue())
@@ -194,6 +195,4 @@ def _gets(keys: Iterable[Key]) -> Iterable[Call]:
 
 def _puts(pairs: Pairs) -> Iterable[Call]:
     each = pairs.items() if isinstance(pairs, Mapping) else pairs
-    calls = (Call.put(key, value) for key, value in each)
-    # Values that are all there already need no copy against a generator that reuses its buffer.
-    return list(calls) if isinstance(pairs, (list, tuple, dict)) else calls
+    return (Call.put(key, value) for key, value in each)
