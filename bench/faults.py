@@ -41,6 +41,7 @@ FIGURES: dict[str, Callable[[Report], float]] = {
     "Repair x": lambda r: ratio(r["repair_bytes"], r["lost_bytes"] + r["missed_bytes"]),
     "Requests x": lambda r: ratio(r["peak_requests_per_second"], r["calm_requests_per_second"]),
     "p99 x": lambda r: ratio(r["repair_p99_ms"], r["calm_p99_ms"]),
+    "Settled p99 x": lambda r: ratio(r["settled_repair_p99_ms"], r["calm_p99_ms"]),
     "Suspended": lambda r: r["healthy_suspensions"],
     "Full s": lambda r: math.inf if r["full_copies_ms"] is None else r["full_copies_ms"] / 1e3,
 }
@@ -69,7 +70,7 @@ SCENARIOS = {
     "group": Scenario(RANKS_512, 53, ["power:group=2@5"], SEVERAL),
     "chassis-node": Scenario(RANKS_512, 53, ["power:domain=1@5", "power:random=1@5"], SEVERAL),
     "five-percent": Scenario(NODES_128, 53, ["power:percent=5@5"], SEVERAL),
-    "pause": Scenario(RANKS_512, 32, ["pause:random=1@5+20"], {"Repair x": 1.1, "Full s": 60}),
+    "pause": Scenario(RANKS_512, 40, ["pause:random=1@5+20"], {"Repair x": 1.1, "Full s": 60}),
     "saturate-brief": Scenario(RANKS_512, 65, ["saturate:all@5+59"], {"Errors": 0}),
     "saturate": Scenario(RANKS_512, 610, ["saturate:all@5+600"], {"Errors": 0}),
     "half": Scenario(RANKS_512, 153, [f"kill:random=1@{5 + 4 * n}" for n in range(32)]),

@@ -14,6 +14,15 @@ using namespace std::chrono_literals;
 
 namespace {
 
+bool fails_over(std::span<const ViewNote> views, Duration begin, Duration end) {
+  for (auto view = views.begin(); view != views.end() && view->at < end; ++view) {
+    const bool lasts = view + 1 == views.end() || view[1].at >= begin;
+    if (view->unavailable_ranges > 0 && lasts) return true;
+    if (!view->newly_suspended.empty() && view->at >= begin) return true;
+  }
+  return false;
+}
+
 // Each key's last write during the absence, once for each victim that held the key at launch.
 uint64_t count_missed(const History& history, const Incident& absence, const Plan& plan) {
   std::map<KeyIndex, const Record*> last_writes;
@@ -76,6 +85,9 @@ void Report::measure_load() {
     const Time begin(step * index);
     whole.merge(tick);
     if (tick.repair_bytes > 0) repair.merge(tick);
+    if (tick.repair_bytes > 0 && !fails_over(timeline.views, step * index, step * (index + 1))) {
+      settled_repair.merge(tick);
+    }
     recent_requests += tick.requests_sent;
     if (index >= window) recent_requests -= timeline.ticks[index - window].requests_sent;
     if (begin + step > Time(calm_end)) {

@@ -23,6 +23,8 @@ struct Report {
   Tick calm;
   Tick struck;  // From the first fault on.
   Tick repair;  // The ticks in which copies moved.
+  // The same, without ticks in which ranks were suspended or a range could not serve.
+  Tick settled_repair;
   double calm_requests_per_second = 0;
   double peak_requests_per_second = 0;  // In any one second from the first fault on.
   // What ranks that were away with their data lacked on their return. An estimate, if the history

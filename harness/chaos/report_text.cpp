@@ -125,6 +125,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["calm_p50_ms"] = milliseconds(report.calm.latencies.quantile(0.5));
   json["calm_p99_ms"] = milliseconds(p99(report.calm));
   json["repair_p99_ms"] = milliseconds(p99(report.repair));
+  json["settled_repair_p99_ms"] = milliseconds(p99(report.settled_repair));
   json["whole_p99_ms"] = milliseconds(p99(report.whole));
   json["calm_requests_per_second"] = report.calm_requests_per_second;
   json["peak_requests_per_second"] = report.peak_requests_per_second;

@@ -36,6 +36,16 @@ TEST(Report, ComparesTheStormWithTheCalm) {
   EXPECT_EQ(report.healthy_suspensions, 1);
 }
 
+TEST(Report, TellsRepairAfterTheFailoverFromRepairDuringIt) {
+  Timeline timeline = clean_run();
+  timeline.views[1].unavailable_ranges = 1;
+  timeline.views[2].at = 5300ms;
+  for (size_t index = 20; index < 30; ++index) timeline.ticks[index].repair_bytes = 1;
+  const Report report({}, timeline);
+  EXPECT_EQ(report.repair.repair_bytes, 10);
+  EXPECT_EQ(report.settled_repair.repair_bytes, 8);
+}
+
 TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
   const auto after = [](const std::function<void(Timeline&)>& spoil) {
     Timeline timeline = clean_run();
