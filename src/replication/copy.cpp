@@ -10,10 +10,9 @@ constexpr size_t kPageRows = 4096;
 constexpr size_t kPacedPageBytes = size_t{256} << 10;
 constexpr size_t kUrgentPageBytes = size_t{8} << 20;
 // A copy goes no faster than it must to take this long, since every byte competes with the job.
-constexpr uint64_t kSecondsAtFloor = 12;
-constexpr uint64_t kSecondsAboveFloor = 15;
-// All of a failure's copies begin with the same view. Their first pages must not go together.
-constexpr Duration kStagger = std::chrono::seconds(1);
+constexpr seconds kTimeAtFloor{12};
+constexpr seconds kTimeAboveFloor{15};
+constexpr Duration kLeastStagger = seconds(1);
 constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 
 }  // namespace
@@ -26,10 +25,6 @@ Copy::Copy(Services& services, const Replica& replica, Term term, Member learner
       number_(number),
       began_at_(make_version(term.generation, replica.committed())) {
   services_.context.count("copy_started");
-  Context& context = services_.context;
-  if (replica.table.data_bytes() > kPacedPageBytes) {
-    pacer_.hold_until(context.now + Duration(context.random() % kStagger.count()));
-  }
   start();
 }
 
@@ -41,8 +36,14 @@ void Copy::start() {
 }
 
 void Copy::on(CopyAsk&& ask) {
+  Context& context = services_.context;
   start_again_at_ = kNever;
-  services_.context.stats.repair_bytes_received += repair_bytes(ask);
+  context.stats.repair_bytes_received += repair_bytes(ask);
+  if (!std::exchange(asked_, true) && replica_.table.data_bytes() > kPacedPageBytes) {
+    // A learner that holds most of the range already is sent little.
+    const Duration window = ask.manifest.empty() ? stagger() : kLeastStagger;
+    pacer_.hold_until(context.now + Duration(context.random() % window.count()));
+  }
   if (ask.step == CopyStep::kDone) {
     done_ = true;
     ask_.reset();
@@ -52,11 +53,21 @@ void Copy::on(CopyAsk&& ask) {
   }
 }
 
-uint64_t Copy::rate() const {
+seconds Copy::time_allowed() const {
   const View& view = *services_.context.view;
-  const bool at_floor = view.range(term_.range).holders.size() <= view.floor().nodes;
-  const uint64_t seconds = at_floor ? kSecondsAtFloor : kSecondsAboveFloor;
-  return std::max(kLeastRate, replica_.table.data_bytes() / seconds);
+  return view.range(term_.range).holders.size() <= view.floor().nodes ? kTimeAtFloor
+                                                                      : kTimeAboveFloor;
+}
+
+uint64_t Copy::rate() const {
+  return std::max<uint64_t>(kLeastRate, replica_.table.data_bytes() / time_allowed().count());
+}
+
+// All of a failure's copies begin with the same view, and a page may be one block that is worth
+// seconds of the rate. So a copy that has time to spare starts later.
+Duration Copy::stagger() const {
+  const Duration length = milliseconds(replica_.table.data_bytes() * 1000 / rate());
+  return std::max(kLeastStagger, std::min(length / 2, time_allowed() + kLeastStagger - length));
 }
 
 Time Copy::tick(Pipeline& pipeline) {

@@ -23,7 +23,9 @@ class Copy {
  private:
   void start();
   [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit) const;
+  [[nodiscard]] seconds time_allowed() const;
   [[nodiscard]] uint64_t rate() const;
+  [[nodiscard]] Duration stagger() const;
 
   Services& services_;
   const Replica& replica_;
@@ -35,6 +37,7 @@ class Copy {
   std::optional<CopyAsk> ask_;
   uint64_t reached_ = 0;
   uint64_t last_round_ = 0;
+  bool asked_ = false;
   bool done_ = false;
   Pacer pacer_;
 };
