@@ -4,6 +4,7 @@
 #include <random>
 #include <string_view>
 
+#include "membership/congestion.h"
 #include "membership/view.h"
 #include "wire/deadlines.h"
 #include "wire/message.h"
@@ -52,8 +53,10 @@ struct Context {
   std::minstd_rand random;
   Stats stats;
   std::map<std::string_view, uint64_t> events;
+  Congestion congestion;
 
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
+  [[nodiscard]] Duration slack() const { return congestion.slack(now); }
 
   // Drops a message for a replaced incarnation, whose address is gone from the view.
   void send(Member to, Message&& message) {

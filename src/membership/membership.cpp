@@ -86,6 +86,7 @@ class Membership::Roles {
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
     const Time sent = time_of(answer.stamp);
+    context_.congestion.note(context_.now - sent, context_.now);
     inquiries_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
     vigils_.on_probe_answer(from, sent);

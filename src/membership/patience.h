@@ -7,8 +7,8 @@
 namespace holdfast::core {
 
 // Lengthens the detector's timeouts while silence is more likely to mean overload than failure:
-// when this rank's own timers have lately run late, very many nodes have just been suspended,
-// or suspensions around the job keep proving needless.
+// when this rank's own timers have lately run late, answers have been slow, very many nodes have
+// just been suspended, or suspensions around the job keep proving needless.
 class Patience {
  public:
   explicit Patience(const Context& context) : context_(context) {}
@@ -35,8 +35,8 @@ class Patience {
   [[nodiscard]] Duration stretch(Duration timeout) const {
     const Duration wariness = context_.now < wary_until_ ? 2 * timeout : Duration::zero();
     const auto repeats = static_cast<int64_t>(std::max<size_t>(false_alarms_.recent(), 1) - 1);
-    return timeout +
-           std::max({strain(), wariness, std::min(repeats * kPerFalseAlarm, kMostLearned)});
+    return timeout + std::max({strain(), context_.slack(), wariness,
+                               std::min(repeats * kPerFalseAlarm, kMostLearned)});
   }
 
  private:
@@ -48,9 +48,7 @@ class Patience {
   static constexpr Duration kWaryFor = seconds(5);
 
   [[nodiscard]] Duration strain() const {
-    if (strain_ == Duration::zero()) return strain_;
-    const int64_t halvings = (context_.now - strained_at_) / kStrainHalfLife;
-    return strain_ / (int64_t{1} << std::min<int64_t>(halvings, 32));
+    return halved(strain_, context_.now - strained_at_, kStrainHalfLife);
   }
 
   const Context& context_;

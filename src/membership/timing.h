@@ -31,4 +31,9 @@ constexpr Duration doubled(Duration first, uint32_t times, Duration limit) {
   return std::min(first * (int64_t{1} << std::min(times, 20U)), limit);
 }
 
+// `first`, halved for each `half_life` of its age.
+constexpr Duration halved(Duration first, Duration age, Duration half_life) {
+  return first / (int64_t{1} << std::clamp<int64_t>(age / half_life, 0, 32));
+}
+
 }  // namespace holdfast::core

@@ -11,7 +11,7 @@ constexpr size_t kMaxHops = 40;
 constexpr size_t kMaxGroups = size_t{1} << 16;
 constexpr size_t kMaxSharers = size_t{1} << 16;
 constexpr size_t kMaxEarly = 256;
-constexpr Duration kOverdue = milliseconds(300);
+constexpr Duration kUpstreamOverdue = milliseconds(300);
 constexpr Duration kSweepInterval = milliseconds(100);
 
 auto question(const Request& request) {
@@ -68,7 +68,8 @@ void Relay::send_next(Group& group) {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
   }
-  group.overdue_at = context_.now + kOverdue + (group.upstream.hold ? 2 * kWaitHold : Duration{});
+  group.overdue_at =
+      context_.now + kUpstreamOverdue + (group.upstream.hold ? 2 * kWaitHold : Duration{});
   sweep_at_ = std::min(sweep_at_, group.overdue_at);
   group.next_hop = send_on(group.upstream);
 }

@@ -92,6 +92,9 @@ void Pipeline::on(Member from, const Appended& appended) {
   Link* link = find(from);
   if (link == nullptr || link->copy != appended.copy) return;
   const auto before = std::pair(confirmed(), matched());
+  if (Context& context = services_.context; link->round < round_ && appended.round == round_) {
+    context.congestion.note(context.now - round_began_, context.now);
+  }
   link->round = std::max(link->round, appended.round);
   // A follower may have committed more than this primary knows to be, but never holds more.
   link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
@@ -158,7 +161,7 @@ Time Pipeline::flush() {
   }
   waiting_since_ = std::min(waiting_since_, now);
   if (now >= chase_at_) chase();
-  chase_at_ = std::min(chase_at_, now + kChaseInterval);
+  chase_at_ = std::min(chase_at_, now + kChaseInterval + services_.context.slack());
   return chase_at_;
 }
 
@@ -170,7 +173,7 @@ void Pipeline::chase() {
   chase_at_ = kNever;
   for (Link& link : links_) {
     if (!owes(link)) continue;
-    if (link.round < round_ && now - waiting_since_ >= kComplainAfter) {
+    if (link.round < round_ && now - waiting_since_ >= kComplainAfter + services_.context.slack()) {
       services_.membership.complain(link.member);
     }
     ship(link);
@@ -178,9 +181,10 @@ void Pipeline::chase() {
 }
 
 void Pipeline::begin_round() {
+  round_began_ = services_.context.now;
   if (lease_) {
     lease_->on_confirmed(confirmed());
-    lease_->on_round_begun(round_ + 1, services_.context.now);
+    lease_->on_round_begun(round_ + 1, round_began_);
   }
   ++round_;
   round_wanted_ = false;

@@ -69,6 +69,7 @@ class Pipeline {
   Sequence inherited_;
   std::vector<Link> links_;
   uint64_t round_ = 0;
+  Time round_began_;
   bool round_wanted_ = false;
   std::optional<Lease> lease_;  // Only in a job that chose leased reads.
   Sequence shipped_;
