@@ -26,12 +26,13 @@ Cluster::Cluster(const Job& job, uint64_t seed)
   for (uint32_t rank = 0; rank < layout_->size(); ++rank) {
     addresses.push_back(spawn({rank}).address());
   }
-  view_ = View::launch(layout_, addresses, job.first_generation);
+  const auto launch = [&] {
+    return View::launch(layout_, addresses, job.first_generation, job.restoring);
+  };
+  view_ = launch();
   for (Process& process : processes_) {
-    process.start(
-        process.member(),
-        model_.share_views ? view_ : View::launch(layout_, addresses, job.first_generation),
-        settings_of(process.rank()));
+    process.start(process.member(), model_.share_views ? view_ : launch(),
+                  settings_of(process.rank()));
   }
 }
 

@@ -25,6 +25,7 @@ struct Job {
   Model model;
   std::set<Rank> leasing;  // These ranks lease their reads.
   Generation first_generation{1};
+  bool restoring = false;
 };
 
 // A whole job in one thread. The same job, seed and calls give the same run.

@@ -14,6 +14,11 @@ constexpr bool stores(Effect effect) {
 inline size_t bytes_of(const Entry& entry) {
   return sizeof(Entry) + entry.key.size() + entry.value.size();
 }
+// The restored keys that an entry stores together; none unless its effect is kStoreAll.
+inline std::vector<Item> parcel_of(const Entry& entry) {
+  if (entry.effect != Effect::kStoreAll) return {};
+  return decode_value<std::vector<Item>>(entry.value).value_or(std::vector<Item>{});
+}
 
 // One rank's copy of a range: what is committed, and the tail of the log that may not be.
 // It outlives generations and roles.
@@ -48,10 +53,7 @@ class Replica {
   void commit_next() {
     const Entry& entry = tail_.front();
     if (entry.effect == Effect::kStoreAll) {
-      for (const Item& item :
-           decode_value<std::vector<Item>>(entry.value).value_or(std::vector<Item>{})) {
-        table.store(item.key, item.version, item.value);
-      }
+      for (const Item& item : parcel_of(entry)) table.store(item.key, item.version, item.value);
     } else if (stores(entry.effect)) {
       table.store(entry.key, entry.result.version, entry.value);
     }

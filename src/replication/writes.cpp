@@ -18,6 +18,7 @@ Writes::Writes(Services& services, Replica& replica, Pipeline& pipeline, Generat
   for (Sequence sequence = replica.committed() + 1; sequence <= replica.last(); ++sequence) {
     services_.context.count("tail_inherited");
     index(sequence);
+    for (const Item& item : parcel_of(replica.at(sequence))) inherited_items_[item.key] = item;
     askers_.emplace_back();
   }
 }
@@ -26,7 +27,7 @@ void Writes::index(Sequence sequence) {
   const Entry& entry = replica_.at(sequence);
   by_id_.emplace(entry.id, sequence);
   // A parcel of a restore is no key's state. By the time that users may write, its items are in
-  // the table, and one still in the tail is a repeat.
+  // the table or inherited, and one that this primary still has to commit is a repeat.
   if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
   // The map's key must point into the newest entry, which is the last to leave the tail.
   newest_by_key_.erase(entry.key);
@@ -64,6 +65,10 @@ KeyState Writes::state_of(const Request& request) const {
     if (entry.effect == Effect::kErase) return {};
     const size_t size = entry.value.size();
     return {entry.result.version, size, count(size, [&] { return entry.value; })};
+  }
+  if (const auto found = inherited_items_.find(request.key); found != inherited_items_.end()) {
+    const Item& item = found->second;
+    return {item.version, item.value.size(), count(item.value.size(), [&] { return item.value; })};
   }
   const std::optional<Row> row = replica_.table.find(request.key);
   if (!row) return {};
@@ -110,6 +115,9 @@ void Writes::commit_next() {
   const Sequence sequence = replica_.committed() + 1;
   const Entry& entry = replica_.at(sequence);
   by_id_.erase(entry.id);
+  if (!inherited_items_.empty()) {
+    for (const Item& item : parcel_of(entry)) inherited_items_.erase(item.key);
+  }
   const auto newest = newest_by_key_.find(entry.key);
   if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
   if (auto& asker = askers_.front()) {

@@ -37,6 +37,8 @@ class Writes {
   // Indexes of the tail. The keys point into it.
   absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;
   absl::flat_hash_map<WriteId, Sequence> by_id_;
+  // An earlier primary may have acknowledged a parcel in the tail, and the restore be over.
+  absl::flat_hash_map<std::string, Item> inherited_items_;
   std::deque<std::optional<ReturnPath>> askers_;  // One for each entry; none if inherited.
 };
 

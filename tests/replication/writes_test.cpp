@@ -55,6 +55,32 @@ TEST_F(OneRank, ARepeatedParcelInTheTailDoesNotHideItsFirstKey) {
   EXPECT_EQ(replica.tail().back().result.version, item.version);
 }
 
+// The last primary acknowledged the parcel, and died before it said so to its followers.
+TEST_F(OneRank, AnInheritedParcelCountsBeforeItCommitsAndOnlyThen) {
+  const std::vector<Item> parcel{{"a", 7, Value::copy_of("saved")},
+                                 {"b", 8, Value::copy_of(std::string("\5\0\0\0\0\0\0\0", 8))}};
+  replica.append({.generation = kTerm.generation,
+                  .id = {kOther, 1},
+                  .effect = Effect::kStoreAll,
+                  .key = "a",
+                  .value = encode_value(parcel)});
+  Pipeline pipeline(services, replica, kTerm);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+  uint64_t number = 1;
+  const auto result_of = [&](Op op, const char* key, uint64_t argument = 0) {
+    Request request{.path = {kOther, ++number}, .op = op, .key = key, .argument = argument};
+    EXPECT_TRUE(writes.order(request, /*room_is_fresh=*/true));
+    return replica.tail().back().result;
+  };
+
+  EXPECT_EQ(result_of(Op::kPutIf, "a").status, Status::kConflict);
+  EXPECT_EQ(result_of(Op::kAdd, "b", 1).number, 6);
+  EXPECT_EQ(result_of(Op::kErase, "a").status, Status::kOk);
+  while (!replica.tail().empty()) writes.commit_next();
+  EXPECT_EQ(result_of(Op::kErase, "a").status, Status::kNotFound);
+  EXPECT_EQ(result_of(Op::kAdd, "b", 1).number, 7);
+}
+
 TEST_F(OneRank, AGuestsWriteIsSettledThroughAnyRankUntilItsNameIsUsedAgain) {
   Pipeline pipeline(services, replica, kTerm);
   Writes writes(services, replica, pipeline, kTerm.generation);
