@@ -7,6 +7,7 @@
 
 #include "client/failure.h"
 #include "client/translate.h"
+#include "wire/deadlines.h"
 
 namespace holdfast::core {
 namespace {
@@ -58,6 +59,7 @@ Queue::Queue(std::shared_ptr<Session> session)
 
 void Queue::submit(const Session::Work& work, std::span<const holdfast_call> calls,
                    Duration deadline) {
+  const auto began = Clock::now();
   session_->check_not_forked();
   check_batch_size(calls.size());
   if (total_bytes(calls) > kMaxSubmittedBytes) {
@@ -73,11 +75,16 @@ void Queue::submit(const Session::Work& work, std::span<const holdfast_call> cal
   group->mailbox = mailbox_;
   group->shapes.reserve(calls.size());
   std::vector<Call> valid;
-  std::vector<Finished> invalid;
+  std::vector<Finished> refused;
   valid.reserve(calls.size());
   for (const holdfast_call& call : calls) {
     if (const char* fault = fault_in(call)) {
-      invalid.push_back({Shape(call), {}, fault});
+      refused.push_back({Shape(call), {}, fault});
+      continue;
+    }
+    // On a starved processor, copying the values can by itself take all the time there is.
+    if (bytes_to_copy(call) >= kLargeValueBytes && Clock::now() > began + kLongestSubmit) {
+      refused.push_back({Shape(call), {Status::kUnavailable}});
       continue;
     }
     group->shapes.emplace_back(call);
@@ -89,10 +96,10 @@ void Queue::submit(const Session::Work& work, std::span<const holdfast_call> cal
   if (group->busy == 0) group->work.reset();
 
   uncollected_ += calls.size();
-  for (Finished& call : invalid) mailbox_->post(std::move(call));
-  session_->endpoint().start(valid, [group](size_t index, Outcome&& outcome) {
-    group->finish(index, std::move(outcome));
-  });
+  for (Finished& call : refused) mailbox_->post(std::move(call));
+  session_->endpoint().start(
+      valid, [group](size_t index, Outcome&& outcome) { group->finish(index, std::move(outcome)); },
+      -time_until(began));
 }
 
 bool Queue::wait_for(size_t count, Duration timeout) {

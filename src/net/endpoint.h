@@ -17,7 +17,9 @@ class Endpoint {
   // Runs the calls together, moving from them, and returns when each has its outcome.
   virtual void run(std::span<Call> calls, std::span<Outcome> outcomes) = 0;
   // Returns at once. `done` runs on whichever thread drives the rank, and must not call in here.
-  virtual void start(std::span<Call> calls, std::function<void(size_t index, Outcome&&)> done) = 0;
+  // The caller has already spent `waited` of the calls' time.
+  virtual void start(std::span<Call> calls, std::function<void(size_t index, Outcome&&)> done,
+                     Duration waited) = 0;
   // Serves the job on the calling thread until `ready()` or `timeout`, and returns ready().
   // `ready` is evaluated under the lock that `done` callbacks run under.
   virtual bool drive(const std::function<bool()>& ready, Duration timeout) = 0;
@@ -27,7 +29,7 @@ class Endpoint {
 
   void start(Call call, std::function<void(Outcome&&)> done) {
     start({&call, 1},
-          [done = std::move(done)](size_t, Outcome&& outcome) { done(std::move(outcome)); });
+          [done = std::move(done)](size_t, Outcome&& outcome) { done(std::move(outcome)); }, {});
   }
   Outcome run(Call call) {
     Outcome outcome;

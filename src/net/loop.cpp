@@ -75,10 +75,10 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   }
 }
 
-void Loop::start(std::span<Call> calls, PendingCalls::Done done) {
+void Loop::start(std::span<Call> calls, PendingCalls::Done done, Duration waited) {
   const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
   const Visit visit(*this);
-  submit(calls, shared, visit.began());
+  submit(calls, shared, visit.began() - waited);
 }
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {

@@ -35,7 +35,7 @@ class Loop {
 
   // As in Endpoint.
   void run(std::span<Call> calls, std::span<Outcome> outcomes);
-  void start(std::span<Call> calls, PendingCalls::Done done);
+  void start(std::span<Call> calls, PendingCalls::Done done, Duration waited);
   bool drive(absl::FunctionRef<bool()> ready, Duration timeout);
   void shutdown();
 

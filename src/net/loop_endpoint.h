@@ -24,8 +24,8 @@ class LoopEndpoint : public Interface {
   void run(std::span<Call> calls, std::span<Outcome> outcomes) override {
     loop().run(calls, outcomes);
   }
-  void start(std::span<Call> calls, PendingCalls::Done done) override {
-    loop().start(calls, std::move(done));
+  void start(std::span<Call> calls, PendingCalls::Done done, Duration waited) override {
+    loop().start(calls, std::move(done), waited);
   }
   bool drive(const std::function<bool()>& ready, Duration timeout) override {
     return loop().drive(ready, timeout);

@@ -37,7 +37,8 @@ class FakeJob : public core::Endpoint {
                                              : core::Outcome{.value = core::encode_value(stats)};
     }
   }
-  MOCK_METHOD(void, start, (std::span<core::Call>, std::function<void(size_t, core::Outcome&&)>),
+  MOCK_METHOD(void, start,
+              (std::span<core::Call>, std::function<void(size_t, core::Outcome&&)>, core::Duration),
               (override));
   MOCK_METHOD(bool, drive, (const std::function<bool()>&, core::Duration), (override));
   MOCK_METHOD(void, shutdown, (), (override));

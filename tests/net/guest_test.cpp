@@ -94,7 +94,8 @@ TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted
   std::vector<Outcome> outcomes;
   const auto start_adds = [&] {
     std::vector<Call> adds(1000, add);
-    guest->start(adds, [&](size_t, Outcome&& outcome) { outcomes.push_back(std::move(outcome)); });
+    guest->start(adds, [&](size_t, Outcome&& outcome) { outcomes.push_back(std::move(outcome)); },
+                 {});
   };
   start_adds();
   ASSERT_TRUE(guest->drive([&] { return !outcomes.empty(); }, kLong));
