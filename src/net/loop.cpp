@@ -4,6 +4,7 @@
 
 #include "net/errands.h"
 #include "net/rank.h"
+#include "net/short_slice.h"
 
 namespace holdfast::core {
 namespace {
@@ -169,6 +170,7 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
+  ask_for_short_slices();
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
     if (callers_ > 0) {
