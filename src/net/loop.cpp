@@ -4,7 +4,6 @@
 
 #include "net/errands.h"
 #include "net/rank.h"
-#include "net/short_slice.h"
 
 namespace holdfast::core {
 namespace {
@@ -170,7 +169,6 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
-  ask_for_short_slices();
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
     if (callers_ > 0) {
