@@ -28,7 +28,7 @@ class Haste {
  private:
   static constexpr Duration kUsualMargin = kPromisedBound - kCallDeadline;
   static constexpr Duration kMost = kCallDeadline - kPromisedBound / 2;
-  static constexpr int kWaits = 4;
+  static constexpr int kWaits = 3;
   static constexpr int kWhole = 1 << 16;
   static constexpr int kWeight = 32;
 

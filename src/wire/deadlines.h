@@ -18,7 +18,8 @@ inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
 // A caller leaves even if its rank or guest has not ended the call.
 inline constexpr Duration kBackstop = kPromisedBound * 975 / 1000;
 
-// A submit refuses the calls that it has not started by then: a write would only end unknown.
-inline constexpr Duration kLongestSubmit = kCallDeadline * 3 / 4;
+// A submit refuses the calls that it has not started by then. Its last turn, in which earlier
+// calls may expire by the thousand, and a binding's conversions need the rest of the bound.
+inline constexpr Duration kLongestSubmit = kPromisedBound / 2;
 
 }  // namespace holdfast::core

@@ -69,7 +69,7 @@ TEST(Loop, ASlowSubmitCountsItsTimeAgainstItsCallsAndRefusesTheRest) {
 
   const size_t started = machine.waits.size();
   EXPECT_GE(started, 512);
-  EXPECT_LE(started, 512 * (kLongestSubmit / 300ms));
+  EXPECT_LE(started, 512 * (kLongestSubmit / 300ms + 1));
   for (size_t index = 0; index < calls.size(); ++index) {
     ASSERT_EQ(outcomes[index].status, index < started ? Status::kOk : Status::kUnavailable);
   }

@@ -156,7 +156,7 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
   run_late(50ms);
   pass(1ms);
   EXPECT_EQ(ended(Status::kUnavailable), 0);
-  run_late(300ms);
+  run_late(350ms);
   pass(1ms);
   EXPECT_EQ(ended(Status::kUnavailable), 1);
 }
