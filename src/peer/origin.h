@@ -63,6 +63,10 @@ class Origin {
     Time heard_not_yet = Time::min();  // For a wait.
   };
 
+  static constexpr bool goes_to_rank(Op op) { return op == Op::kStats || op == Op::kLocate; }
+  static constexpr bool takes_window(Op op) { return op != Op::kWait && !goes_to_rank(op); }
+  static constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
+
   // A range's reads and its writes have a window each, so that stuck writes hold up no read.
   using Queue = std::pair<RangeId, bool>;
   static Queue queue_of(const Pending& pending) {
@@ -75,6 +79,7 @@ class Origin {
   void retry(uint64_t number, Pending& pending);
   void send_again(uint64_t number, Pending& pending);
   void run_due();
+  void note_refusal(Pending& pending);
   void note_answer(uint64_t number, Pending& pending, const Reply& reply);
   void renew_wait(uint64_t number, Pending& pending);
   void expire(uint64_t number, Pending& pending);

@@ -23,11 +23,8 @@ class Window {
   }
 
   void leave(uint64_t number) {
+    if (queued_.erase(number) > 0) return;
     const auto* found = std::ranges::find(out_, number, &Out::number);
-    if (found == out_.end()) {
-      queued_.erase(number);
-      return;
-    }
     bytes_ -= found->bytes;
     out_.erase(found);
   }

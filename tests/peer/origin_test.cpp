@@ -38,6 +38,11 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     origin_.tick();
   }
 
+  // One tick, however much is due by then.
+  void jump(Duration span) {
+    context_.now += span;
+    origin_.tick();
+  }
   void run_late(Duration late) { origin_.note_lateness(late); }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
@@ -159,6 +164,15 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
   run_late(350ms);
   pass(1ms);
   EXPECT_EQ(ended(Status::kUnavailable), 1);
+}
+
+TEST_F(Unanswered, AFloodExpiresOverSeveralTicks) {
+  start(Op::kGet, 40'000);
+  jump(kCallDeadline);
+  EXPECT_GT(ended(Status::kUnavailable), 0);
+  EXPECT_LT(ended(Status::kUnavailable), 40'000);
+  pass({});
+  EXPECT_EQ(ended(Status::kUnavailable), 40'000);
 }
 
 TEST_F(Unanswered, TheWaitToBeSubmittedCountsAgainstTheDeadline) {
