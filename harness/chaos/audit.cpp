@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kGetsInFlight = 16;  // To as many different ranges.
+// These go to different ranges and share no packets, so more would only queue on slow links.
+constexpr size_t kGetsInFlight = 4;
 constexpr Duration kAuditPatience = 30s;
 
 }  // namespace

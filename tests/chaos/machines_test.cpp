@@ -75,6 +75,28 @@ TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
   EXPECT_EQ(holdfast("check all.jsonl"), 0) << output();
 }
 
+TEST_F(Machines, CostsAreMergedFromEveryMachine) {
+  ASSERT_EQ(holdfast("chaos --nodes 6 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 3 "
+                     "--first-node $((3 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK --costs "
+                     "--ledger 10 --blocks 0 --seconds 7 --fault kill:node=4@4",
+                     2),
+            0)
+      << output();
+
+  ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --json"), 0) << output();
+  const auto costs = nlohmann::json::parse(output())["costs"];
+  EXPECT_EQ(costs["race_winners"], 1);
+  EXPECT_EQ(costs["race_losers"], 5);
+  EXPECT_GT(costs["start_up_ms"], 0);
+  EXPECT_GE(costs["sockets"], 5);
+  const auto& idle = costs["idle"]["mean"];
+  EXPECT_GT(idle["messages_per_second"], 1);
+  for (const auto& loaded : {costs["calm"]["mean"], costs["faults"][0]["mean"]}) {
+    EXPECT_GT(loaded["messages_per_second"], idle["messages_per_second"]);
+    EXPECT_GT(loaded["bytes_per_second"], idle["bytes_per_second"]);
+  }
+}
+
 TEST_F(Machines, APlanThatCannotBeCarriedOutIsRefusedAtOnce) {
   EXPECT_EQ(holdfast("chaos --loopback --fault partition:node=1@1"), 1);
   EXPECT_THAT(output(), HasSubstr("drops packets, which cannot be done here"));
