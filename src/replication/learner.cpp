@@ -106,7 +106,9 @@ void Learner::drop(const Fingerprint& fingerprint) {
 }
 
 void Learner::on_commit(const Entry& entry) {
-  if (ask_.step == CopyStep::kPage && entry.effect != Effect::kNone) written_.insert(entry.key);
+  if (ask_.step != CopyStep::kPage || entry.effect == Effect::kNone) return;
+  written_.insert(entry.key);
+  for (const Item& item : parcel_of(entry)) written_.insert(item.key);
 }
 
 void Learner::on_link_lost(Member peer) {

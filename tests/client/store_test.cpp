@@ -225,7 +225,8 @@ TEST_F(Job, AGuestMakesCallsButIsNoRank) {
 TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
   Store guest = Store::attach({.dir = scratch.path()}).value();
   Queue queue = guest.queue().value();
-  queue.submit(std::vector(20'000, Call::wait("never", 0, kForever))).check();
+  const std::vector waits(1'000, Call::wait("never", 0, kForever));
+  for (int part = 0; part < 17; ++part) queue.submit(waits).check();
   std::vector<Result> shed;
   queue.collect(shed).check();
   ASSERT_EQ(shed.at(0).status(), Status::kUnavailable);

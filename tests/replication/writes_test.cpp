@@ -81,6 +81,20 @@ TEST_F(OneRank, AnInheritedParcelCountsBeforeItCommitsAndOnlyThen) {
   EXPECT_EQ(result_of(Op::kAdd, "b", 1).number, 7);
 }
 
+// The learner was the last primary, and has committed a parcel that the new one had yet to.
+TEST_F(OneRank, APageThatIsOlderThanAParcelDropsNoneOfItsKeys) {
+  const std::vector<Item> parcel{{"a", 7, Value::copy_of("one")}, {"b", 8, Value::copy_of("two")}};
+  CopyPage page{kTerm, 1, 0, kLastPosition};
+  for (const Item& item : parcel) {
+    replica.table.store(item.key, item.version, item.value);
+    page.drop.push_back({position_of(item.key), item.version});
+  }
+  Learner learner(services, replica, kOther, CopyStart{kTerm, 1});
+  learner.on_commit({.effect = Effect::kStoreAll, .key = "a", .value = encode_value(parcel)});
+  learner.on(std::move(page));
+  EXPECT_EQ(replica.table.size(), 2);
+}
+
 TEST_F(OneRank, AGuestsWriteIsSettledThroughAnyRankUntilItsNameIsUsedAgain) {
   Pipeline pipeline(services, replica, kTerm);
   Writes writes(services, replica, pipeline, kTerm.generation);

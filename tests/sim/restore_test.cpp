@@ -33,6 +33,8 @@ class Restorers {
   }
 
   [[nodiscard]] uint32_t keys() const { return cluster_.layout().size() * kKeysPerShare; }
+  // A real loader times out. Else a replaced process that nobody is left to tell would never rest.
+  void give_up() { given_up_ = true; }
   [[nodiscard]] bool refused_a_late_load() const { return refused_; }
 
   // For a get that begins now. It throws Violation at a wrong answer, and notes a right one.
@@ -59,7 +61,7 @@ class Restorers {
 
   void ask(Process& process, Value report = {}) {
     process.call({.op = Op::kLoaded, .value = std::move(report)}, [&](std::optional<Outcome> got) {
-      if (!got || got->status != Status::kOk) return;
+      if (given_up_ || !got || got->status != Status::kOk) return;
       const LoadOrders orders = decode_value<LoadOrders>(got->value).value_or(LoadOrders{});
       if (orders.shares_left == 0) return use(process, 40);
       cluster_.agenda().after(dice_.up_to(storm_ / 4), [this, &process, orders] {
@@ -127,6 +129,7 @@ class Restorers {
   std::set<uint32_t> erasing_;   // An erase has begun,
   std::set<uint32_t> gone_;      // and one has been acknowledged.
   bool refused_ = false;
+  bool given_up_ = false;
 };
 
 struct Reached {
@@ -161,6 +164,7 @@ void restore_in_a_storm(uint64_t seed, Reached& reached) {
   aftermath.demand_usable();  // Users are refused until now.
   aftermath.demand_full_copies();
   cluster.agenda().run_for(15s);  // Users finish.
+  restorers.give_up();
   aftermath.demand_rest();
   Process& auditor = *cluster.find(cluster.view().member({0}));
   for (uint32_t number = 0; number < restorers.keys(); ++number) {
