@@ -166,6 +166,7 @@ void restore_in_a_storm(uint64_t seed, Reached& reached) {
   cluster.agenda().run_for(15s);  // Users finish.
   restorers.give_up();
   aftermath.demand_rest();
+  aftermath.demand_everyone_back();  // A join that straggled in may have replaced a rank since.
   Process& auditor = *cluster.find(cluster.view().member({0}));
   for (uint32_t number = 0; number < restorers.keys(); ++number) {
     bool answered = false;
