@@ -1,11 +1,19 @@
 # An outside reading of the code
 
-The reviewer was a model that had written none of the code. It read `src/replication` and `src/peer`
-whole, nearly all of `src/membership`, the sockets, loop, links and start-up of `src/net`, the
-snapshot and restore code, and the simulator's checks. It did not read `src/kademlia`, the table,
-the codec, the bindings, or most of `harness/` and `cli/`.
+There were two readings, each by a model that had written none of the code.
+
+| Reading | What it read |
+|---|---|
+| First | `src/replication` and `src/peer` whole, nearly all of `src/membership`, the sockets, loop, links and start-up of `src/net`, snapshots and restore, and the simulator's checks |
+| Second | A put, a get and a failover, from the C API through `peer/origin` to the primary and a new generation. `src/kademlia`, the table, the codec, frames and block pool, the public headers, the bindings, `cli/`, and nearly all of `src/client`. In `harness/`, the checker, histories, `health`, jobs and faults, the benchmark, and the chaos director, workers and audit. In `sim/`, the network, processes, faults, plans and checks. The changes since 0.1.0 to retries, guests' writes, copies and `membership/vigils` |
+
+Neither read `sim/scale`, `hot_keys`, `meter`, `trace` and `describe`; the chaos run's plan, timeline,
+observer, costs and drawing; `bench/`; most of `examples/`; the packaging; or most tests. The
+detector's changes for congested networks came after the second reading.
 
 ## Faults in the protocol
+
+### Found by the first reading
 
 All were found by reading, after thousands of seeds had passed.
 
@@ -18,6 +26,42 @@ All were found by reading, after thousands of seeds had passed.
 
 No fault was found in tail agreement, confirmed reads, merged reads, a copy that races the log,
 settling, or Paxos across views. That is an argument, not a proof.
+
+### Found by restoring in the simulator
+
+The first reading's one wrong answer hid in the restore, which the simulator never ran. So
+`tests/sim/restore_test.cpp` now loads a snapshot during the search's storms, and each rank uses the
+keys as soon as its view lets it. It found two more faults, both in 0.1.0. All three are of one kind:
+code that takes a log entry for one key, when a parcel has many.
+
+| Fault | How often | Fixed in |
+|---|---|---|
+| **A wrong answer.** A new primary inherited a parcel that was acknowledged but not known to be committed. It decided writes as if those keys were absent: `put_if(key, 0)` won, and an erase did nothing. The first fix had argued that a parcel in the tail is always a repeat | 8 of seeds 1 to 5,000 | e832759 |
+| **A loss.** A learner noted only a parcel's first key as written by the log. A page made before the primary committed that parcel then dropped the others, and the learner became primary | Seed 6,819, alone among 20,000 | 2a3cbaf |
+
+The remaining uses of an entry's key were then read, and are harmless for a parcel. With both fixes,
+seeds 1 to 30,000 showed no violation; 26,468 of them reach the audit, and the rest are skipped for
+being short of memory or long, or lose a range. The test runs 300, which would have found neither
+fault, so each has a unit test in `tests/replication/writes_test.cpp`. To search further, raise
+`kSeeds`. The 300 do catch two planted faults: 173 fail if late parcels are accepted, and 5 if the
+first reading's fix is undone. The loader there is a model of `client/restore.cpp`, not that code.
+
+The test's own first failures were its own faults: its loaders never gave up, it demanded service
+before the restore was over, and it audited from a rank that had no process.
+
+## Faults at the edges
+
+The second reading found none in the table, the codec, frames, placement or routing. It found these
+where the store meets its callers. Each test failed before its fix.
+
+| Fault | Test | Fixed in |
+|---|---|---|
+| **A write done twice.** A `settle` that a full guest or a late batch turned away ended `Unavailable`, which says that the write never happened. Our own example would then repeat it. One function now keeps every such settle `Unknown`, with its ticket | `tests/client`, `ASettle…` | f7e94f6 |
+| **Wrong bytes stored.** C++ `put_many` and `get_many` kept pointers into the temporaries of a view | `KeysAndValuesMayBeMadeOnTheFly` | f7e94f6 |
+| **Wrong bytes stored.** In Python, a generator that refilled one buffer gave every key the last value. Values from anything but a list, tuple or dict are now copied as they come, unless they are `bytes`. The first fix made a list of all calls, which was slow to refuse a huge batch | `test_a_generator_may_refill_one_buffer` | f7e94f6, 9bbd5b9 |
+| CLI11 read `holdfast run -- program '[1,2]'` as two arguments, and `010` as 8 | `tests/command/arguments_test.cpp` | f1be69a |
+
+`holdfast put` also exited with 1, not 4, when its settle could not be answered. That fix has no test.
 
 ## What the code assumes of other systems
 
@@ -39,8 +83,38 @@ No NFS or Lustre mount was at hand, so the three fixes follow the manuals and we
 | `--enable-recovery` exists | Open MPI's mpirun(1) | Holds; that page promises no more than "recovery from process failure" |
 
 The manual pages were Debian 12's, but for nfs(5), which was read in excerpts of nfs-utils patches.
-The cgroup code and the use of `MPI_Allgather` looked right, but were compared with no document. No
-useful document on Lustre's caching was found.
+
+The second reading added these. Lustre's behaviour was read in its client's source and not tried.
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| `O_NONBLOCK` does nothing to a file | open(2), `EWOULDBLOCK`; Lustre's `llite/file.c` and `vvp_io.c` | **Wrong.** A file under a lease was refused, which a test shows, and Lustre passes the flag on to its locks. Reads now wait (cc3d60a) |
+| The memory controller has a hierarchy to itself, mounted whole at a fixed path | cgroups(7) | **Wrong**: it may share one. Mounts now come from `mountinfo`. Tested on made-up trees (6e49b90) |
+| `memory.max` is the only limit in cgroups v2 | The kernel's `cgroup-v2.rst` | **Wrong**: past `memory.high` a process is throttled, and would look paused (6e49b90) |
+| Open MPI 5 sets the variables of 4.1, `MPI_Allgather` serves for `open`, and `--with-ft ulfm` outlives a rank | Running 5.0.11 | Holds, with and without MPI in the program |
+| A launcher that outlives a rank outlives a node | The runs below | **Wrong**, and the worst of these, since nodes are what Holdfast is for |
+
+Every earlier run under an MPI launcher killed a rank. A node takes the launcher's daemon with it.
+Here each of six nodes was a daemon with a host name of its own, started by a stand-in for `ssh` in
+one network namespace, and one daemon was killed with its rank. Each row is one run or two. A node
+that falls silent was not tried.
+
+| Launcher | Survivors, of 5 | The launcher |
+|---|---|---|
+| MPICH 4.0, `-disable-auto-cleanup` and the shell | 0 | Fails an assertion |
+| Open MPI 5.0.11, `--with-ft ulfm`, also with `--runtime-options recoverable`; or `--enable-recovery` | 0 | Exits with 0 |
+| Open MPI 4.1, `--enable-recovery`, a leaf daemon | 5 | Does not exit |
+| The same, an inner daemon; `routed_radix` 2 stood in for a job past the default of 64 | 3 | Does not exit |
+| The same with `--mca routed direct` and no tree spawn | 5 | Does not exit |
+| MPICH or Open MPI 5, each rank under `setsid` | 5 | Exits at once |
+| `srun --mpi=pmi2` with an MPICH program; the task was killed and its node set down | 5 | Waits |
+| `srun --mpi=pmix` | Unknown: it did not launch on the test cluster | |
+| Flux | Not run, as no package was at hand. `job-exec` makes every node of a job critical, and losing one is fatal | |
+
+The library cannot stop a launcher from killing it, so the fix is `examples/mpi/detach` and the table
+in `docs/launchers.md` (6d4e493). A test runs the MPICH case, and fails without `setsid`.
+
+Nothing was found on how Lustre caches missing names, and GPFS was not looked at.
 
 ## Tests that their authors had changed
 
@@ -54,6 +128,7 @@ useful document on Lustre's caching was found.
 | A range that looks lost is probed again (e7fb2ea); `close` is tested under faults (7a9d0df) | Stricter |
 | The council is judged by the survivors' view (951569f); the storm ends once it is lost (b6b2d44) | Sound. Such seeds get a shorter storm, and more of `recover` |
 | A seed may end as beyond recovery (f0d4167, narrowed in b6b2d44) | An exemption, but a fair one. It needs the council's majority and every holder of a range to die with a view that no survivor has, which is the case of `recover --accept-old-values`. The history so far is still checked, and the search prints the count: 1 of seeds 1 to 2,000 |
+| `missed_bytes` in a chaos report is counted from the history, no longer estimated | Sound. It leaves out unknown writes and those after the wake, so it can only make repair look worse |
 
 ## Structure
 
@@ -62,6 +137,17 @@ found 38 pairs; those in `src/` are lists of constants, includes or fields. Read
 more, now written once: the host's name, the limit on ranks (three copies, with two values), and two
 pieces of bookkeeping in `membership/spread`. One enumerator was unused. No trace of the
 designs that lost (Asio, quorum reads) was found outside this journal.
+
+The second reading changed these (2ac63f4). Its search for repeated lines found 41 pairs, and no
+logic among those in `src/`.
+
+- The benchmark's 17 files lay loose in `harness/`, and now have `harness/bench/`.
+- `topology_rows.cpp` both cleaned text and read tables. The first job is now `topology_text`.
+- Four rules were written twice: the reading of sizes, a host's short name, the three holders that a
+  range needs, and the largest value that is packed.
+- Two types in the harness were both called `Health`.
+
+No setting was removed: each is documented and read.
 
 ## Left as it is
 
@@ -74,5 +160,15 @@ designs that lost (Asio, quorum reads) was found outside this journal.
 - `membership/context.h` also holds `Settings` and `Host`, which replication and the peer use, and
   `wire/view_image.h` also holds the council's `Change`. Both are short, and splitting them would
   have touched most files.
-- The simulator runs no restore, which is where the one wrong answer hid. That is the next thing
-  to add to it.
+- The simulator's durability check excuses a missing key for good once any erase of it was asked
+  for. The history checker still judges that key.
+- `erase_prefix` counts its 30 s of patience from the last erase. After a longer scan with no match,
+  one failover ends it with an error. Repeating it is safe.
+- A Python rank that calls `sys.exit(1)` outside `with` closes, and so waits for the others, because
+  `atexit` is not told the code.
+- Each rank's default budget is at least 256 MiB, so a tiny cgroup can run out before `Full` is seen.
+- In C++ a `const char[N]` is stored as a string, and a `char[N]` whole.
+- The rule that `recover` needs `--accept-old-values` is in `cli/`, its only caller.
+- `chaos --blocks 8G` means 8,000,000,000 bytes, where `HOLDFAST_MEMORY` and `plan` mean 8 GiB.
+  Changing it could change recorded workloads.
+- The demo and the chaos run each turn public calls and results back into the rank's own.
