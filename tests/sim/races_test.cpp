@@ -132,6 +132,21 @@ TEST(Race, AValueWrittenDuringACopyIsNotCopiedAsWell) {
   job.check();
 }
 
+TEST(Repair, CopiesWithTimeToSpareStartOverSeveralSeconds) {
+  std::vector<Span> waits;
+  for (uint32_t nodes = 6; nodes < 12; ++nodes) {
+    Script job(Script::job(nodes, 4));
+    ASSERT_EQ(job.put(std::string(size_t{16} << 20, 'x')).status, Status::kOk);
+    job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+    const auto killed = job.cluster.now();
+    job.until_sent(job.primary(), "CopyPage");
+    waits.push_back(job.cluster.now() - killed);
+  }
+  const auto [first, last] = std::ranges::minmax(waits);
+  EXPECT_GT(last - first, 1500ms);
+  EXPECT_LT(last, 4500ms);
+}
+
 // A follower that cleared its tail on hearing of a new generation would lose the write here.
 TEST(Race, ATailOutlivesASecondFailoverDuringTailAgreement) {
   Script job(Script::job(11, 5));
