@@ -40,6 +40,10 @@ nothing is batched, so every hop, confirmation and heartbeat wakes a process. At
 is under 3% of a core for each rank. Here 16 ranks share a core, which leaves repair a fifth of the
 machine.
 
+We looked for waste, and found none worth removing. A rank traced for 4 s made 3,170 sends and 3,108
+receives, of which 4 found nothing, and set its timer 620 times. Commits already ride on the next
+round. Bare TCP acknowledgements were not counted.
+
 ## The p99 during repair
 
 After a silent chassis, 256 copies began at one instant and moved 4.2 GB in 6 s. The first guess, that
@@ -50,12 +54,84 @@ they were not paced at all, was wrong: each was paced to take 6 s, but sent its 
 | All start together and take 6 s (dfb57d8; the host was also busier) | 23.4 ms | 2.8 ms | 36 s |
 | Starts spread out, 12 s each (6bb8e2b) | 3.9 ms | 3.1 ms | 43 s |
 
+That still sent too much at first. A page is paid for after it has gone, and one block can be worth
+four seconds of its copy's rate. So a copy with time to spare now starts up to 4.3 s late, and the
+last still ends at 13 s. A chassis and a node silent, 512 ranks, three hops, three runs each on an
+idle machine:
+
+| Starts spread over | Most bytes in half a second, MB | p99 once settled, ms | Calm p99, ms | Full copies, s |
+|---|---|---|---|---|
+| 1 s (4fb466f) | 463, 532, 525 | 5.6, 4.5, 3.8 | 5.5, 3.8, 4.9 | 43 to 44 |
+| The time to spare (fc7d71d) | 341, 342, 285 | 3.9, 4.9, 3.6 | 3.0, 5.5, 4.1 | 43 to 44 |
+
+The peak fell by a third, and the p99 by less than these runs can show.
+
+### The 47 times calm was the stall
+
+We had blamed a busy host. In four of those six runs the node shared ranges with the chassis, and
+about 30 ranges fell below three holders. Their copies start at once, in the same 500 ms tick as the
+stall, so calls that waited for the detector count as "in repair". The p99 was then 26 to 50 times
+calm, and in the other two runs 0.9 and 1.2. Without the ticks of the failover it was 0.8 to 1.3 in
+all six. The report gives both figures, and the target is still judged on the first, so this row misses.
+
+Pacing the urgent copies was not tried. They move 550 MB in 0.3 s, and their ranges serve nobody
+until they end. Ticks are too coarse to tell what they cost the other ranges.
+
 ## The stall after a kill
 
-A killed node's eight ranks are found dead in one to three views, 22 to 105 ms after the signal. Five
-runs, at those two commits, stalled small calls for 45 to 114 ms, so the 100 ms target
-is met only narrowly or not at all. Where that time goes has not been measured; a likely part is that
-Linux frees a process's memory before it closes its sockets.
+At the release a killed node stalled keys for 45 to 114 ms, against a target of 100. Temporary
+timestamps at each step, on four kills among 512 ranks with three hops, gave:
+
+| Step | Time, ms |
+|---|---|
+| From the signal until a rank's first socket closes | 15 to 70 |
+| Until its watcher's socket closes | 1 to 21 |
+| The watcher's dial is refused | under 1, or up to 14 |
+| The witness's dial is refused | under 1, or up to 9 |
+| The petition reaches a seat | 0.2 to 14 |
+| Paxos, both phases | 1 to 8 |
+| The view reaches half of the ranks, and all | 3 to 6, and 11 to 19 |
+| From the last view until the last call ends | 15 to 45 |
+
+The council's batching and Paxos, which we had suspected, hardly matter. Linux frees a process's
+memory before it closes its sockets: a killed test process with nothing else to do closed them after
+1.7 ms when empty, 17 ms with 70 MB, and 200 ms with 1,000 MB. With 70 MB of huge pages it took 3 ms.
+On busy cores the eight ranks of a node finish up to 60 ms apart, and the job waited for the last.
+
+| Option | Verdict |
+|---|---|
+| Dial again at once if the first dial is reset | Kept. The listener closes last and resets the dials in its queue. The 10 ms backoff after that was the slow refusal |
+| A seat that hears of a dead rank probes its node, and suspends the rest if a second dies and none answers in 15 ms | Kept (`membership/vigils`). The rest are known dead within a second, when their watchers next dial |
+| The same after one death | Not built: one rank's crash could suspend its busy neighbours |
+| A hop that lacks the sender's view keeps the request, and forwards it again if that view suspends the hop it chose | Kept. After the two changes above, most calls ended by 57 ms, but a few such requests waited for a 60 ms timer and ended at 105 |
+| That hop holds the request until it has the view | Not built: every view would delay every call |
+| Huge pages | They would shorten only the store's share, and [lost on first touch](storage.md) |
+| A thread with its own descriptor table and one socket to the watcher. Only the last thread to exit frees the memory, so that socket or all the others would close at once | Not built, for lack of time. It is the one option here that would help a large process |
+
+On an idle machine, 512 ranks, three runs of three kills each (`--seconds 12`, `kill:random=1` at 4, 7
+and 10 s):
+
+| Stall of small calls, ms | Two hops | Three hops |
+|---|---|---|
+| The release (eb9fe79) | 42 to 72, median 59 | 50 to 104, median 66 |
+| With the three changes (57b0c95) | 45 to 55, median 50 | 47 to 72, median 56 |
+
+The later commit also has that day's changes to retries. These ranks hold 70 MB each. One that holds
+gigabytes closes its sockets so late that it is found by its silence instead.
+
+## What a paused node is sent
+
+The report said 1.27 times what was written. Both sides of that ratio were wrong.
+
+- The estimate spread the job's writes evenly. But a node is sent only about 16 blocks in 20 s, of
+  64 KiB to 8 MiB. The figure now comes from the history: each key's last acknowledged write during
+  the pause, for each paused holder.
+- A value written during the copy went out twice, in the log and in a page. Pages now leave out rows
+  that are newer than the copy. The simulator at once showed a learner promoted with such a write
+  still in its tail and the older row dropped (seeds 540 and 699), so the promotion waits one round.
+
+Three runs on 256 ranks then copied 1.04, 1.05 and 1.07 times the exact figure. The learners'
+manifests, 16 bytes a key, are counted as copied. How much of the 1.27 each cause made was not measured.
 
 ## Calls over 2 s
 
