@@ -17,8 +17,6 @@ constexpr Duration kPatienceAfterSetback = milliseconds(50);
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
 constexpr Duration kTimerGrain = milliseconds(2);
-// A flood that expires all at once must not hold the rank while its other callers' time runs out.
-constexpr int64_t kMostDuePerTick = 16384;
 
 }  // namespace
 
@@ -104,6 +102,8 @@ Time Origin::tick() {
   return std::min({due_at_, budget_.due_at(), tickets_.tick(haste_applied_)});
 }
 
+// One tick ends all that is overdue, however much: a caller at its backstop takes only one more
+// turn, and a write that it gave up on by itself would have no ticket.
 void Origin::run_due() {
   const Time now = context_.now;
   std::vector<uint64_t> due;
@@ -115,11 +115,6 @@ void Origin::run_due() {
     } else {
       due_at_ = std::min(due_at_, std::max(time, now + kTimerGrain));
     }
-  }
-  if (std::ssize(due) > kMostDuePerTick) {
-    std::ranges::nth_element(due, due.end() - kMostDuePerTick);
-    due.erase(due.begin(), due.end() - kMostDuePerTick);
-    due_at_ = now;
   }
   std::ranges::sort(due);
   // Newest first, so that a call that expires does not let out a queued one that is due too.

@@ -166,13 +166,12 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
   EXPECT_EQ(ended(Status::kUnavailable), 1);
 }
 
-TEST_F(Unanswered, AFloodExpiresOverSeveralTicks) {
-  start(Op::kGet, 40'000);
-  jump(kCallDeadline);
-  EXPECT_GT(ended(Status::kUnavailable), 0);
-  EXPECT_LT(ended(Status::kUnavailable), 40'000);
-  pass({});
-  EXPECT_EQ(ended(Status::kUnavailable), 40'000);
+TEST_F(Unanswered, OneTickEndsAnOverdueWriteEvenAmidAFlood) {
+  start(Op::kPut, 1);
+  start(Op::kGet, 100'000);
+  jump(kBackstop);
+  EXPECT_EQ(ended(Status::kUnknown), 1);
+  EXPECT_EQ(ended(Status::kUnavailable), 100'000);
 }
 
 TEST_F(Unanswered, TheWaitToBeSubmittedCountsAgainstTheDeadline) {
