@@ -14,9 +14,6 @@ namespace {
 // The kernel drops a connection whose data goes unacknowledged, or unread, for this long. Left
 // alone, TCP would double its pauses, and resume minutes after a partition has healed.
 constexpr int kSilenceMilliseconds = 2000;
-// TCP's usual 200 ms before it resends would make one lost packet look like a silent rank.
-constexpr int kResendMicroseconds = 50'000;
-constexpr int kResendOption = 45;  // TCP_RTO_MIN_US, which kernels before 6.15 refuse.
 // The kernel keeps a connection that sends nothing away from us for this long.
 constexpr int kDeferAcceptSeconds = 5;
 constexpr int kBacklog = 65535;  // The kernel lowers this to net.core.somaxconn.
@@ -44,8 +41,6 @@ Descriptor tcp_socket(const Address& address) {
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMilliseconds);
-  set_option(made, IPPROTO_TCP, kResendOption, kResendMicroseconds);
-  set_option(made, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   avoid_pacing(made);
   return made;
 }
