@@ -18,6 +18,8 @@ RESET = "tcp flags & rst == 0 reject with tcp reset"
 SOME_RESET = "numgen random mod 100 < 2 " + RESET
 SOME_LOST = "numgen random mod 100 < 10 drop"
 LARGE_LOST = "meta length > 20000 numgen random mod 100 < 40 drop"
+# One bucket serves all the nodes of a rule, as a switch that is short of capacity would.
+CONGESTED = "limit rate over 4000/second burst 100 packets drop"
 SEARCH_PATH = os.environ.get("PATH", "") + ":/usr/sbin:/sbin"
 
 
@@ -54,8 +56,8 @@ class Cables:
         sources, targets = (", ".join(map(address_of, nodes)) for nodes in (senders, receivers))
         return f"add rule ip cuts arriving ip saddr {{ {sources} }} ip daddr {{ {targets} }} {fate}"
 
-    def cut_one_way(self, senders: list[int], receivers: list[int]) -> None:
-        self._nft(self._rule(senders, receivers))
+    def cut_one_way(self, senders: list[int], receivers: list[int], fate: str = "drop") -> None:
+        self._nft(self._rule(senders, receivers, fate))
 
     def cut(self, one: list[int], other: list[int], fate: str = "drop") -> None:
         self._nft(self._rule(one, other, fate), self._rule(other, one, fate))

@@ -28,13 +28,6 @@ class Checks:
         self.calls = record.calls
         self._pauses = {process.name: process.pauses for process in record.processes}
         self._left_behind = {process.name for process in record.processes if process.left_behind}
-        # The header lets a guest's settle say, once and for all, that the outcome is lost.
-        guests = {process.name for process in record.processes if process.rank < 0}
-        self._unknowable = {
-            (call.process, call.about)
-            for call in self.calls
-            if call.op == "settle" and call.status == "invalidargument" and call.process in guests
-        }
 
     @cached_property
     def keys(self) -> dict[str, list[Call]]:
@@ -111,11 +104,10 @@ class Checks:
                         yield f"nobody wrote to {key} what {show(read)} found"
 
     def settles(self) -> Breaches:
-        """Once the job is well again, a rank that still lives learns what became of its writes."""
+        """Once the job is well again, a process that still lives learns what became of its writes."""
         gone = {p.name for p in self.record.processes if p.killed_at < NEVER or p.left_behind}
         for call in settled(self.calls) if self.record.must_recover else ():
-            excused = call.process in gone or (call.process, call.id) in self._unknowable
-            if call.op in WRITES and call.status == "unknown" and not excused:
+            if call.op in WRITES and call.status == "unknown" and call.process not in gone:
                 yield f"{show(call)} was never settled"
 
     def scans(self) -> Breaches:
@@ -164,8 +156,8 @@ class Checks:
                 allowed.add("closed")
             if call.op == "too_many":
                 allowed = {"invalidargument"}
-            if (call.process, call.about) in self._unknowable:
-                allowed.add("invalidargument")
+            if call.op == "settle":
+                allowed.remove("unavailable")
             # To return within 2 s, a wait of 2 s has to give up a little sooner.
             least = call.timeout if call.timeout > CALL_SECONDS else min(call.timeout, 1.8)
             is_early = call.op == "wait" and call.end - call.begin < least - 0.002

@@ -99,6 +99,7 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a damaged value": ("intact", call(17, seen="c!")),
     "unknown for ever": ("settles", call(7, status="unknown")),
     "a rank's ticket is forgotten": ("explicit", call(7, status="invalidargument")),
+    "a settle is turned away": ("explicit", call(7, status="unavailable")),
     "a scan repeats a key": ("scans", lambda record: record.calls[22].keys.append("hot")),
     "a scan ignores its prefix": ("scans", call(22, key="co")),
     "a wait wakes late": ("wakes", call(27, end=29)),

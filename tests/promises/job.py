@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import re
@@ -10,7 +11,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -138,6 +139,18 @@ class Job:
         self.tell(ranks, order, **arguments)
         self.await_answers(ranks)
 
+    def await_launch(self) -> None:
+        """Returns once the ranks have met, which is before a restore has ended."""
+        deadline = time.monotonic() + 60
+        while not (self.folder / "meeting" / "holdfast.job").exists():
+            if time.monotonic() > deadline:
+                raise Stuck("the ranks have not met after 60 s")
+            time.sleep(0.001)
+
+    def await_first_answer(self) -> None:
+        if not select.select([life.answers for life in self.alive.values()], [], [], 60)[0]:
+            raise Stuck("no rank has answered after 60 s")
+
     def drop_unanswered(self, ranks: list[int]) -> list[int]:
         """Kills those that are still in `open`, and returns the others."""
         ready = select.select([self.alive[rank].answers for rank in ranks], [], [], 0)[0]
@@ -169,16 +182,27 @@ class Job:
             pauses = self.alive[rank].facts.pauses
             pauses[-1] = (pauses[-1][0], time.monotonic())
 
-    def declare_dead(self, nodes: Iterable[int]) -> None:
-        """What an operator does for a job that is too small to decide by itself."""
-        names = [f"node{node}" for node in nodes]
-        command = ["holdfast", "recover", "--dir", str(self.folder / "meeting"), "--dead", *names]
+    def confine(self, core: int) -> None:
+        """Moves every thread of the ranks that now run to one core."""
+        for life in self.alive.values():
+            for thread in Path(f"/proc/{life.child.pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), {core})
+
+    def command(self, name: str, *arguments: str, exit_codes: Container[int] = (0,)) -> str:
+        """Runs a subcommand of `holdfast` on this job, and returns its output."""
+        words = ["holdfast", name, "--dir", str(self.folder / "meeting"), *arguments]
         try:
-            subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
-        except subprocess.CalledProcessError as error:
-            raise Stuck(f"holdfast recover failed: {error.stderr}") from None
+            done = subprocess.run(words, capture_output=True, text=True, timeout=60, check=False)
         except (subprocess.TimeoutExpired, FileNotFoundError) as error:
             raise Stuck(str(error)) from None
+        if done.returncode not in exit_codes:
+            raise Stuck(f"holdfast {name} ended with {done.returncode}: {done.stderr}")
+        return done.stdout
+
+    def declare_dead(self, nodes: Iterable[int]) -> None:
+        """What an operator does for a job that is too small to decide by itself."""
+        self.command("recover", "--dead", *(f"node{node}" for node in nodes))
 
     def set_aside(self, rank: int) -> int:
         """Frees the rank for another process, and returns the number that this one goes by now."""

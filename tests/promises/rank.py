@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 import holdfast
-from client import Client, Fields
+from client import Client, Fields, name_of
 from workload import Workload
 
 SET_PARENT_DEATH_SIGNAL = 1
@@ -77,6 +77,13 @@ class Rank:
     def erase(self, keys: list[str]) -> None:
         for key in keys:
             self.client.call("erase", key)
+
+    def claim(self, keys: list[str]) -> None:
+        """Writes only where there is nothing, in one batch."""
+        values = [self.client.value(0) for _ in keys]
+        asks = [{"op": "put_if", "key": k, "sent": name_of(v)} for k, v in zip(keys, values)]
+        calls = [holdfast.Call.put_if(key, value, 0) for key, value in zip(keys, values)]
+        self.client.record(asks, lambda: self.client.store.batch(calls))
 
     def burst(self, keys: list[str], size: int) -> None:
         self.client.put_many(keys, size)

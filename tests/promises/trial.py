@@ -37,10 +37,15 @@ class Trial:
     def probes(self) -> list[str]:
         return [f"probe/{index}" for index in range(PROBES_PER_RANK * self.job.size)]
 
-    def launch(self, shape: Shape) -> Job:
+    def start(self, shape: Shape) -> Job:
+        """Returns while the ranks are still in `open`."""
         job = Job(shape, self.folder / "abcdefgh"[len(self.jobs)])
         self.jobs.append(job)
         job.start(range(job.size))
+        return job
+
+    def launch(self, shape: Shape) -> Job:
+        job = self.start(shape)
         job.await_answers(job.alive)
         return job
 
@@ -69,6 +74,10 @@ class Trial:
 
     def nap(self, least: float, most: float = 0) -> None:
         time.sleep(self.dice.uniform(least, max(least, most)))
+
+    def demand(self, holds: object, otherwise: str) -> None:
+        if not holds:
+            self.breaches.append(otherwise)
 
     def others(self, nodes: Iterable[int]) -> list[int]:
         return sorted(set(range(self.job.shape.nodes)) - set(nodes))

@@ -71,6 +71,11 @@ class Workload:
         self.client.get_many(keys)
         self.client.put_many(keys, 1000)
 
+    def churn(self) -> None:
+        """Erases from the ledger, which a copy under way must not undo."""
+        key = f"stock/1000/{self.dice.randrange(LEDGER_KEYS)}"
+        self.client.call("erase", key)
+
     def race(self) -> None:
         """All ranks claim the task that the clock names."""
         self.client.after("put_if", f"race/{int(time.monotonic() * 20)}", {}, self._small())

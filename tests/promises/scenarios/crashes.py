@@ -185,25 +185,49 @@ def copies_overtaken(trial: Trial) -> None:
 
 
 @scenario
-def waits_and_guests(trial: Trial) -> None:
-    """Long waits and guests live through the restart of every rank that they could rely on."""
-    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, settings=FORWARDING))
-    trial.load()
-    guests = [-1, -2]
-    trial.restart(guests)
-    keys = [f"go/{index}" for index in range(12)]
-    job.ask([*guests, 7], "start_waiting", keys=keys)
-    for rank in range(7):
+def copies_interrupted(trial: Trial) -> None:
+    """A node returns behind on writes and erases. As it is copied to, its sources pause and die."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=1))
+    trial.stock(LEDGER_KEYS, 1000)
+    trial.load({"ledger": 1, "churn": 3}, steps_a_second=500)
+    for _ in range(4):
+        learner, victim, sleeper = trial.dice.sample(range(6), 3)
+        job.pause([learner])
         trial.nap(1)
-        job.kill([rank])
+        cables.cut([learner], trial.others([learner]), LARGE_LOST)
+        job.resume([learner])
+        trial.nap(0.1, 0.8)
+        job.pause([sleeper])
+        job.kill([victim])
+        trial.nap(0.2, 0.6)
+        job.resume([sleeper])
+        cables.mend()
         trial.demand_recovery()
-        trial.restart([rank])
-        job.ask([rank], "start_waiting", keys=keys[:3])
-    job.ask([1], "write", keys=keys, size=100, seconds=5)
-    job.ask(guests, "rest", seconds=5)
-    job.ask(guests, "close")
-    job.dismiss(guests)
+        trial.restart([victim])
+        trial.nap(1)
     trial.end()
+
+
+@scenario
+def neighbours(trial: Trial) -> None:
+    """One rank of a node is killed. The others, running or paused, must not be taken for dead."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2, ranks_per_node=4, settings=FORWARDING))
+    trial.load(threads=2)
+    for turn, node in enumerate(trial.dice.sample(range(6), 6)):
+        victim, *rest = trial.dice.sample(job.ranks_on([node]), 4)
+        sleepers = rest[: turn % 4]
+        job.pause(sleepers)
+        job.kill([victim])
+        trial.nap(0.05, 0.6)
+        job.resume(sleepers)
+        trial.demand_recovery()
+        trial.nap(1)
+    dead = sorted(set(range(job.size)) - set(job.alive))
+    trial.nap(1)
+    trial.end()
+    (listed,) = (call.ranks for call in job.calls() if call.op == "down_ranks")
+    trial.demand(listed == dead, f"the dead are {dead}, but down_ranks says {listed}")
 
 
 @scenario

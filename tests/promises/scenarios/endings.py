@@ -107,6 +107,38 @@ def snapshot_and_restore(trial: Trial) -> None:
         trial.breaches.append("the restored job gave out a version that is not above the old job's")
 
 
+@scenario
+def restore_under_fire(trial: Trial) -> None:
+    """Nodes fail during a restore and as it ends. Every rank at once claims keys that exist."""
+    first = trial.launch(Shape(nodes=5, nodes_per_domain=1))
+    trial.stock(3000, 8000)
+    path = str(trial.folder / "snapshot")
+    first.command("snapshot", path)
+    trial.end()
+    saved = [_as_written(call) for call in first.calls() if call.op == "get" and call.seen]
+    keys = [call.key for call in saved]
+    for moment in ("loading", "loaded", "loading", "loaded"):
+        job = trial.start(Shape(nodes=8, nodes_per_domain=2, settings={"RESTORE": path}))
+        job.record.calls += saved
+        for rank in range(8):
+            job.tell([rank], "claim", keys=keys[rank::8])
+        job.await_launch()
+        if moment == "loaded":
+            job.await_first_answer()
+        else:
+            trial.nap(0, 0.05)
+        victim, sleeper = trial.dice.sample(range(8), 2)
+        job.pause([sleeper])
+        job.kill([victim])
+        trial.nap(0.6)
+        job.resume([sleeper])
+        job.start([victim])
+        job.await_answers(job.alive)
+        job.ask(job.alive, "claim", keys=keys[::8])
+        trial.demand_recovery()
+        trial.end(also=keys)
+
+
 def _as_written(read: Call) -> Call:
     if read.key.startswith("count/"):
         count = int(read.seen or 0)

@@ -1,0 +1,63 @@
+"""Attached tools, whose calls go through a rank that may fail."""
+
+from __future__ import annotations
+
+from cables import Cables
+from job import FORWARDING, Shape
+from trial import Trial, scenario
+
+
+@scenario
+def waits_and_guests(trial: Trial) -> None:
+    """Long waits and guests live through the restart of every rank that they could rely on."""
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2, settings=FORWARDING))
+    trial.load()
+    guests = [-1, -2]
+    trial.restart(guests)
+    keys = [f"go/{index}" for index in range(12)]
+    job.ask([*guests, 7], "start_waiting", keys=keys)
+    for rank in range(7):
+        trial.nap(1)
+        job.kill([rank])
+        trial.demand_recovery()
+        trial.restart([rank])
+        job.ask([rank], "start_waiting", keys=keys[:3])
+    job.ask([1], "write", keys=keys, size=100, seconds=5)
+    job.ask(guests, "rest", seconds=5)
+    job.ask(guests, "close")
+    job.dismiss(guests)
+    trial.end()
+
+
+@scenario
+def guest_tickets(trial: Trial) -> None:
+    """Guests count and race while ranks pause, are cut off or die with their writes in hand."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
+    trial.load({"count": 4, "race": 2, "hot": 2, "cold": 2, "block": 0.1}, steps_a_second=300)
+    guests = list(range(-6, 0))
+    trial.restart(guests)
+    # The manual keeps a ticket good for three restarts of its rank, and none gets more here.
+    for fault in ("pause", "cut", "kill", "both", "pause", "both"):
+        trial.nap(0.5)
+        nodes = trial.dice.sample(range(6), 2)
+        if fault in ("cut", "both"):
+            cables.cut(nodes, trial.others(nodes))
+        if fault == "pause":
+            job.pause(nodes)
+        trial.nap(0 if fault == "kill" else 2.5)
+        if fault == "pause":
+            job.resume(nodes)
+        if fault in ("kill", "both"):
+            job.kill(nodes)
+        cables.mend()
+        trial.demand_recovery(hurt=nodes)
+        trial.restart([node for node in nodes if node not in job.alive])
+        trial.nap(1)
+    job.ask(guests, "rest", seconds=10)
+    names = {job.alive[guest].facts.name for guest in guests}
+    job.ask(guests, "close")
+    job.dismiss(guests)
+    trial.end()
+    settles = [call for call in job.calls() if call.op == "settle" and call.process in names]
+    trial.demand(settles, "no guest had a write to settle, so nothing was shown")
