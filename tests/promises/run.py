@@ -47,7 +47,7 @@ def play(task: tuple[str, int, Path]) -> Report:
     except (Stuck, NoNamespace) as error:
         trial.breaches.append(f"could not be played to its end: {error}")
     finally:
-        records = [job.finish() for job in trial.jobs]
+        records = [job.finish() for job in trial.jobs] + trial.histories
 
     report.breaches["scenario"] = trial.breaches
     longest, usable = 0.0, 0.0

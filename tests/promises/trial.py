@@ -9,7 +9,7 @@ from pathlib import Path
 
 from checks import RECOVERY_SECONDS
 from job import Job, Shape, Stuck
-from record import WRITES
+from record import WRITES, Record
 
 # The weights of the activities in workload.py.
 EVERYTHING = dict(
@@ -25,6 +25,8 @@ class Trial:
         self.folder = folder
         self.dice = random.Random(seed)
         self.jobs: list[Job] = []
+        # Records that did not come from these jobs.
+        self.histories: list[Record] = []
         # Demands that only this scenario makes, and that were not met.
         self.breaches: list[str] = []
         self._load: dict[str, object] = {}

@@ -2,6 +2,6 @@
 
 from trial import SCENARIOS as ALL
 
-from . import absences, crashes, endings, guests, limits, operators, overload
+from . import absences, crashes, endings, exported, guests, limits, operators, overload
 
-__all__ = ["ALL", "absences", "crashes", "endings", "guests", "limits", "operators", "overload"]
+__all__ = ["ALL", "absences", "crashes", "endings", "exported", "guests", "limits", "operators", "overload"]
