@@ -20,6 +20,8 @@ from record import NEVER, Call, Process, Record, load_calls
 
 # So few links that even a small job forwards its calls.
 FORWARDING = {"LINKS": "12"}
+# It ends by itself, even if the scenario is killed.
+RIVAL = "import time\nend = time.monotonic() + 120\nwhile time.monotonic() < end: pass"
 
 
 class Stuck(Exception):
@@ -65,6 +67,7 @@ class Job:
         self.record = Record(memory_budget=shape.memory_mib << 20)
         self.alive: dict[int, Life] = {}
         self._lives: list[Life] = []
+        self._rivals: list[subprocess.Popen[bytes]] = []
         (folder / "meeting").mkdir(parents=True)
 
     def ranks_on(self, nodes: Iterable[int]) -> list[int]:
@@ -182,8 +185,11 @@ class Job:
             pauses = self.alive[rank].facts.pauses
             pauses[-1] = (pauses[-1][0], time.monotonic())
 
-    def confine(self, core: int) -> None:
-        """Moves every thread of the ranks that now run to one core."""
+    def confine(self, core: int, rivals: int) -> None:
+        """Moves the ranks that now run to one core, with rivals that compute until the job ends."""
+        for _ in range(rivals):
+            self._rivals.append(subprocess.Popen([sys.executable, "-S", "-c", RIVAL]))
+            os.sched_setaffinity(self._rivals[-1].pid, {core})
         for life in self.alive.values():
             for thread in Path(f"/proc/{life.child.pid}/task").iterdir():
                 with contextlib.suppress(ProcessLookupError):
@@ -228,7 +234,13 @@ class Job:
                 raise Stuck(f"{life.facts.name} does not exit") from None
             del self.alive[rank]
 
+    def dismiss_rivals(self) -> None:
+        while self._rivals:
+            self._rivals[-1].kill()
+            self._rivals.pop().wait()
+
     def finish(self) -> Record:
+        self.dismiss_rivals()
         self.kill([rank for rank, life in self.alive.items() if life.child.poll() is None])
         for life in self._lives:
             os.close(life.answers)

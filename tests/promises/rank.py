@@ -126,6 +126,12 @@ class Rank:
             while timed("collect", queue.collect):
                 pass
 
+    def write_behind(self, gets: int, keys: list[str]) -> None:
+        """Starts very many gets, and then waits for a few puts."""
+        queue = self.client.store.queue()
+        queue.submit(holdfast.Call.get(f"flood/{index}") for index in range(gets))
+        self.client.put_many(keys, 0)
+
     def erase_prefix(self, prefix: str) -> None:
         store = self.client.store
         ask = {"op": "erase_prefix", "key": prefix}

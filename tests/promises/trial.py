@@ -107,6 +107,7 @@ class Trial:
         job.ask([self.dice.choice(readers)], "survey")
 
     def end(self, also: Iterable[str] = ()) -> None:
+        self.job.dismiss_rivals()
         self.audit(list(self.job.alive), also)
         if self.job.record.must_recover:
             self.job.ask(self.job.alive, "close")

@@ -211,14 +211,15 @@ def copies_interrupted(trial: Trial) -> None:
 
 @scenario
 def neighbours(trial: Trial) -> None:
-    """One rank of a node is killed. The others, running or paused, must not be taken for dead."""
+    """One or two ranks of a node die. The rest, running or paused, must not be taken for dead."""
     job = trial.launch(Shape(nodes=6, nodes_per_domain=2, ranks_per_node=4, settings=FORWARDING))
     trial.load(threads=2)
     for turn, node in enumerate(trial.dice.sample(range(6), 6)):
-        victim, *rest = trial.dice.sample(job.ranks_on([node]), 4)
-        sleepers = rest[: turn % 4]
+        ranks = trial.dice.sample(job.ranks_on([node]), 4)
+        victims, rest = ranks[: 1 + turn % 2], ranks[1 + turn % 2 :]
+        sleepers = rest[: (0, 1, 3)[turn // 2]]
         job.pause(sleepers)
-        job.kill([victim])
+        job.kill(victims)
         trial.nap(0.05, 0.6)
         job.resume(sleepers)
         trial.demand_recovery()

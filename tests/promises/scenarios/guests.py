@@ -29,6 +29,17 @@ def waits_and_guests(trial: Trial) -> None:
     trial.end()
 
 
+def _see_off(trial: Trial, guests: list[int]) -> None:
+    job = trial.job
+    job.ask(guests, "rest", seconds=10)
+    names = {job.alive[guest].facts.name for guest in guests}
+    job.ask(guests, "close")
+    job.dismiss(guests)
+    trial.end()
+    settles = [call for call in job.calls() if call.op == "settle" and call.process in names]
+    trial.demand(settles, "no guest had a write to settle, so nothing was shown")
+
+
 @scenario
 def guest_tickets(trial: Trial) -> None:
     """Guests count and race while ranks pause, are cut off or die with their writes in hand."""
@@ -54,10 +65,26 @@ def guest_tickets(trial: Trial) -> None:
         trial.demand_recovery(hurt=nodes)
         trial.restart([node for node in nodes if node not in job.alive])
         trial.nap(1)
-    job.ask(guests, "rest", seconds=10)
-    names = {job.alive[guest].facts.name for guest in guests}
-    job.ask(guests, "close")
-    job.dismiss(guests)
-    trial.end()
-    settles = [call for call in job.calls() if call.op == "settle" and call.process in names]
-    trial.demand(settles, "no guest had a write to settle, so nothing was shown")
+    _see_off(trial, guests)
+
+
+@scenario
+def paused_guests(trial: Trial) -> None:
+    """Guests are stopped with calls under way, one of them with very many, until all are overdue."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
+    trial.load({"count": 4, "race": 2, "hot": 2, "cold": 2}, steps_a_second=300)
+    ranks, guests = list(job.alive), [-1, -2, -3]
+    trial.restart(guests)
+    for guest in guests:
+        trial.nap(0.5)
+        sleepers = trial.dice.sample(ranks, 5 + guest % 2)
+        job.pause(sleepers)
+        job.tell([guest], "write_behind", gets=16_000, keys=[f"late/{guest}/{i}" for i in range(50)])
+        trial.nap(0.3)
+        job.pause(guests)
+        trial.nap(2.2)
+        for each in trial.dice.sample([sleepers, guests], 2):
+            job.resume(each)
+            trial.nap(0.2)
+        trial.demand_recovery()
+    _see_off(trial, guests)

@@ -18,11 +18,9 @@ def _core(place: int) -> int:
     return cores[-1 - place % len(cores)]
 
 
-@scenario
-def starved_queues(trial: Trial) -> None:
-    """18 ranks on one core. Three fill their queues, with and without a majority."""
+def _fill_queues(trial: Trial, core: int, rivals: int) -> None:
     job = trial.launch(Shape(nodes=18, nodes_per_domain=6))
-    job.confine(_core(0))
+    job.confine(core, rivals)
     trial.load(steps_a_second=900)
     ranks = trial.dice.sample(range(18), 18)
     flooders, sleepers = ranks[:3], ranks[6:]
@@ -35,10 +33,41 @@ def starved_queues(trial: Trial) -> None:
 
 
 @scenario
+def starved_queues(trial: Trial) -> None:
+    """18 ranks on one core. Three fill their queues, with and without a majority."""
+    _fill_queues(trial, _core(0), rivals=0)
+
+
+@scenario
+def crowded_queues(trial: Trial) -> None:
+    """The same, with 8 processes that compute on that core."""
+    _fill_queues(trial, _core(3), rivals=8)
+
+
+@scenario
+def paused_in_a_flood(trial: Trial) -> None:
+    """A rank with a full queue and writes under way is stopped until all of them are overdue."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
+    trial.load(SMALL_CALLS, steps_a_second=300)
+    for rank in trial.dice.sample(range(6), 3):
+        # With the others stopped, nothing that it starts is answered.
+        job.pause(trial.others([rank]))
+        job.tell([rank], "write_behind", gets=100_000, keys=[f"behind/{rank}/{i}" for i in range(50)])
+        trial.nap(0.8)
+        job.pause([rank])
+        trial.nap(2.2)
+        job.resume([rank])
+        job.await_answers([rank])
+        job.resume(trial.others([rank]))
+        trial.demand_recovery()
+    trial.end()
+
+
+@scenario
 def starved_bursts(trial: Trial) -> None:
-    """10 ranks on one core each write and read 30 MiB at once, and a node dies among them."""
+    """10 ranks share a core with 24 busy processes. Each writes and reads 30 MiB, and one dies."""
     job = trial.launch(Shape(nodes=10, nodes_per_domain=2))
-    job.confine(_core(1))
+    job.confine(_core(1), rivals=24)
     trial.load(steps_a_second=300)
     for deaths in (0, 1, 0):
         for rank in job.alive:
@@ -52,10 +81,10 @@ def starved_bursts(trial: Trial) -> None:
 
 @scenario
 def starved_halves(trial: Trial) -> None:
-    """48 ranks on one core. Half are cut off and come back; then a domain loses power."""
+    """48 ranks share a core with 24 busy processes. Half are cut off; later a domain dies."""
     cables = Cables()
     job = trial.launch(Shape(nodes=24, nodes_per_domain=6, ranks_per_node=2, settings=FORWARDING))
-    job.confine(_core(2))
+    job.confine(_core(2), rivals=24)
     trial.load(SMALL_CALLS, threads=2, steps_a_second=1000)
     trial.nap(2)
     half = trial.dice.sample(range(24), 12)
