@@ -4,4 +4,14 @@ from trial import SCENARIOS as ALL
 
 from . import absences, crashes, endings, exported, guests, limits, operators, overload
 
-__all__ = ["ALL", "absences", "crashes", "endings", "exported", "guests", "limits", "operators", "overload"]
+__all__ = [
+    "ALL",
+    "absences",
+    "crashes",
+    "endings",
+    "exported",
+    "guests",
+    "limits",
+    "operators",
+    "overload",
+]

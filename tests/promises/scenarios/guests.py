@@ -79,7 +79,9 @@ def paused_guests(trial: Trial) -> None:
         trial.nap(0.5)
         sleepers = trial.dice.sample(ranks, 5 + guest % 2)
         job.pause(sleepers)
-        job.tell([guest], "write_behind", gets=16_000, keys=[f"late/{guest}/{i}" for i in range(50)])
+        job.tell(
+            [guest], "write_behind", gets=16_000, keys=[f"late/{guest}/{i}" for i in range(50)]
+        )
         trial.nap(0.3)
         job.pause(guests)
         trial.nap(2.2)

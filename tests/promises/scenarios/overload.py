@@ -52,7 +52,9 @@ def paused_in_a_flood(trial: Trial) -> None:
     for rank in trial.dice.sample(range(6), 3):
         # With the others stopped, nothing that it starts is answered.
         job.pause(trial.others([rank]))
-        job.tell([rank], "write_behind", gets=100_000, keys=[f"behind/{rank}/{i}" for i in range(50)])
+        job.tell(
+            [rank], "write_behind", gets=100_000, keys=[f"behind/{rank}/{i}" for i in range(50)]
+        )
         trial.nap(0.8)
         job.pause([rank])
         trial.nap(2.2)
