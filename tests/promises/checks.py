@@ -104,7 +104,7 @@ class Checks:
                         yield f"nobody wrote to {key} what {show(read)} found"
 
     def settles(self) -> Breaches:
-        """Once the job is well again, a process that still lives learns what became of its writes."""
+        """Once the job is well again, a live process learns what became of its writes."""
         gone = {p.name for p in self.record.processes if p.killed_at < NEVER or p.left_behind}
         for call in settled(self.calls) if self.record.must_recover else ():
             if call.op in WRITES and call.status == "unknown" and call.process not in gone:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import replace
 
 from cables import RESET, Cables
-from job import Shape
+from job import Job, Shape, Stuck
 from record import MIB, Call
 from trial import Trial, scenario
 
@@ -115,7 +115,7 @@ def restore_under_fire(trial: Trial) -> None:
     path = str(trial.folder / "snapshot")
     first.command("snapshot", path)
     trial.end()
-    saved = [_as_written(call) for call in first.calls() if call.op == "get" and call.seen]
+    saved = _contents(first)
     keys = [call.key for call in saved]
     for moment in ("loading", "loaded", "loading", "loaded"):
         job = trial.start(Shape(nodes=8, nodes_per_domain=2, settings={"RESTORE": path}))
@@ -137,6 +137,39 @@ def restore_under_fire(trial: Trial) -> None:
         job.ask(job.alive, "claim", keys=keys[::8])
         trial.demand_recovery()
         trial.end(also=keys)
+
+
+@scenario
+def asker_dies(trial: Trial) -> None:
+    """Ranks die ever later in a snapshot that they asked for. One that appears must be whole."""
+    first = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.stock(2000, 30_000)
+    paths = [trial.folder / f"snapshot{turn}" for turn in range(12)]
+    for turn, path in enumerate(paths):
+        asker = trial.dice.randrange(8)
+        first.tell([asker], "snapshot", path=str(path))
+        trial.nap(0.005 * 1.8**turn)
+        first.kill([asker])
+        first.start([asker])
+        first.await_answers([asker])
+        trial.demand_recovery()
+        if path.exists():
+            break
+    else:
+        raise Stuck("no snapshot appeared")
+    trial.end()
+    saved = [call for call in _contents(first) if call.key.startswith("stock/")]
+    second = trial.launch(Shape(nodes=5, nodes_per_domain=1, settings={"RESTORE": str(path)}))
+    second.record.calls += saved
+    second.ask([0], "read", keys=[call.key for call in saved], seconds=10)
+    second.ask([0], "erase_prefix", prefix="probe/")
+    trial.end(also=[call.key for call in saved])
+
+
+def _contents(job: Job) -> list[Call]:
+    """What the job's audit found, as the writes with which a restored job begins."""
+    reads = (call for call in job.calls() if call.phase == "audit" and call.op == "get")
+    return [_as_written(read) for read in reads if read.seen]
 
 
 def _as_written(read: Call) -> Call:

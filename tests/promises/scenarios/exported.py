@@ -65,8 +65,8 @@ def _process(name: str, calls: list[Call], rows: list[dict[str, Any]]) -> Proces
 def exported(trial: Trial) -> None:
     """The history that `holdfast check --export` writes of a run with pauses and a lost domain."""
     trial.folder.mkdir()
-    records, path = trial.folder / "records", trial.folder / "history.jsonl"
-    for words in ([*CHAOS.split(), "--out", records], ["check", records, "--export", path]):
+    records, path = str(trial.folder / "records"), trial.folder / "history.jsonl"
+    for words in ([*CHAOS.split(), "--out", records], ["check", records, "--export", str(path)]):
         done = subprocess.run(["holdfast", *words], capture_output=True, text=True, check=False)
         trial.demand(done.returncode == 0, f"holdfast {words[0]}: {done.stdout}{done.stderr}")
     rows = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []

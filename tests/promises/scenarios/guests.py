@@ -70,7 +70,7 @@ def guest_tickets(trial: Trial) -> None:
 
 @scenario
 def paused_guests(trial: Trial) -> None:
-    """Guests are stopped with calls under way, one of them with very many, until all are overdue."""
+    """Guests are stopped until their calls are overdue, one of them with very many."""
     job = trial.launch(Shape(nodes=6, nodes_per_domain=2))
     trial.load({"count": 4, "race": 2, "hot": 2, "cold": 2}, steps_a_second=300)
     ranks, guests = list(job.alive), [-1, -2, -3]

@@ -9,7 +9,7 @@ from job import FORWARDING, Shape
 from record import MIB
 from trial import EVERYTHING, Trial, scenario
 
-SMALL_CALLS = {**EVERYTHING, "block": 0}
+SMALL_CALLS: dict[str, float] = {**EVERYTHING, "block": 0}
 
 
 def _core(place: int) -> int:
