@@ -19,6 +19,7 @@ def late_words(trial: Trial) -> None:
         job = trial.launch(shape)
         trial.load({**EVERYTHING, "block": 0}, steps_a_second=1500)
         nodes = job.nodes_in(trial.dice.randrange(2)) if shape.nodes > 3 else [0, 1]
+        job.command("recover", "--dead", f"node{nodes[0]}", exit_codes=(1,))  # It still answers.
         trial.nap(1)
         # The kernel goes on resending what a killed process wrote to its sockets.
         cables.cut(nodes, trial.others(nodes))
