@@ -93,7 +93,7 @@ taskset -c 22 tests/promises/run.py --seed 31 --jobs 3 full_queue floods during_
 `full_queue` still breaks the bound there. One submit of 131,072 calls needs 150 to 250 ms of processor
 time in the library, and its rank gets about a tenth of the core. Python's side adds up to 1.1 s that the
 library cannot see. In one run two gets ended 0.8 s late while another thread collected in a loop. The wait for
-the interpreter's lock is the suspect, and is not proven.
+the interpreter's lock was the suspect; [Python's share](#pythons-share) has what was found.
 
 **The limit on expiries was a mistake.** It was a guess from one get that took 2.4 s and 160 ms of processor
 time, and showed no clear gain. It also broke a rule that nothing stated: a caller at its backstop takes
@@ -102,6 +102,51 @@ could never be settled. The outside check found that. A comment and a test now s
 
 The test written for the submit's limit failed at once: the loop read the clock before its slow turn and
 not after, so a submit always ran one turn more than it should.
+
+## Python's share
+
+```sh
+taskset -c 24 tests/promises/run.py --jobs 1 --repeat 4 crowded_queues  # and starved_queues
+```
+
+**The interpreter's lock was the smallest of three causes.** Scratch timers in one run of `crowded_queues` at 923ba93 showed:
+
+| Step of a submit of 131,072 gets | Processor time, ms | Elapsed, s |
+|---|---|---|
+| Converting the calls and filling the map of tags, before the library's clock starts | 25 to 60 | 0.3 to 1.4 |
+| In the library, which stops starting calls at 1 s | 50 to 180 | 1.0 to 2.3 |
+| Freeing the arguments, in the last collect | Not measured | Up to 0.24 |
+
+Only one stay of over 1.9 s had waited more than 0.1 s for the lock (0.49 s). The others were late inside
+the library, probably behind the turn in which a whole flood expires. The garbage collector was not measured.
+
+Each row adds to the one above. Other work kept the load average at 35 to 60.
+
+| Change | `crowded_queues`: kept, slowest | `starved_queues` |
+|---|---|---|
+| None | 0 of 4, 3.52 s | 5 of 8, 2.51 s |
+| Yield the lock every 15 ms; limit the conversion; one map entry for a submit | 0 of 3, 3.38 s | |
+| Start 4,096 calls at a time, until 600 ms after the call began | 2 of 6, 2.35 s | |
+| The same with a 200 µs sleep between slices (not kept) | 2 of 3, 2.32 s | |
+| The same with 400 ms and no sleep (not kept) | 2 of 3, 2.07 s | |
+| Stop once the thread has been kept from running for 300 ms | 14 of 14, 1.93 s | 7 of 10, 2.47 s |
+| For 200 ms | **12 of 12, 1.82 s** | **14 of 14, 1.78 s** |
+
+`full_queue` on one core was kept 5 of 5 times both before and after, so it shows nothing here.
+
+**What helped was starting less.** Yielding and limiting the conversion left the library with the same flood. A limit on elapsed
+time that is short enough would also cut a healthy process, which needs 0.5 to 1 s to start and finish 131,072 calls.
+Time off the processor tells the two apart. With two ranks on two cores, five runs of each of the five batch forms at that size had no error.
+
+The lock is yielded by time and not by count. Python's waiting thread asks for the lock only after 5 ms without
+a release, so more frequent releases may never let it in.
+
+**The price** is that a starved process gets `Unavailable` for most of a huge batch. Single calls run the same code as before:
+`bench/languages/calls.py` gave medians of 2.2 to 2.3 µs on both sides in nine alternating runs. A submit and collect of one call went
+from 3.4 to 3.7 µs, and `get_async` from 5.4 to 5.7 µs, which is less than the spread of the single calls.
+
+**What is left.** The 200 ms was fitted to these two scenarios, and 300 ms failed one. The library still ends a whole flood in one turn, and a
+flood from C or C++, or one of many small submits, is not cut down.
 
 ## Every core computing
 

@@ -88,7 +88,7 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F6 | 23 | A live rank whose connections had been reset counted as dead. The job closed without telling it, and its `close` hung to its timeout | Fixed in ea90b0c and c65d8b0 |
 | F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | Reduced by a limit of 2^17 and by [earlier deadlines](overload.md). What is left is F9 |
 | F8 | 4 | At a load of 130 on 32 cores, ten batches of 30 MiB took 2.0 to 3.3 s | No longer seen. `starved_bursts` breaks 0.1.0 (2.44 s), and kept the bound in all three runs of the [newer code](overload.md), at 1.81 to 1.90 s |
-| F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | **Open**; see below |
+| F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | [Reduced in Python](overload.md#pythons-share) since the runs below; a flood still expires in one turn |
 | F10 | 12 | A rank's write ended `Unknown`, and its `settle` at once said `InvalidArgument`. 22a3b3f spread a flood's expiry over several ticks, so a caller could reach its backstop first and leave with no ticket | Fixed in 3947613; never released. Starvation showed it by chance. `paused_in_a_flood` showed it in 2 of 2 runs before the fix |
 
 ### F9: full queues on a crowded core

@@ -1,15 +1,15 @@
 // holdfast._native: the C API's handles as Python objects. holdfast/*.py gives them their names.
-#include <cxxabi.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <memory>
-#include <unordered_map>
 
 #include "arguments.h"
+#include "batch.h"
+#include "gil.h"
 #include "holdfast/store.h"
 #include "outcomes.h"
 
@@ -17,19 +17,6 @@ namespace holdfast::python {
 namespace {
 
 using detail::Handle;
-
-template <class Body>
-auto without_gil(const Body& body) {
-  PyThreadState* state = PyEval_SaveThread();
-  const auto result = body();
-  try {
-    PyEval_RestoreThread(state);
-  } catch (const abi::__forced_unwind&) {
-    // Python ends a daemon thread here at exit. Unwinding would touch objects without the GIL.
-    for (;;) pause();
-  }
-  return result;
-}
 
 // Only the main thread runs signal handlers. Their exception stays set until the call returns.
 int interrupted(void* main_thread) {
@@ -47,93 +34,125 @@ Handle<Raw> create(void (*free)(Raw*), const Create& create) {
   return handle;
 }
 
-struct Batch {
-  Batch() = default;
-  // `source` is what the user gave, and `each` its calls. Only a plain container is sure not to
-  // change a value as it makes the next.
-  Batch(const py::iterable& each, py::handle source) {
-    const bool lazy =
-        !PyList_Check(source.ptr()) && !PyTuple_Check(source.ptr()) && !PyDict_Check(source.ptr());
-    for (const py::handle call : each) {
-      const Argument* before = arguments.empty() ? nullptr : &arguments.back();
-      Argument& argument = arguments.emplace_back(call.cast<py::tuple>());
-      if (lazy) argument.keep_value(before);
-      calls.push_back(argument.call);
-      if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.
-    }
-  }
-
-  py::list outcomes(std::vector<holdfast_result>& results) const {
-    if (PyErr_Occurred() != nullptr) {
-      for (holdfast_result& result : results) holdfast_release(&result);
-      throw py::error_already_set();
-    }
-    py::list list;
-    for (size_t index = 0; index < results.size(); ++index) {
-      // Making an exception is slow, and an outage fails many calls alike.
-      const bool again = index > 0 && results[index].status == HOLDFAST_UNAVAILABLE &&
-                         results[index].message == results[index - 1].message;
-      const Argument& argument = arguments[index];
-      list.append(again ? py::object(list[index - 1])
-                        : outcome_of(argument.answers, argument.delivered(results[index])));
-    }
-    return list;
-  }
-
-  std::deque<Argument> arguments;
-  std::vector<holdfast_call> calls;
-};
-
+// A huge batch is several of the library's tasks, one for each slice.
 struct Task {
+  static Task of(Handle<holdfast_task> job) {
+    Task task{std::make_unique<Batch>()};
+    task.parts.push_back(std::move(job));
+    return task;
+  }
+
+  [[nodiscard]] bool done() const {
+    const auto ended = [](const auto& part) { return holdfast_task_done(part.get()) != 0; };
+    return without_gil([&] { return std::ranges::all_of(parts, ended); });
+  }
+
   [[nodiscard]] int64_t wait(py::handle timeout) const {
     const double seconds = seconds_of(timeout);
-    return checked(without_gil([&] { return holdfast_task_wait(task.get(), seconds); })).number;
+    const auto began = rough_now();
+    double left = seconds;
+    int64_t number = 0;
+    for (const auto& part : parts) {
+      number = checked(without_gil([&] { return holdfast_task_wait(part.get(), left); })).number;
+      left = std::max(0.0, seconds - std::chrono::duration<double>(rough_now() - began).count());
+    }
+    return number;
   }
 
   [[nodiscard]] py::list results() const {
     std::vector<holdfast_result> raw(batch->calls.size());
-    checked(without_gil([&] { return holdfast_task_results(task.get(), raw.data(), raw.size()); }));
+    std::span<holdfast_result> rest(raw);
+    for (const auto& part : parts) {
+      const auto take = [&] { return holdfast_task_results(part.get(), rest.data(), rest.size()); };
+      rest = rest.subspan(checked(without_gil(take)).size);
+    }
     return batch->outcomes(raw);
   }
 
   std::unique_ptr<Batch> batch;
-  Handle<holdfast_task> task;
+  std::vector<Handle<holdfast_task>> parts{};
 };
 
 struct Queue {
+  struct Submitted {
+    std::shared_ptr<Batch> batch;
+    size_t unfinished = 0;
+  };
+  static constexpr size_t kCollected = 128;
+
   // Returns the first call's tag, and the one after the last's.
   std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
     const auto batch = std::make_shared<Batch>(each, each);
-    const uint64_t first = next_tag;
-    for (holdfast_call& call : batch->calls) {
-      call.tag = next_tag++;
-      in_flight[call.tag] = {batch, &batch->arguments[call.tag - first]};
+    const size_t count = batch->calls.size() + batch->skipped;
+    // The library sees one slice at a time, and no skipped calls.
+    if (count <= HOLDFAST_MAX_BATCH && uncollected + count > HOLDFAST_MAX_IN_FLIGHT) {
+      raise({.status = HOLDFAST_INVALID_ARGUMENT,
+             .message = "more than 131072 calls would be in flight; collect some, or start fewer"});
     }
-    const holdfast_result result = without_gil(
-        [&] { return holdfast_submit(queue.get(), batch->calls.data(), batch->calls.size()); });
-    if (result.status == HOLDFAST_OK) return {first, first + batch->calls.size()};
-    for (const holdfast_call& call : batch->calls) in_flight.erase(call.tag);
-    raise(result);
+    const uint64_t first = std::exchange(next_tag, next_tag + count);
+    uncollected += count;
+    // Another thread may collect before this one is back.
+    const size_t converted = batch->calls.size();
+    if (count > 0) in_flight[first] = {batch, converted};
+    uint64_t tag = first;
+    const holdfast_result result = batch->start_slices([&](std::span<holdfast_call> slice) {
+      for (holdfast_call& call : slice) call.tag = tag++;
+      return holdfast_submit(queue.get(), slice.data(), slice.size());
+    });
+    const size_t started = result.status == HOLDFAST_OK ? batch->calls.size() : 0;
+    if (started < converted) count_off(in_flight.find(first), converted - started);
+    if (result.status != HOLDFAST_OK) {
+      uncollected -= count;
+      raise(result);
+    }
+    if (started < count) skipped.emplace_back(first + started, first + count);
+    return {first, first + count};
   }
 
   py::list collect(py::handle timeout) {
-    const double seconds = seconds_of(timeout);
-    std::array<holdfast_result, 128> raw{};
+    double seconds = seconds_of(timeout);
+    if (!skipped.empty()) seconds = std::min(seconds, 0.0);
+    std::array<holdfast_result, kCollected> raw{};
     const holdfast_result result =
         without_gil([&] { return holdfast_collect(queue.get(), raw.data(), raw.size(), seconds); });
     if (result.status != HOLDFAST_TIMEOUT) checked(result);
     py::list finished;
     for (const holdfast_result& one : std::span(raw).first(result.size)) {
-      const auto call = in_flight.extract(one.tag);
-      const Argument& argument = *call.mapped();
-      finished.append(
-          py::make_tuple(one.tag, outcome_of(argument.answers, argument.delivered(one))));
+      finished.append(py::make_tuple(one.tag, finish(one)));
     }
+    if (!skipped.empty()) hand_over_skipped(finished);
     return finished;
   }
 
+  // Making an object can let another thread in, so these two settle the books first.
+  py::object finish(const holdfast_result& result) {
+    const auto entry = std::prev(in_flight.upper_bound(result.tag));
+    const std::shared_ptr<Batch> batch = entry->second.batch;
+    const Argument& argument = batch->arguments[result.tag - entry->first];
+    count_off(entry, 1);
+    --uncollected;
+    return outcome_of(argument.answers, argument.delivered(result));
+  }
+
+  void hand_over_skipped(py::list& finished) {
+    const auto [first, last] = skipped.front();
+    const uint64_t end = std::min(last, first + kCollected);
+    skipped.front().first = end;
+    if (end == last) skipped.pop_front();
+    uncollected -= end - first;
+    const py::object error = skipped_outcome();
+    for (uint64_t tag = first; tag < end; ++tag) finished.append(py::make_tuple(tag, error));
+  }
+
+  void count_off(std::map<uint64_t, Submitted>::iterator entry, size_t calls) {
+    entry->second.unfinished -= calls;
+    if (entry->second.unfinished == 0) in_flight.erase(entry);
+  }
+
   Handle<holdfast_queue> queue;
-  std::unordered_map<uint64_t, std::shared_ptr<Argument>> in_flight{};
+  std::map<uint64_t, Submitted> in_flight{};            // By the first call's tag.
+  std::deque<std::pair<uint64_t, uint64_t>> skipped{};  // Ranges of tags.
+  size_t uncollected = 0;
   uint64_t next_tag = 0;
 };
 
@@ -206,22 +225,24 @@ struct Store {
   }
 
   [[nodiscard]] Task start(const py::iterable& each, py::handle source) const {
-    auto batch = std::make_unique<Batch>(each, source);
-    auto task = create(holdfast_task_free, [&](holdfast_task** out) {
-      return holdfast_start(store.get(), batch->calls.data(), batch->calls.size(), out);
-    });
-    return {std::move(batch), std::move(task)};
+    Task task{std::make_unique<Batch>(each, source)};
+    checked(task.batch->start_slices([&](std::span<holdfast_call> slice) {
+      holdfast_task* part = nullptr;
+      const holdfast_result result = holdfast_start(store.get(), slice.data(), slice.size(), &part);
+      if (part != nullptr) task.parts.emplace_back(part, holdfast_task_free);
+      return result;
+    }));
+    return task;
   }
 
   [[nodiscard]] Task erase_prefix(py::handle prefix) const {
-    return {std::make_unique<Batch>(),
-            on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix)};
+    return Task::of(on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix));
   }
 
   [[nodiscard]] Task snapshot(const std::string& path) const {
-    return {std::make_unique<Batch>(), create(holdfast_task_free, [&](holdfast_task** out) {
-              return holdfast_snapshot(store.get(), path.c_str(), out);
-            })};
+    return Task::of(create(holdfast_task_free, [&](holdfast_task** out) {
+      return holdfast_snapshot(store.get(), path.c_str(), out);
+    }));
   }
 
   [[nodiscard]] Cursor scan(py::handle prefix) const {
@@ -266,10 +287,7 @@ PYBIND11_MODULE(_native, module) {
       .def_readwrite("reads", &Options::reads)
       .def_readwrite("log", &Options::log);
   py::class_<Task>(module, "Task")
-      .def("done",
-           [](const Task& self) {
-             return without_gil([&] { return holdfast_task_done(self.task.get()) != 0; });
-           })
+      .def("done", &Task::done)
       .def("wait", &Task::wait)
       .def("results", &Task::results);
   py::class_<Queue>(module, "Queue").def("submit", &Queue::submit).def("collect", &Queue::collect);

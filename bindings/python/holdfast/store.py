@@ -96,7 +96,7 @@ class Store:
 
     def get_many(self, keys: Iterable[Key]) -> list[Item | None | Error]:
         """For each key, in order: its item, None, or the Error that `get` would have raised."""
-        return self.batch(_gets(keys))
+        return self._store.batch(_gets(keys), keys)
 
     def put_many(self, pairs: Pairs) -> list[int | Error]:
         """For each pair, in order: its version, or the Error that `put` would have raised."""
@@ -118,7 +118,7 @@ class Store:
         return Task(self._store.start(calls, calls), all_results)
 
     def get_many_async(self, keys: Iterable[Key]) -> Task[list[Item | None | Error]]:
-        return self.batch_async(_gets(keys))
+        return Task(self._store.start(_gets(keys), keys), all_results)
 
     def put_many_async(self, pairs: Pairs) -> Task[list[int | Error]]:
         return Task(self._store.start(_puts(pairs), pairs), all_results)

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cxxabi.h>
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <ctime>
+
+// Sharing the interpreter's lock with the process's other threads.
+namespace holdfast::python {
+
+template <class Body>
+auto without_gil(const Body& body) {
+  PyThreadState* state = PyEval_SaveThread();
+  const auto result = body();
+  try {
+    PyEval_RestoreThread(state);
+  } catch (const abi::__forced_unwind&) {
+    // Python ends a daemon thread here at exit. Unwinding would touch objects without the GIL.
+    for (;;) pause();
+  }
+  return result;
+}
+
+inline std::chrono::nanoseconds time_on(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Right to a few milliseconds, and cheap enough to read for every call of a batch.
+inline std::chrono::nanoseconds rough_now() { return time_on(CLOCK_MONOTONIC_COARSE); }
+
+// Lets other threads run during a long loop. One whose call has ended needs the GIL to return.
+class Pace {
+ public:
+  // Call it once a round. Returns how long the loop has taken so far.
+  std::chrono::nanoseconds step() {
+    if (rough_now() - slice_began_ >= kSlice) {
+      without_gil([] { return 0; });
+      slice_began_ = rough_now();
+    }
+    return slice_began_ - began_;
+  }
+
+ private:
+  // A thread insists on the GIL only after 5 ms without a release, so shorter slices can starve it.
+  static constexpr std::chrono::milliseconds kSlice{15};
+
+  std::chrono::nanoseconds began_ = rough_now();
+  std::chrono::nanoseconds slice_began_ = began_;
+};
+
+}  // namespace holdfast::python
