@@ -98,13 +98,25 @@ void Links::dial(Link& link) {
     link.next_dial = reactor_.now() + kUrgentShedInterval;
     return link.timer.set(link.next_dial);
   }
+  if (reactor_.now() < dials_.next_at()) return link.timer.set(dials_.next_at());
+  dials_.on_dial(reactor_.now());
   link.next_dial = reactor_.now() + link.backoff;
   link.backoff = std::min(2 * link.backoff, kLongestBackoff);
   const auto [peer, lane] = link.key;
   const Purpose purpose = lane == Lane::kBulk ? Purpose::kBulkLane : Purpose::kSmallLane;
   use(link, Connection::dial(reactor_, identity_, purpose, peer, link.address));
-  link.current->on.opened = [&link] { link.opened = true; };
+  link.current->on.opened = [this, &link] {
+    link.opened = true;
+    on_dial_answered();
+  };
   attend(link, *link.current);
+}
+
+void Links::on_dial_answered() {
+  if (!dials_.on_answered()) return;
+  for (const auto& [key, link] : links_) {
+    if (!link->current) link->timer.set(reactor_.now());
+  }
 }
 
 void Links::adopt(ConnectionPtr connection) {
@@ -161,6 +173,8 @@ void Links::on_ended(Link& link, const Connection& connection, Ending ending) {
     link.spare.reset();
   } else {
     link.current.reset();
+    if (ending == Ending::kRefused) on_dial_answered();
+    if (ending == Ending::kBroken && !link.opened) dials_.on_unanswered();
     // A dying process closes its listener last, which resets the dials that wait there. The next
     // one is refused, and that is the proof of death that everyone is waiting for.
     const bool first_dial_broke = ending == Ending::kBroken && link.backoff == 2 * kFirstBackoff;

@@ -4,6 +4,7 @@
 
 #include "membership/membership.h"
 #include "net/connection.h"
+#include "net/dial_budget.h"
 
 namespace holdfast::core {
 
@@ -47,6 +48,7 @@ class Links {
   void attend(Link& link, Connection& connection);
   void use(Link& link, ConnectionPtr connection);
   void dial(Link& link);
+  void on_dial_answered();
   void renew(Link& link);
   void on_ended(Link& link, const Connection& connection, Ending ending);
   void on_timer(Link& link);
@@ -59,6 +61,7 @@ class Links {
   size_t ceiling_ = ceiling();
   Time squeezed_;
   size_t budget_;
+  DialBudget dials_;
   absl::flat_hash_map<Key, std::unique_ptr<Link>> links_;
   Timer shedding_{reactor_, [this] { shed(); }};
   Timer relaxing_{reactor_, [this] { ceiling_ = ceiling(); }};

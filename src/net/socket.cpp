@@ -55,6 +55,8 @@ Descriptor listen_at(const Address& address) {
   if (!socket) return socket;
   if (!is_ipv4(address)) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kDeferAcceptSeconds);
+  // A dialer soon gives up and dials anew, so the usual five repeats of the answer reach nobody.
+  set_option(socket, IPPROTO_TCP, TCP_SYNCNT, 1);
   if (!bind_to(socket, address) || listen(socket.get(), kBacklog) != 0) socket.reset();
   return socket;
 }

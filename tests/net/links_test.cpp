@@ -137,6 +137,28 @@ TEST_F(LinkPair, DialsOfADeadRankBackOff) {
   EXPECT_GE(read_clock() - start, 600ms);
 }
 
+TEST_F(LinkPair, DialsThinOutWhileNoneIsAnsweredAndALiveRankIsStillReached) {
+  constexpr uint32_t kPeers = 60;
+  LinkEnd silent(member(2), secret);
+  set_deaf(silent.address.port, true);
+  const auto call_them_all = [&] {
+    for (uint32_t rank = 10; rank < 10 + kPeers; ++rank) {
+      a.links->send(member(rank), silent.address, {{}, Request{}});
+    }
+  };
+  call_them_all();
+  ASSERT_TRUE(run([&] { return a.losses.size() == kPeers; }));
+
+  const Time start = read_clock();
+  call_them_all();
+  run_for({&a}, 700ms);
+  EXPECT_LE(a.losses.size() - kPeers, (read_clock() - start) / 125ms);
+
+  set_deaf(silent.address.port, false);
+  silent.station.listener.reset();
+  EXPECT_TRUE(arrives(1));
+}
+
 TEST_F(LinkPair, StrangersAreDroppedAndKeepNobodyOut) {
   std::vector<Descriptor> strangers;
   for (int count = 0; count < 100; ++count) {
