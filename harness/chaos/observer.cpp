@@ -14,15 +14,18 @@ using namespace std::chrono_literals;
 
 constexpr Duration kViewInterval = 10ms;
 constexpr Duration kScanInterval = 1s;
+constexpr int kMostTries = 5;
 
 template <class Answer>
 Answer ask(Store& store, core::Op question) {
-  const core::Outcome outcome =
-      core::endpoint_of(store.raw())
-          .run({.op = question, .target = static_cast<uint32_t>(store.rank())});
-  std::optional<Answer> answer = core::decode_value<Answer>(outcome.value);
-  if (!answer) throw std::runtime_error("a rank did not answer a question about itself");
-  return std::move(*answer);
+  // A process that is starved or stopped while it asks runs out of time.
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const core::Outcome outcome =
+        core::endpoint_of(store.raw())
+            .run({.op = question, .target = static_cast<uint32_t>(store.rank())});
+    if (auto answer = core::decode_value<Answer>(outcome.value)) return std::move(*answer);
+  }
+  throw std::runtime_error("a rank did not answer a question about itself");
 }
 
 ViewNote note_of(const core::View& view, const std::vector<core::Rank>& suspended_before) {

@@ -19,6 +19,13 @@ constexpr Duration kGapOtherwise = milliseconds(20);
 constexpr Duration kLazyWait = milliseconds(10);
 constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
 constexpr Duration kLongestLazyWait = milliseconds(400);
+// For the same reason a large job that keeps changing gets few views, each with many changes.
+// Otherwise spreading them would delay heartbeats, and so cause more. Some may come at once, and
+// the last of those are kept for suspensions.
+constexpr Duration kPacePerRank = std::chrono::microseconds(20);
+constexpr Duration kSlowestPace = milliseconds(300);
+constexpr int kViewsAtOnce = 2;
+constexpr int kSuspensionsAtOnce = 6;
 // Accusers repeat themselves for as long as they are right. The life doubles with each expiry, or
 // a council whose rounds are slower than this could never suspend anyone.
 constexpr Duration kAccusationLife = milliseconds(400);
@@ -65,8 +72,14 @@ Time Council::accusations_due() const {
   return std::max(now + kGather, gap_ends);
 }
 
+Duration Council::pace() const {
+  return std::min(kPacePerRank * context_.layout().size(), kSlowestPace);
+}
+
 void Council::on_view(bool standings_changed) {
   const View& view = *context_.view;
+  paced_until_ = std::min(std::max(paced_until_, context_.now) + pace(),
+                          context_.now + kSuspensionsAtOnce * pace());
   if (standings_changed) {
     standings_changed_ = context_.now;
     standings_epoch_ = view.epoch();
@@ -88,6 +101,9 @@ Time Council::tick() {
   }
   if (std::exchange(new_accusations_, false)) due_ = std::min(due_, accusations_due());
   if (context_.now < due_ && !steward_.has_business()) return due_;
+  const int at_once = agenda_.accusations.empty() ? kViewsAtOnce : kSuspensionsAtOnce;
+  const Time allowed = paced_until_ - (at_once - 1) * pace();
+  if (context_.now < allowed) return allowed;
   due_ = kNever;
   const bool seated = std::ranges::count(view.council(), context_.self) > 0;
   if (!seated) {

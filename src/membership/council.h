@@ -22,6 +22,7 @@ class Council {
  private:
   [[nodiscard]] Time due_for(const Requests& requests) const;
   [[nodiscard]] Time accusations_due() const;
+  [[nodiscard]] Duration pace() const;
   std::optional<Change> draft();
   void report_deadlock();
   void greet_other_seats();
@@ -36,6 +37,7 @@ class Council {
   Time due_ = kNever;
   Time accusations_expire_ = kNever;
   Time standings_changed_ = Time::min();
+  Time paced_until_;  // When the views so far would have ended, had they kept the pace.
   Epoch standings_epoch_;
   uint32_t expiries_ = 0;
   bool new_accusations_ = false;
