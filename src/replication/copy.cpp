@@ -13,7 +13,6 @@ constexpr size_t kUrgentPageBytes = size_t{8} << 20;
 constexpr seconds kTimeAtFloor{12};
 constexpr seconds kTimeAboveFloor{15};
 constexpr Duration kLeastStagger = seconds(1);
-constexpr Duration kStaggerPerLostRank = milliseconds(8);
 constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 
 }  // namespace
@@ -65,13 +64,10 @@ uint64_t Copy::rate() const {
 }
 
 // All of a failure's copies begin with the same view, and a page may be one block that is worth
-// seconds of the rate. So a copy that has time to spare starts later, and the more so the more
-// copies there are.
+// seconds of the rate. So a copy that has time to spare starts later.
 Duration Copy::stagger() const {
   const Duration length = milliseconds(replica_.table.data_bytes() * 1000 / rate());
-  const Duration crowding = kStaggerPerLostRank * std::ssize(services_.context.view->suspended());
-  const Duration spare = time_allowed() + kLeastStagger - length;
-  return std::max(kLeastStagger, std::min(std::max(length / 2, crowding), spare));
+  return std::max(kLeastStagger, std::min(length / 2, time_allowed() + kLeastStagger - length));
 }
 
 Time Copy::tick(Pipeline& pipeline) {
