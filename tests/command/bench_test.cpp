@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "shell.h"
+#include "tests/chaos/blocks.h"
 
 namespace holdfast::harness {
 namespace {
@@ -22,7 +23,8 @@ TEST(Bench, RunsEachKindOfLoad) {
 }
 
 TEST(Bench, CountsEveryCallOfEveryBurst) {
-  const auto load = bench("--mode burst --period 0.1 --in-flight 50 --blocks 20")["load"];
+  const auto load = bench("--mode burst --period 0.1 --in-flight 50 --blocks 20 --block-size " +
+                          std::to_string(kLargestBlock))["load"];
   EXPECT_EQ(load["gets"].get<int>() + load["puts"].get<int>(), 5 * 2 * 50);
 }
 

@@ -143,5 +143,20 @@ TEST_F(Decisions, ARankThatMissedMoreThanTheHistoryGetsAWholeView) {
   EXPECT_EQ(job.count("view_image_adopted"), 1U);
 }
 
+TEST(Pace, ALargeJobThatKeepsChangingGetsFewViewsAndStillSuspendsPromptly) {
+  Troupe job{512, 8, 64};  // Its pace is a view in 82 ms.
+  job.run(300ms);
+  for (uint32_t range = 0; range < 200; ++range) {
+    promote(job, {range});
+    job.run(10ms);
+  }
+  EXPECT_GT(job.view().epoch().value, 15U);
+  EXPECT_LE(job.view().epoch().value, 27U);
+
+  const Rank victim{4000};
+  job.set({victim}, State::kKilled);
+  EXPECT_LT(job.run_until([&] { return !job.view().is_up(victim); }), 150ms);
+}
+
 }  // namespace
 }  // namespace holdfast::core
