@@ -151,4 +151,4 @@ No setting can close this gap, but less retrying towards silent ranks would narr
 Two changes followed: retries that nobody answers thin out, and calls give up at 1.6 s instead of 1.8.
 The cut-off half then had 6 late calls in one run and 405 in another (slowest 2.11 and 2.24 s), and
 in both no violation of any other kind. Requests still reach 5.8 times calm, so the fault is reduced
-and not fixed. Next to try: one attempt for each silent range on behalf of all its waiting calls.
+and not fixed. [overload.md](overload.md) has what fixed it.
