@@ -152,3 +152,23 @@ Two changes followed: retries that nobody answers thin out, and calls give up at
 The cut-off half then had 6 late calls in one run and 405 in another (slowest 2.11 and 2.24 s), and
 in both no violation of any other kind. Requests still reach 5.8 times calm, so the fault is reduced
 and not fixed. [overload.md](overload.md) has what fixed it.
+
+## The release against this round
+
+Five alternating runs of each on an idle machine, seeds 1 to 5. All 40 met every target.
+
+| Stall, ms: range and median | eb9fe79 | 923ba93 | Slowest call, ms |
+|---|---|---|---|
+| A node killed, two hops | 55 to 75, 72 | 49 to 60, 51 | 461 and 416 |
+| Three hops | 73 to 91, 83 | 58 to 77, 75 | 366 and 527 |
+| A chassis silent, two hops | 315 to 325, 318 | 313 to 331, 321 | 325 and 458 |
+| Three hops | 336 to 387, 344 | 327 to 349, 333 | 387 and 349 |
+
+Only the first gain is clear of the spread. The release's 114 ms did not recur.
+
+The 10 minutes of computation, which had 1,839 errors at e6c3b2e while the host withheld 16% of the
+processors, had none at cb48326 with under 0.1% withheld. That does not show which of the two mattered.
+
+At 6bb8e2b, 32 nodes killed in turn on one machine stalled keys for 161 ms with no error, and every range kept
+4 copies in 4 chassis. On 256 ranks, a silent chassis stalled them for 294 ms, killing rank 0's node and
+another for 72 ms, and killing two of the council's nodes for 79 ms.
