@@ -7,17 +7,19 @@ requirements, the public header and the manual.
 
 ## The run
 
-`tests/promises/run.py --jobs 5` at **923ba93** took 163 s, on 32 shared cores at a load of 49 to 75.
+`tests/promises/run.py --jobs 4` was run once at **6ba64a0**, whose sources are those of cb48326. It took 203 s,
+on 32 shared cores at a load of 64 to 120.
 
 | Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
 |---|---|---|---|---|---|
-| 46 | 1,063,423 | 355 | 219 | 0 | 2.45 s; in `five_percent`, 0.28 s |
+| 46 | 1,008,785 | 353 | 219 | 0 | 2.62 s; in `five_percent`, 0.34 s |
 
-**44 scenarios kept every promise, and two broke the bound of 2 s** (F9): `crowded_queues` with 21 calls of up
-to 2.81 s, and `starved_queues` with one submit of 2.02 s. In the others the slowest call took 1.92 s,
-a wait that is made to end then; next came 1.90 s, in `starved_bursts`.
+**All 46 scenarios kept every promise.** The slowest call took 1.92 s, a wait that is made to end then; next came
+1.83 s, in `starved_halves`. At 923ba93, `crowded_queues` and `starved_queues` had broken the bound of 2 s (F9).
+Their slowest calls now took 1.71 and 1.64 s.
 
-A run at 4de23d0, with the same library and `--jobs 6`, kept 45: `crowded_queues` had 28 late calls, of up to 3.2 s.
+These jobs are too small to press on the pace of views, and none is built to exhaust the budget of dials.
+The run shows only that those two changes broke nothing here.
 
 ## What is promised, and what shows it
 
@@ -29,8 +31,8 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors` |
 | 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `exported` |
 | 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
-| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`. **Broken in `crowded_queues` and `starved_queues`** |
-| 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion` |
+| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves`, `congestion`, `crowded_queues` and `starved_queues`. **Broken on overloaded machines at 16,000 ranks** (F11) |
+| 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11) |
 | 6 | A node that returns with old data or none gives no wrong answer | `linearizable` | `stale_survivors`, `copies_overtaken`, `copies_interrupted`, `during_repair` |
 | 7 | Past the promises, keys are unavailable, never "not found" or old | `linearizable` | `too_much`, `reset_lost` |
 | 8 | Five nodes in three domains, three of them outside the largest, carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
@@ -63,7 +65,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 
 | Promise | The authors' own evidence |
 |---|---|
-| 16,000 ranks, a chassis of 64 nodes, and no storm of repair or retries. The largest job here has 120 ranks | [scale](../docs/scale.md), [faults](../docs/faults.md) |
+| 16,000 ranks, a chassis of 64 nodes, and no storm of repair or retries. The largest job here has 120 ranks, though [two records of 16,000](#the-records-of-16000-ranks) were read | [scale](../docs/scale.md), [faults](../docs/faults.md) |
 | Placement by XOR distance, and logarithmic hops | The tests `LookupWithBudget` and `RoutesAtSize` |
 | The odds at 5%, and the default number of copies | `Odds` |
 | A write is on three nodes in two domains when it is acknowledged. Only the effect is checked here | The simulator |
@@ -72,6 +74,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | Another process's ticket is refused | `GuestOfRankZero` |
 | The C, C++ and Fortran layers, launchers, topology files and the secret | `tests/users`, and the suites of those parts |
 | The times in which ranks are suspended, and the table of when a call gives up | [faults](../docs/faults.md), `Unanswered` |
+| Python's limits on converting and starting a batch, and the calls that they spare | `tests/users/test_huge_batches.py` |
 | Tickets at their limits (262,144 writes, four restarts, 1,000 tools), and `--accept-old-values` | Not looked into |
 
 ## Findings
@@ -88,12 +91,13 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F6 | 23 | A live rank whose connections had been reset counted as dead. The job closed without telling it, and its `close` hung to its timeout | Fixed in ea90b0c and c65d8b0 |
 | F7 | 4 | With 2^20 queued gets, the rank's other calls took up to 6.6 s | Reduced by a limit of 2^17 and by [earlier deadlines](overload.md). What is left is F9 |
 | F8 | 4 | At a load of 130 on 32 cores, ten batches of 30 MiB took 2.0 to 3.3 s | No longer seen. `starved_bursts` breaks 0.1.0 (2.44 s), and kept the bound in all three runs of the [newer code](overload.md), at 1.81 to 1.90 s |
-| F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | [Reduced in Python](overload.md#pythons-share) since the runs below; a flood still expires in one turn |
+| F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | Not seen since [8552e6a](overload.md#pythons-share). A flood still expires in one turn, which the guarantees state as a limit |
 | F10 | 12 | A rank's write ended `Unknown`, and its `settle` at once said `InvalidArgument`. 22a3b3f spread a flood's expiry over several ticks, so a caller could reach its backstop first and leave with no ticket | Fixed in 3947613; never released. Starvation showed it by chance. `paused_in_a_flood` showed it in 2 of 2 runs before the fix |
+| F11 | 4, 5, 32 | In the authors' [runs of 16,000 ranks](scale.md#five-runs-of-16000-ranks) on full links, a chassis came back. Run 3 had 89 calls of up to 4.06 s and a stall of 29.8 s, and its audit could not read 7,425 keys, so nothing shows that those survived | **Open.** The README states the late calls and the stall. No scenario here reproduces it |
 
 ### F9: full queues on a crowded core
 
-Eighteen ranks share one core, and three of them fill queues. The late calls that were traced were all in those three.
+This is how it stood before 8552e6a. Eighteen ranks share one core, and three of them fill queues. The late calls that were traced were all in those three.
 
 | Busy processes on that core | 0.1.0: slowest call, one run | Newer code: runs broken | Slowest call |
 |---|---|---|---|
@@ -146,6 +150,42 @@ The last one taught the most. Hot keys are rewritten before anyone reads the dam
 that are written once cannot be overtaken. It takes keys that are rewritten seldom, and large packets
 that are late while small ones are not. A ninth, at 1079978, charged a rewrite as new memory, and `always_fits` caught it.
 
+## The records of 16,000 ranks
+
+Runs 3 and 4 of [scale.md](scale.md#five-runs-of-16000-ranks) were exported with `holdfast check --export`, which does
+not widen the times, and given to the search here by a one-off script. The authors blame run 3's 13 violations of P2 on the machines'
+clocks. To test that, each call was shifted by its machine's offset, from -58 to +80 ms. The offsets had been measured once, between
+the two runs, with round trips of up to 3.4 ms; they were not fitted to the histories.
+
+| Times | Uncertainty | Run 3: 249,861 calls | Run 4: 226,861 calls |
+|---|---|---|---|
+| As recorded | 100 ms | 5 keys have no order | 9 keys have no order |
+| As recorded | 150 ms | Linearizable | Linearizable |
+| Corrected | 20 ms | Linearizable | Linearizable |
+| Corrected | The least that passed | 5 ms; at 2 ms the search gave up on one key | 0 ms |
+
+Each history has 40,287 keys. A simpler count agrees: the calls that began after a newer version had been returned, with no uncertainty allowed.
+
+| Times | Run 3 | Run 4 |
+|---|---|---|
+| As recorded | 4,499, by up to 116 ms | 5,662, by up to 117 ms |
+| Corrected | 0 | 0 |
+| Corrected with the wrong sign, as a control | 10,405, by up to 254 ms | 11,660, by up to 254 ms |
+
+**So the clocks explain the violations.** `versions`, `saved`, `one_winner` and `intact` also pass on both corrected histories.
+
+Run 3 at first failed here at any uncertainty, for two reasons that lie in how `exported` reads a history. The script
+allowed for both. The scenario does not, so it could raise the same false alarms.
+
+- Nine `put_if` calls succeeded on a version whose value nobody read, and 659 writes were never settled. The search
+  wants a value for each condition. It was told that this is the value of any unsettled write of that key that nobody read.
+- `refusals` assumes that values are unique, but the chaos load sends the same value again after `cancelled`. Of the 11
+  refused values that were read, each was explained by one such later write. The record cannot tell the two apart by value.
+
+The 16,000 column of [docs/scale.md](../docs/scale.md#real-many-machines) agrees with run 4's report, which `holdfast check` reproduced
+from the records. Its 736 ms for the chassis is from the repair, 35 s after the fault; the failover itself stalled for 618 ms.
+One count is unexplained: run 3 reports 1,833,071 of 1,832,823 unsampled writes audited, so that total is not exact.
+
 ## No outside checker
 
 Debian 12, conda-forge and a list of npm's packages were searched for Porcupine, Knossos and Jepsen, and
@@ -158,7 +198,7 @@ value, both rejected it.
 
 ## Changed measurements and tests
 
-Reviewed from eb9fe79 to 923ba93.
+Reviewed from eb9fe79 to 6ba64a0.
 
 | Change | Verdict |
 |---|---|
@@ -168,5 +208,7 @@ Reviewed from eb9fe79 to 923ba93.
 | The chaos audit keeps 4 gets in flight, not 16 | A lighter load after the faults. It still reads every key, but its calls count towards the slowest call |
 | A guest test that expected `InvalidArgument` from `settle` | Replaced by a stricter one |
 | The simulated restore, which is new, stops its loaders before it demands rest, and waits for all ranks before its audit | Changed soon after it was written. Its seeds and its checks of values are the same |
+| `Bench.CountsEveryCallOfEveryBurst` has blocks of 256 KiB under sanitizers, not 8 MiB | The same test in Release, and the same assertions everywhere. **A lighter workload under sanitizers**, also under AddressSanitizer, where 8 MiB had passed. In the failed run under ThreadSanitizer the count was right, no answer was wrong and no race was reported; four calls on blocks ended in errors, the first `Unknown`. Nothing there points to a fault. The blocks are still above the 32 KiB at which a value is large, but take about one slice of a connection and not 32 |
+| The chaos observer asks its rank up to five times | It asks about the job's state and not about keys, and still fails after the fifth |
 
 No other test of 0.1.0 had a limit, timing, workload or seed eased.
