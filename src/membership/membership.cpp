@@ -245,6 +245,7 @@ void Membership::on_heard(Member from, Epoch epoch) {
   roles.roll_call_.on_heard();
   if (epoch > roles.context_.view->epoch()) {
     roles.spread_.want(from, epoch);
+    roles.recoveries_.on_later_view(from, epoch);
     roles.changed_ = true;
   }
 }

@@ -61,6 +61,13 @@ void Recoveries::on_probe_answer(Member from, Time sent) {
   }
 }
 
+// A rank that restarted in a view which only it and the dead know is a stranger here, and has no
+// vote. Deciding that view a second time would leave two that differ.
+void Recoveries::on_later_view(Member from, Epoch epoch) {
+  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->dead, from.rank)) return;
+  attempt_->heard_of = std::max(attempt_->heard_of, epoch);
+}
+
 void Recoveries::on_refused(Member peer) {
   if (attempt_ && !attempt_->id && peer == to_probe_.front()) attempt_->refused = true;
 }
@@ -118,8 +125,9 @@ Time Recoveries::tick() {
       end(Status::kConflict, std::vector(attempt_->answering));
       return kNever;
     }
-    const bool probed = attempt_->probes == kProbeRounds || to_probe_.empty();
-    if (attempt_->id ? probed : attempt_->refused) {
+    const bool probed = attempt_->probes >= kProbeRounds || to_probe_.empty();
+    const bool is_behind = context_.view->epoch() < attempt_->heard_of;
+    if (attempt_->id ? probed && !is_behind : attempt_->refused) {
       propose();
     } else {
       probe();

@@ -22,6 +22,7 @@ class Recoveries {
   // to go on, silence is not enough: the old process's port must refuse connections.
   void force_join(const Join& join);
   void on_probe_answer(Member from, Time sent);
+  void on_later_view(Member from, Epoch epoch);
   void on_refused(Member peer);
   void on_view();
   void listen_afresh();
@@ -37,7 +38,8 @@ class Recoveries {
     std::vector<Rank> dead;  // Sorted.
     std::vector<Rank> answering;
     Epoch first_epoch;
-    Epoch epoch;  // The view up to which changes have been searched for `change`.
+    Epoch epoch;     // The view up to which changes have been searched for `change`.
+    Epoch heard_of;  // The latest that a survivor is known to hold.
     Time began;
     Time deadline;
     Time due;

@@ -45,6 +45,11 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   }
 }
 
+// A rank restarts in a view that only it and the dead council know, and the user then recovers.
+TEST(Search, ARecoveryWaitsForAViewThatARestartedRankHolds) {
+  EXPECT_EQ(run_trial(43368).violation, "");
+}
+
 TEST(Search, ASeedReplaysExactly) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     EXPECT_EQ(run_trial(seed).digest, run_trial(seed).digest) << "seed " << seed;
