@@ -5,21 +5,39 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The run
+## The runs
 
-`tests/promises/run.py --jobs 4` was run once at **6ba64a0**, whose sources are those of cb48326. It took 203 s,
-on 32 shared cores at a load of 64 to 120.
+`tests/promises/run.py` was run once at each of two commits, on 32 shared cores. The latest checked is **ef05a26**.
+The sources of 6ba64a0 are those of cb48326.
 
-| Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
-|---|---|---|---|---|---|
-| 46 | 1,008,785 | 353 | 219 | 0 | 2.62 s; in `five_percent`, 0.34 s |
+| Commit | `--jobs` | Took | Load | Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
+|---|---|---|---|---|---|---|---|---|---|
+| **ef05a26** | 5 | 152 s | 26 at the start, 56 at the end | 46 | 1,015,315 | 355 | 219 | 0 | 2.56 s; in `five_percent`, 0.29 s |
+| 6ba64a0 | 4 | 203 s | 64 to 120 | 46 | 1,008,785 | 353 | 219 | 0 | 2.62 s; in `five_percent`, 0.34 s |
 
-**All 46 scenarios kept every promise.** The slowest call took 1.92 s, a wait that is made to end then; next came
-1.83 s, in `starved_halves`. At 923ba93, `crowded_queues` and `starved_queues` had broken the bound of 2 s (F9).
-Their slowest calls now took 1.71 and 1.64 s.
+**All 46 scenarios kept every promise, in both runs.** At 923ba93, `crowded_queues` and `starved_queues` had broken
+the bound of 2 s (F9), and the margin is still thin.
+
+| Slowest call | ef05a26 | 6ba64a0 |
+|---|---|---|
+| Of all | 1.97 s, in `starved_queues` | 1.92 s, a wait that is made to end then; next, 1.83 s in `starved_halves` |
+| `starved_queues` | 1.97 s | 1.64 s |
+| `crowded_queues` | 1.72 s | 1.71 s |
 
 These jobs are too small to press on the pace of views, and none is built to exhaust the budget of dials.
-The run shows only that those two changes broke nothing here.
+The runs show only that those two changes broke nothing here.
+
+### Can the wait for a later view block `recover`?
+
+Since ef05a26, a recovery waits for a later view that a live rank holds. No scenario here is built to reach that wait,
+so this comes from reading the code. **It does not block `recover` for good.** The wait ends at the call's deadline, each
+attempt starts afresh, and ranks named as dead cannot cause it.
+
+- Every attempt can time out while a live rank keeps announcing a view that cannot be fetched from it. That takes a
+  one-way cut, or an unfinished recovery that excluded the rank, whose views are then ignored. Stopping that rank and
+  naming it as dead ends the wait, but the error names no rank and only says to run the command again.
+- The guard covers only a rank that is heard between the start of the attempt and its first proposal: about 0.5 s,
+  and no time if `--reset-lost` is given alone. A rank that is silent for that long is not waited for.
 
 ## What is promised, and what shows it
 
