@@ -49,3 +49,15 @@ refuses unless given `--accept-old-values`.
 
 Recovery lowers the floor to what is left. Raising it when ranks restart would put existing lists
 below it. It rises instead with the weakest list, as promotions lengthen them.
+
+## A view that only a restarted rank knows
+
+In seed 43368, a council of three decided that rank 3 had restarted, and the two seats that knew this then lost power.
+The old process of rank 3 still ran. With the last seat it recovered, and decided the same view again, while the new
+process held the first. The survivors had heard from that process, but could not fetch its view until a heartbeat gave its address.
+
+A recovery now waits while a rank that was not named dead shows a later view. **That is partial.** A process that
+stays silent through the half second of probes is still missed, and then holds a view of its own. It holds no range.
+
+Seed 18126 also fails, and is left so. Eight of its 15 ranks die, each has 1 MiB, and every rank that could take a
+copy answers that it is full. The search demands that the range serve again, but the protocol has no way to make room.

@@ -57,6 +57,8 @@ congestion control does not reach across connections, so `net/dial_budget.h` doe
 **Views came 20 a second.** Every view costs each rank a message, and a fetch if it arrives out of
 order: 3.4 million fetches in run 2, and 95,000 in run 3. The council now allows a few views at once and
 then one in 300 ms at this size. Below about 1,000 ranks the pace is faster than views ever came.
+The pace has a price. In the simulator's 20 draws of 5%, the slowest stall rose from 2.1 to 3.5 s, probably as the views that
+list urgent copies wait their turn. Letting those go first, like suspensions, was not tried.
 
 **Clocks looked like stale reads.** Checked with `--clock-uncertainty 100`, run 3 had 13 violations of P2,
 and the ten that it printed were each by under 20 ms. We then measured the clocks with an exchange of timestamps:

@@ -125,15 +125,19 @@ Time Recoveries::tick() {
       end(Status::kConflict, std::vector(attempt_->answering));
       return kNever;
     }
-    const bool probed = attempt_->probes >= kProbeRounds || to_probe_.empty();
-    const bool is_behind = context_.view->epoch() < attempt_->heard_of;
-    if (attempt_->id ? probed && !is_behind : attempt_->refused) {
+    if (may_propose()) {
       propose();
     } else {
       probe();
     }
   }
   return std::min(attempt_->due, attempt_->deadline);
+}
+
+bool Recoveries::may_propose() const {
+  if (!attempt_->id) return attempt_->refused;
+  const bool probed = attempt_->probes >= kProbeRounds || to_probe_.empty();
+  return probed && context_.view->epoch() >= attempt_->heard_of;
 }
 
 void Recoveries::probe() {

@@ -49,6 +49,7 @@ class Recoveries {
   };
 
   void begin(std::optional<CallId> id, Change change, std::vector<Rank> dead);
+  [[nodiscard]] bool may_propose() const;
   void probe();
   void propose();
   void end(Status status, const std::vector<Rank>& ranks = {});
