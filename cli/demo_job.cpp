@@ -174,6 +174,7 @@ class DemoJob {
 
     // The job may close before the guest hears back, so the ranks' exits are the only answer.
     over_ = true;
+    last_progress_ = Clock::now();  // The audit was progress too, however long it took.
     (void)store.put(kDemoOverKey, "");
     for (const core::Rank rank : doomed_) job_.signal(rank, SIGKILL);
     while (job_.running() > 0) supervise();
