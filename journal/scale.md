@@ -53,6 +53,8 @@ they do not isolate the changes, and **run 4 avoids the heal and does not cure i
 A dial is given up after 500 ms and made again with the next message, and the far kernel repeats its answer
 five times. One machine counted 6.6 million resent SYNs and SYN-ACKs, of 6.8 million resent packets. TCP's
 congestion control does not reach across connections, so `net/dial_budget.h` does that for dials.
+The listener also repeats its answer only once (`TCP_SYNCNT`). The two were not measured apart, and the
+budget's constants are first guesses.
 
 **Views came 20 a second.** Every view costs each rank a message, and a fetch if it arrives out of
 order: 3.4 million fetches in run 2, and 95,000 in run 3. The council now allows a few views at once and
