@@ -1,40 +1,16 @@
 #include "client/options.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "client/memory.h"
-#include "client/setting.h"
-#include "client/topology.h"
-#include "client/topology_text.h"
-#include "net/address.h"
+#include "client/site.h"
+#include "client/sources.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr uint64_t kLeastMemory = 1 << 20;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
-
-// Each setting comes from its option if that is given, else from its variable.
-class Sources {
- public:
-  explicit Sources(const Environment& environment) : environment_(environment) {}
-
-  [[nodiscard]] Setting variable(const std::string& name) const {
-    return {name, environment_(name.c_str())};
-  }
-  [[nodiscard]] Setting text(const std::string& name, const char* option) const {
-    if (option != nullptr && *option != '\0') return {"the option " + name, option};
-    return variable("HOLDFAST_" + absl::AsciiStrToUpper(name));
-  }
-  template <class Number>
-  [[nodiscard]] Setting number(const std::string& name, Number option, Number unset = 0) const {
-    return text(name, option != unset ? fmt::format("{}", option).c_str() : nullptr);
-  }
-
- private:
-  const Environment& environment_;
-};
 
 std::string directory(const holdfast_options& options, const Sources& sources) {
   const Setting dir = sources.text("dir", options.dir);
@@ -63,38 +39,6 @@ void read_place(const holdfast_options& options, const Sources& sources, const L
   if (config.rank >= config.size) {
     rank.refuse(fmt::format("a rank must be below the size, and {} is {}", size.source, size.text));
   }
-}
-
-// srun may set PMI's variables too, but then they agree with its own.
-bool started_by_srun(const Sources& sources, const Launcher& launcher) {
-  const auto same = [&](const char* a, const char* b) {
-    return sources.variable(a).text == sources.variable(b).text;
-  };
-  return std::string_view(launcher.rank) == "SLURM_PROCID" ||
-         (same(launcher.rank, "SLURM_PROCID") && same(launcher.size, "SLURM_STEP_NUM_TASKS"));
-}
-
-// srun sets the address for each task, but mpiexec may copy the batch script's to every node.
-std::string slurm_domain(const Sources& sources, const Launcher* launcher,
-                         const std::string& node) {
-  const std::string address = sources.variable("SLURM_TOPOLOGY_ADDR").text;
-  const bool may_be_copied = launcher != nullptr && !started_by_srun(sources, *launcher);
-  if (may_be_copied && !address.ends_with(fmt::format(".{}", short_name(node)))) return "";
-  return domain_from_slurm(address, sources.variable("SLURM_TOPOLOGY_ADDR_PATTERN").text);
-}
-
-Site read_site(const holdfast_options& options, const Sources& sources, const Launcher* launcher) {
-  Setting node = sources.text("node", options.node);
-  if (!node.given()) node = {"the host name", host_name()};
-  Setting domain = sources.text("domain", options.domain);
-  if (!domain.given()) {
-    const Setting topology = sources.text("topology", options.topology);
-    domain = topology.given()
-                 ? Setting{"this host's domain in " + topology.source,
-                           domain_from_topology(topology.text, node.text)}
-                 : Setting{"SLURM_TOPOLOGY_ADDR", slurm_domain(sources, launcher, node.text)};
-  }
-  return {node.as_name(), domain.as_name()};
 }
 
 void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
