@@ -93,6 +93,7 @@ void Process::run() {
   busy_until_ = agenda_.now() + model.wake_cost;
   next_run_ = Instant::max();
   exchanged_with_.clear();
+  memory_.review(*peer_);
 
   peer_->set_time(Time(std::chrono::floor<Duration>(clock_now)));
   const size_t count = std::min(inbox_.size(), model.inputs_per_waking);
@@ -115,6 +116,7 @@ void Process::run() {
 void Process::take(Input&& input) {
   if (auto* submission = std::get_if<Submission>(&input)) {
     busy_until_ += cluster_.model().message_cost;
+    memory_.admit(*submission->call);
     return peer_->submit(submission->id, std::move(*submission->call));
   }
   if (const auto* lost = std::get_if<LostLink>(&input)) {
@@ -131,6 +133,7 @@ void Process::take(Input&& input) {
   for (Observer* observer : cluster_.observers()) {
     observer->on_receive(*this, from, packet.envelope);
   }
+  memory_.admit(packet.envelope);
   peer_->receive(from, std::move(packet.envelope));
   cluster_.network().recycle(packet);
 }

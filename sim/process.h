@@ -9,6 +9,7 @@
 
 #include "peer/peer.h"
 #include "sim/network.h"
+#include "sim/system_memory.h"
 
 namespace holdfast::sim {
 
@@ -43,6 +44,7 @@ class Process final : Host, Sleeper {
   void resume();  // Pauses may overlap; each needs its own resume.
   void set_clock_rate(double rate);
   void jump_clock(Span forward);
+  [[nodiscard]] SystemMemory& memory() { return memory_; }
 
   [[nodiscard]] uint32_t index() const { return index_; }
   [[nodiscard]] Address address() const;
@@ -77,6 +79,7 @@ class Process final : Host, Sleeper {
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   Outcome snapshot(RangeId range, std::string_view description) override;
+  [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 
   void wake() override;
   void run();
@@ -104,6 +107,7 @@ class Process final : Host, Sleeper {
   Instant busy_until_{};
   std::vector<uint32_t> exchanged_with_;  // The connections used in this waking.
   Traffic traffic_;
+  SystemMemory memory_;
 
   Instant clock_set_at_{};
   Span clock_then_{};

@@ -7,6 +7,7 @@
 #include "membership/congestion.h"
 #include "membership/view.h"
 #include "wire/deadlines.h"
+#include "wire/memory_reserve.h"
 #include "wire/message.h"
 #include "wire/stats.h"
 
@@ -41,6 +42,7 @@ class Host {
   virtual void log(std::string_view line) = 0;
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
   virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
+  [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
 };
 
 // What the parts of one rank's state machine share.

@@ -16,6 +16,11 @@ constexpr int kMaxPollsAfterPause = 8;
 // A long batch lets the rank serve the job after each so many calls.
 constexpr size_t kCallsPerTurn = 512;
 
+// A thread's first exception allocates the runtime's record of it, and aborts if that fails.
+void prepare_to_throw() {
+  [[maybe_unused]] const volatile int pending = std::uncaught_exceptions();
+}
+
 }  // namespace
 
 // A caller's stay inside the loop. It holds the lock, except while it waits.
@@ -38,6 +43,7 @@ class Loop::Visit {
 
  private:
   Time began_ = read_clock();
+  ReserveAccess reserve_{Need::kVital};
   Loop& loop_;
 };
 
@@ -45,6 +51,7 @@ Loop::Loop(Reactor& reactor, Machine& machine)
     : reactor_(reactor),
       machine_(machine),
       watchdog_([] { return timerfd_create(kClock, TFD_CLOEXEC); }) {
+  prepare_to_throw();
   try {
     if (!watchdog_) throw std::system_error(errno, std::generic_category());
     reactor_.wake();
@@ -88,6 +95,7 @@ bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
 }
 
 void Loop::locked(absl::FunctionRef<void()> action) {
+  const ReserveAccess access(Need::kVital);
   const std::lock_guard lock(mutex_);
   action();
 }
@@ -169,6 +177,8 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
+  prepare_to_throw();
+  const ReserveAccess access(Need::kVital);
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
     if (callers_ > 0) {
@@ -230,6 +240,7 @@ bool Loop::poll_if_behind() {
   const Time now = reactor_.now();
   const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kPollInterval;
   machine_.set_time(now);
+  machine_.memory.review(now);
   if (now < due_ && !unwatched) return false;
   poll();
   return true;
@@ -245,6 +256,7 @@ void Loop::absorb(const Reactor::Events& events) {
   last_poll_ = reactor_.tick();
   more_to_poll_ = events.count == events.list.size();
   machine_.set_time(last_poll_);
+  machine_.memory.review(last_poll_);
   reactor_.dispatch(events);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "net/memory_gauge.h"
 #include "net/pending_calls.h"
 #include "net/reactor.h"
 #include "net/spinner.h"
@@ -23,6 +24,7 @@ class Machine {
   virtual void stop(std::string_view failure) = 0;
 
   PendingCalls calls;
+  MemoryGauge memory;
 };
 
 // Decides which thread drives a machine. A caller that has to wait does so in epoll itself, as a

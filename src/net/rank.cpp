@@ -101,6 +101,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     return config_.snapshot(*peer_, range, description);
   }
 
+  [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
+
   void receive(Member from, Envelope&& envelope) override {
     if (!stopping_) peer_->receive(from, std::move(envelope));
   }

@@ -52,10 +52,11 @@ void unmap(Extent extent) {
   munmap(pointer(extent.begin), extent.size());
 }
 
+// Empty if the system refuses.
 Extent map_frames(size_t size) {
   void* memory = mmap(nullptr, size + kFrameBytes, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory == MAP_FAILED) throw std::bad_alloc();
+  if (memory == MAP_FAILED) return {};
   const Extent mapped = extent_of(static_cast<char*>(memory), size + kFrameBytes);
   const Extent frames = inner(mapped, kFrameBytes);
   unmap({mapped.begin, frames.begin});
@@ -95,11 +96,13 @@ BlockPool::~BlockPool() {
 
 char* BlockPool::allocate(size_t size) {
   const size_t rounded = round_up(size, kGranuleBytes);
+  const ReserveAccess access(
+      Need::kVital);  // The sets allocate, and must not be left half changed.
   const std::scoped_lock lock(mutex_);
   ExtentSet* source = &warm_;
   std::optional<Extent> room = warm_.best_fit(rounded);
   if (!room && (room = cold_.best_fit(rounded))) source = &cold_;
-  const uintptr_t begin = room ? room->begin : extend(rounded).begin;
+  const uintptr_t begin = room ? room->begin : extend(rounded, access).begin;
   source->remove({begin, begin + rounded});
   largest_bytes_ = std::max(largest_bytes_, rounded);
   used_bytes_ += rounded;
@@ -111,6 +114,7 @@ char* BlockPool::allocate(size_t size) {
 void BlockPool::free(char* block, size_t size) {
   Extent extent = extent_of(block, round_up(size, kGranuleBytes));
   ASAN_POISON_MEMORY_REGION(block, extent.size());
+  const ReserveAccess access(Need::kVital);
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= extent.size();
   // A cold sliver fits no block, and would keep its warm neighbours apart.
@@ -129,23 +133,52 @@ void BlockPool::release_idle() {
   least_warm_bytes_ = warm_.bytes();
 }
 
+void BlockPool::release_spare() {
+  const std::scoped_lock lock(mutex_);
+  shrink_to(0);
+  unmap(std::exchange(untouched_, {}));
+}
+
+void BlockPool::set_frugal(bool frugal) {
+  const std::scoped_lock lock(mutex_);
+  frugal_ = frugal;
+  if (frugal) unmap(std::exchange(untouched_, {}));
+}
+
+size_t BlockPool::free_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return warm_.bytes() + cold_.bytes() + untouched_.size();
+}
+
 size_t BlockPool::spare_bytes() const {
   const std::scoped_lock lock(mutex_);
   return warm_.bytes();
 }
 
 // Adds fresh frames to the warm set until they make an extent of `size` bytes, and returns it.
-Extent BlockPool::extend(size_t size) {
+Extent BlockPool::extend(size_t size, const ReserveAccess& access) {
   const size_t adjoining = warm_.ending_at(untouched_.begin).value_or(Extent{}).size();
   size_t needed = round_up(size - adjoining, kFrameBytes);
   if (needed > untouched_.size()) {
     needed = round_up(size, kFrameBytes);
-    unmap(std::exchange(untouched_, map_frames(std::max(needed, kMappingBytes))));
+    unmap(std::exchange(untouched_, {}));
+    untouched_ = map(needed, access);
     // The kernel would fill holes again to make huge pages, and their first touch can stall a rank.
     advise(untouched_, MADV_NOHUGEPAGE);
   }
   untouched_.begin += needed;
   return warm_.add({untouched_.begin - needed, untouched_.begin});
+}
+
+// Whole frames, of at least `size` bytes.
+Extent BlockPool::map(size_t size, const ReserveAccess& access) {
+  Extent frames = map_frames(frugal_ ? size : std::max(size, kMappingBytes));
+  if (frames.size() == 0) shrink_to(0);
+  while (frames.size() == 0) {
+    frames = map_frames(size);
+    if (frames.size() == 0 && !access.draw_for_caller()) throw std::bad_alloc();
+  }
+  return frames;
 }
 
 // Small extents go first, as they are the least likely to fit a block.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "wire/extent_set.h"
+#include "wire/memory_reserve.h"
 
 namespace holdfast::core {
 
@@ -41,10 +42,15 @@ class BlockPool {
 
   // Gives back the spare memory that nothing has needed since the last call.
   void release_idle();
+  void release_spare();  // All of it.
+  // A frugal pool maps only what it needs at once, for a process whose addresses are limited.
+  void set_frugal(bool frugal);
   [[nodiscard]] size_t spare_bytes() const;
+  [[nodiscard]] size_t free_bytes() const;  // All that is mapped and in no block.
 
  private:
-  Extent extend(size_t size);
+  Extent extend(size_t size, const ReserveAccess& access);
+  Extent map(size_t size, const ReserveAccess& access);
   void shrink_to(size_t spare_bytes);
   void release(Extent extent);
 
@@ -53,6 +59,7 @@ class BlockPool {
   ExtentSet warm_;    // Free, with memory behind it.
   ExtentSet cold_;    // Free, without: holes in frames that are partly in use.
   Extent untouched_;  // Mapped and never used.
+  bool frugal_ = false;
   size_t used_bytes_ = 0;
   size_t largest_bytes_ = 0;
   size_t least_warm_bytes_ = 0;  // Since release_idle.

@@ -7,6 +7,7 @@
 
 #include "wire/block_pool.h"
 #include "wire/checksum.h"
+#include "wire/memory_reserve.h"
 
 namespace holdfast::core {
 
@@ -82,6 +83,17 @@ Value Value::hollow(std::string_view head, size_t size) {
   return value;
 }
 
+Value Value::refused(size_t size) { return hollow({}, size); }
+
+Value Value::or_refused(size_t size, absl::FunctionRef<Value()> make) {
+  try {
+    const ReserveAccess access(Need::kOptional);
+    return make();
+  } catch (const std::bad_alloc&) {
+    return refused(size);
+  }
+}
+
 std::span<char> Value::writable() {
   return block_ == nullptr ? std::span<char>() : std::span(block_->data, block_->kept);
 }
@@ -92,6 +104,9 @@ std::string_view Value::bytes() const {
 
 size_t Value::size() const { return block_ == nullptr ? 0 : block_->size; }
 uint32_t Value::checksum() const { return block_ == nullptr ? 0 : block_->checksum; }
+bool Value::is_refused() const {
+  return block_ != nullptr && block_->kept == 0 && block_->size > 0;
+}
 bool Value::intact() const { return checksum_of(bytes()) == checksum(); }
 
 }  // namespace holdfast::core

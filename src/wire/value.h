@@ -30,12 +30,17 @@ class Value {
   // Counts as `size` bytes but keeps only `head`, which bytes() returns. It lets a model of a job
   // move terabytes. Such a value cannot be encoded.
   static Value hollow(std::string_view head, size_t size);
+  // Stands for `size` bytes that the system had no memory for. It is never stored or sent.
+  static Value refused(size_t size);
+  // What `make` returns, which has `size` bytes, or else a refused value.
+  static Value or_refused(size_t size, absl::FunctionRef<Value()> make);
 
   [[nodiscard]] std::span<char> writable();
   [[nodiscard]] std::string_view bytes() const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] uint32_t checksum() const;
   [[nodiscard]] bool intact() const;
+  [[nodiscard]] bool is_refused() const;
   [[nodiscard]] bool large() const { return size() >= kLargeValueBytes; }
 
  private:

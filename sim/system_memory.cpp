@@ -1,0 +1,31 @@
+#include "sim/system_memory.h"
+
+#include "replication/replica.h"
+
+namespace holdfast::sim {
+
+void SystemMemory::review(const Peer& peer) {
+  spare_ = limit_.value_or(SpareMemory{});
+  if (!limit_) return;
+  for (RangeId id; id.value < peer.view().layout().size(); id = id.next()) {
+    const Replica* replica = peer.replica(id);
+    if (replica != nullptr) spare_.bytes -= std::min(spare_.bytes, replica->memory_bytes());
+  }
+}
+
+void SystemMemory::admit(Value& value) const {
+  if (value.large() && value.size() > spare_.bytes) value = Value::refused(value.size());
+}
+
+void SystemMemory::admit(Envelope& envelope) const {
+  if (!limit_) return;
+  Message& message = envelope.message;
+  if (auto* request = std::get_if<Request>(&message)) admit(request->value);
+  if (auto* reply = std::get_if<Reply>(&message)) admit(reply->outcome.value);
+  if (auto* stage = std::get_if<Stage>(&message)) admit(stage->value);
+  if (auto* page = std::get_if<CopyPage>(&message)) {
+    for (Item& item : page->items) admit(item.value);
+  }
+}
+
+}  // namespace holdfast::sim

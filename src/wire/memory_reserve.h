@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// What the process does when the system refuses it memory, as under `ulimit -v`, `ulimit -d` or
+// strict overcommit. A step of a rank cannot be undone half way, so the process keeps a reserve of
+// addresses, with no pages behind them, and gives up as much of it as lets the step finish.
+namespace holdfast::core {
+
+// How much more memory a process can get.
+struct SpareMemory {
+  uint64_t bytes = UINT64_MAX;  // Beyond the reserve, so 0 while any of that is given up.
+  bool critical = false;        // Half the reserve is gone: refuse whatever can be refused.
+};
+
+enum class Need : uint8_t {
+  kOptional,  // The caller handles a refusal. It may take only the first quarter of the reserve.
+  kVital,
+};
+
+// While it lives, `new` and the block pools draw on the reserve when they fail on this thread.
+// The application's own allocations never do.
+class ReserveAccess {
+ public:
+  explicit ReserveAccess(Need need);
+  ReserveAccess(const ReserveAccess&) = delete;
+  ReserveAccess& operator=(const ReserveAccess&) = delete;
+  ~ReserveAccess();
+
+  // Gives up a slice if the access around this one allows it. False if it did not.
+  [[nodiscard]] bool draw_for_caller() const;
+
+ private:
+  void* outer_;
+};
+
+namespace reserve {
+
+inline constexpr size_t kBytes = size_t{32} << 20;
+
+// Takes back up to `bytes` of what is missing. The reserve is empty until the first call.
+void refill(uint64_t bytes);
+bool is_whole();
+bool is_critical();
+
+}  // namespace reserve
+}  // namespace holdfast::core
