@@ -13,7 +13,7 @@ target_link_options(holdfast_cli PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS holdfast EXPORT Holdfast RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS holdfast_cli RUNTIME_DEPENDENCY_SET needed)
 install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfast
-  PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium PRE_EXCLUDE_REGEXES .)
+  PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium libyaml-cpp PRE_EXCLUDE_REGEXES .)
 install(DIRECTORY include/holdfast TYPE INCLUDE)
 install(FILES LICENSE TYPE DOC)
 

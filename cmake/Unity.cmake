@@ -14,7 +14,7 @@ endfunction()
 # A shared function name may compile, and call the neighbour's overload.
 set_source_files_properties(
   src/wire/checksum.cpp src/wire/hash_kernel_avx2.cpp
-  src/client/erase_prefix.cpp src/client/topology.cpp src/client/topology_hosts.cpp
+  src/client/erase_prefix.cpp
   src/membership/joins.cpp src/net/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
   harness/health.cpp harness/health_text.cpp sim/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

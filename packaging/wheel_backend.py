@@ -48,9 +48,11 @@ def _contents(prefix: Path) -> Iterator[tuple[str, Path]]:
     package = prefix / "lib/python3/dist-packages"
     for path in package.rglob("*.*"):
         yield str(path.relative_to(package)), path
-    for path in [*prefix.glob("bin/*"), *prefix.glob("lib/**/lib*.so.*")]:
-        # A wheel cannot hold links, so each library goes under the one name that is loaded.
-        if re.fullmatch(r"[^.]*(\.so\.\d+)?", path.name):
+    # A wheel cannot hold links, so each library goes under its link's name, the one that is loaded.
+    binaries = [*prefix.glob("bin/*"), *prefix.glob("lib/**/lib*.so.*")]
+    linked_to = {path.readlink().name for path in binaries if path.is_symlink()}
+    for path in binaries:
+        if path.name not in linked_to:
             yield f"holdfast/{path.relative_to(prefix)}", path
 
 

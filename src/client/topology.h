@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "client/topology_rows.h"
+
 namespace holdfast::core {
 
 // A file that gives each host its failure domain; docs/topology.md has the forms that it takes.
@@ -17,7 +19,10 @@ class Topology {
 
   // Each once, in lower case and in the file's order.
   [[nodiscard]] const std::vector<std::string>& hosts() const { return hosts_; }
+  // Slurm's files have its names for the nodes, which need not be their host names.
+  [[nodiscard]] bool is_slurms() const { return is_slurms_; }
   // Case is ignored, and a short name matches a full one.
+  [[nodiscard]] bool has(std::string_view host) const;
   [[nodiscard]] const std::string& domain_of(std::string_view host) const;
 
  private:
@@ -26,23 +31,20 @@ class Topology {
     size_t line = 0;
   };
 
-  size_t number_of(const std::string& domain, size_t line);
+  std::vector<std::string> expand(const TopologyRow& row);
+  void add_slurms(const TopologyRows& rows);
+  void add_table(const TopologyRows& rows);
   void add(const std::string& host, Entry entry);
   void require_same(std::string_view host, Entry first, Entry second) const;
 
   std::string label_;
+  bool is_slurms_ = false;
+  size_t expanded_ = 0;  // Counts against kMaxHosts.
   std::vector<std::string> hosts_;
   std::vector<std::string> domains_;
-  absl::flat_hash_map<std::string, Entry> by_skeleton_;  // Domains.
   absl::flat_hash_map<std::string, Entry> by_name_;
   // The entries of full names, by their short name: the first, and one that disagrees if any does.
   absl::flat_hash_map<std::string, std::pair<Entry, Entry>> by_short_name_;
 };
-
-std::string domain_from_topology(const std::filesystem::path& file, std::string_view host);
-
-// The leaf switch or block, from SLURM_TOPOLOGY_ADDR ("core.leaf3.nid042") and
-// SLURM_TOPOLOGY_ADDR_PATTERN ("switch.switch.node"; may be empty). Empty if they name none.
-std::string domain_from_slurm(std::string_view address, std::string_view pattern);
 
 }  // namespace holdfast::core

@@ -26,7 +26,7 @@ struct Part {
   std::vector<Span> spans;
 };
 
-[[noreturn]] void refuse(std::string_view pattern, std::string_view why) {
+[[noreturn]] void refuse_hosts(std::string_view pattern, std::string_view why) {
   throw std::invalid_argument(fmt::format("{:?} {}", pattern.substr(0, 80), why));
 }
 
@@ -35,14 +35,15 @@ Part::Span parse_span(std::string_view pattern, std::string_view span) {
     uint64_t value = 0;
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
     if (error != std::errc{} || end != digits.end() || digits.size() > 18) {
-      refuse(pattern, "needs numbers of up to 18 digits in its brackets, as in nid[001-064,070]");
+      refuse_hosts(pattern,
+                   "needs numbers of up to 18 digits in its brackets, as in nid[001-064,070]");
     }
     return value;
   };
   const size_t dash = span.find('-');
   const std::string_view first = trim_blanks(span.substr(0, dash));
   const std::string_view last = dash == span.npos ? first : trim_blanks(span.substr(dash + 1));
-  if (number(first) > number(last)) refuse(pattern, "has a range that runs backwards");
+  if (number(first) > number(last)) refuse_hosts(pattern, "has a range that runs backwards");
   return {number(first), number(last), first.size()};
 }
 
@@ -56,11 +57,11 @@ std::vector<Part> parse_pattern(std::string_view pattern) {
       return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
     };
     if (!std::ranges::all_of(part.text, allowed)) {
-      refuse(pattern, "is not a host name or a range such as nid[001-064]");
+      refuse_hosts(pattern, "is not a host name or a range such as nid[001-064]");
     }
     if (open == rest.npos) return parts;
     const size_t close = rest.find(']', open);
-    if (close == rest.npos) refuse(pattern, "has a [ with no ]");
+    if (close == rest.npos) refuse_hosts(pattern, "has a [ with no ]");
     for (const auto span : split_outside_brackets(rest.substr(open + 1, close - open - 1), ",")) {
       part.spans.push_back(parse_span(pattern, span));
     }
@@ -83,10 +84,10 @@ void check_size(std::string_view pattern, const std::vector<Part>& parts, size_t
     longest += part.text.size() + width;
   }
   if (longest > kMaxNameBytes) {
-    refuse(pattern, fmt::format("is longer than a host name's {} bytes", kMaxNameBytes));
+    refuse_hosts(pattern, fmt::format("is longer than a host name's {} bytes", kMaxNameBytes));
   }
   if (names > static_cast<double>(room)) {
-    refuse(pattern, fmt::format("goes past the limit of {} hosts", kMaxHosts));
+    refuse_hosts(pattern, fmt::format("goes past the limit of {} hosts", kMaxHosts));
   }
 }
 

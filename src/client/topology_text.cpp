@@ -1,14 +1,21 @@
 #include "client/topology_text.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <cerrno>
 #include <cstdint>
+#include <fstream>
+#include <stdexcept>
+#include <system_error>
 
 namespace holdfast::core {
 namespace {
+
+constexpr size_t kMaxTopologyBytes = size_t{32} << 20;
 
 // Makes plain what editors add unseen: marks of no width, odd spaces, line endings, and the
 // full-width forms of ASCII that East Asian keyboards type.
@@ -54,9 +61,32 @@ std::string_view without_comment(std::string_view line) {
 
 }  // namespace
 
-std::vector<TopologyLine> topology_lines(std::string_view file) {
-  const std::string whole = plain(file);
-  std::string_view text = whole;
+void TopologyLine::refuse(std::string_view why) const {
+  throw std::invalid_argument(fmt::format("line {}: {:?} {}", number, text.substr(0, 80), why));
+}
+
+std::string read_topology_text(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::array<char, 1 << 14> chunk{};
+  while (file && text.size() <= kMaxTopologyBytes) {
+    file.read(chunk.data(), chunk.size());
+    text.append(chunk.data(), file.gcount());
+  }
+  if (text.size() > kMaxTopologyBytes) {
+    throw std::invalid_argument("it is over the limit of 32 MiB; use ranges such as nid[001-064]");
+  }
+  if (!file.eof()) {
+    throw std::invalid_argument(std::generic_category().message(errno) +
+                                "; check the path, and that every node mounts it");
+  }
+  if (text.find('\0') != std::string::npos) {
+    throw std::invalid_argument("it is UTF-16 or binary; save it as UTF-8 text");
+  }
+  return plain(text);
+}
+
+std::vector<TopologyLine> topology_lines(std::string_view text) {
   std::vector<TopologyLine> lines;
   bool continued = false;
   for (size_t number = 1; !text.empty(); ++number) {
@@ -67,7 +97,7 @@ std::vector<TopologyLine> topology_lines(std::string_view file) {
     if (continues) line = line.substr(0, line.rfind('\\'));
     if (continued) {
       lines.back().text += lines.back().text.ends_with(',') ? trim_blanks(line) : line;
-    } else if (line.find_first_not_of(" \t,;|\"-") != line.npos || continues) {
+    } else if (line.find_first_not_of(" \t,;|\"-+:") != line.npos || continues) {
       lines.push_back({number, std::string(line)});
     }
     continued = continues;
@@ -103,12 +133,37 @@ std::vector<std::string_view> split_outside_brackets(std::string_view text,
   return parts;
 }
 
+std::vector<std::string_view> fields_of(std::string_view text, std::string_view separators) {
+  std::vector<std::string_view> fields = split_outside_brackets(text, separators);
+  for (std::string_view& field : fields) {
+    field = trim_blanks(field);
+    if (field.size() >= 2 && field.front() == field.back() && field.find_first_of("\"'") == 0) {
+      field = trim_blanks(field.substr(1, field.size() - 2));
+    }
+  }
+  return fields;
+}
+
+std::vector<std::string_view> filled_fields_of(std::string_view text, std::string_view separators) {
+  std::vector<std::string_view> fields = fields_of(text, separators);
+  std::erase(fields, "");
+  return fields;
+}
+
+bool is_among(std::string_view word, std::span<const std::string_view> words) {
+  return std::ranges::find(words, word) != words.end();
+}
+
 std::string lower_case(std::string_view text) {
   return absl::AsciiStrToLower({text.data(), text.size()});
 }
 
+bool is_address(std::string_view host) {
+  return host.find_first_not_of("0123456789.") == host.npos;
+}
+
 std::string_view short_name(std::string_view host) {
-  return host.find_first_not_of("0123456789.") == host.npos ? host : host.substr(0, host.find('.'));
+  return is_address(host) ? host : host.substr(0, host.find('.'));
 }
 
 }  // namespace holdfast::core

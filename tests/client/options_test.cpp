@@ -8,6 +8,7 @@
 
 #include "client/memory.h"
 #include "harness/files.h"
+#include "net/address.h"
 
 namespace holdfast::core {
 namespace {
@@ -132,6 +133,50 @@ TEST(Options, SlurmsAddressOfAnotherNodeIsNotBelievedUnderMpiexec) {
   variables.insert({{"SLURM_PROCID", "1"}, {"SLURM_STEP_NUM_TASKS", "4"}});
   variables["HOLDFAST_NODE"] = "another-name";
   EXPECT_EQ(with(variables).site.domain, "leaf3");
+}
+
+// What MPICH's mpiexec gives rank 1 of a job with one rank a node: the name and address are those
+// of the batch script's node.
+Variables under_mpich() {
+  return {{"PMI_RANK", "1"},
+          {"PMI_SIZE", "4"},
+          {"SLURM_PROCID", "1"},
+          {"SLURM_STEP_NUM_TASKS", "4"},
+          {"SLURM_NODEID", "1"},
+          {"SLURM_STEP_NODELIST", "work-[0-3]"},
+          {"SLURMD_NODENAME", "work-0"},
+          {"SLURM_TOPOLOGY_ADDR", "a.work-0"},
+          {"SLURM_TOPOLOGY_ADDR_PATTERN", "switch.node"}};
+}
+
+TEST(Options, MpiexecWithOneRankANodeIsNotTakenForSrun) {
+  Variables variables = under_mpich();
+  EXPECT_EQ(with(variables).site.domain, "");
+  variables["SLURMD_NODENAME"] = "work-1";
+  variables["SLURM_TOPOLOGY_ADDR"] = "leaf.b.work-1";
+  EXPECT_EQ(with(variables).site.domain, "leaf.b");
+}
+
+TEST(Options, AFileMayHaveSlurmsNameForTheNode) {
+  const harness::ScratchDirectory scratch;
+  const std::string file = scratch.path() / "topology";
+  std::ofstream(file) << "SwitchName=a Nodes=work-0\nSwitchName=b Nodes=work-1\n";
+  Variables variables{{"HOLDFAST_TOPOLOGY", file}, {"SLURMD_NODENAME", "work-0"}};
+  EXPECT_EQ(with(variables).site.domain, "a");
+  EXPECT_EQ(with(variables).site.node, host_name());
+
+  Variables mpich = under_mpich();
+  mpich["HOLDFAST_TOPOLOGY"] = file;
+  EXPECT_EQ(with(mpich).site.domain, "b");
+  mpich.erase("SLURM_STEP_NODELIST");  // As when it starts the ranks through ssh.
+  mpich.erase("SLURM_STEP_NUM_TASKS");
+  EXPECT_THAT(refusal(mpich), HasSubstr("set HOLDFAST_NODE"));
+
+  std::ofstream(file, std::ios::app) << "SwitchName=c Nodes=" << host_name() << "\n";
+  EXPECT_EQ(with(variables).site.domain, "a");
+  EXPECT_EQ(with(mpich).site.domain, "c");
+  variables["HOLDFAST_NODE"] = "work-1";
+  EXPECT_EQ(with(variables).site.domain, "b");
 }
 
 class Memory : public testing::Test {

@@ -5,7 +5,9 @@
 
 #include <fstream>
 
+#include "client/topology_address.h"
 #include "client/topology_hosts.h"
+#include "harness/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -49,42 +51,114 @@ TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
            "host domain\nn[08-09] a\nn10 b\n",
            "Cluster map, 2nd floor\n\nRack;Chassis;Host Name\n1;a;n08\n;a;n09\n1;b;n10\n",
            "chassis\tnote\thostname\na\t\tn[08-09]\nb\tnew fans\tn10\n",
-           "| node | chassis |\n|---|---|\n| n[08-09] | a |\n| n10 | b |\n",
+           "| node | chassis |\n|:--|---|\n| n[08-09] | a |\n| n10 | b |\n",
            "host,chassis\nn[08-09],a\nchassis,host\nb,n10\n",
            "host,chassis\nn[08-09],a\nn10 b\n",
            "SwitchName=a Nodes=n08,\\\n  n09 LinkSpeed=9\nswitchname=b nodes=n10\n"
            "SwitchName=top Switches=a,b\n",
            "BlockName=a Nodes=n[08-09]\nBlockName=b Nodes=n10\nBlockSizes=1,2\n",
+           "Cores,Rack,Host Name\n64,a,n[08-09]\n32,b,n10\n",
+           "name,rack,interface\nn08,,ib0\nn08,a,eth0\nn09,a,eth0\nn09,-,ib0\nn10,b,eth0\n",
+           "host chassis note\nn[08-09]\ta\tnew fans\nn10  b\n",
        }) {
     SCOPED_TRACE(text);
     const Topology topology = read(text);
     EXPECT_EQ(topology.hosts().size(), 3);
     EXPECT_EQ(topology.domain_of("n08"), "a");
     EXPECT_EQ(topology.domain_of("N09.hpc.example.org"), "a");
-    EXPECT_EQ(domain_from_topology(path, "n10"), "b");
+    EXPECT_EQ(topology.domain_of("n10"), "b");
   }
+}
+
+TEST_F(TopologyFile, ReadsEachOfSlurmsForms) {
+  for (const std::string_view text : {
+           "BlockName=a Nodes=n[1-2]\nBlockName=spare\nBlockName=b Nodes=\"n3\" #2\nBlockSizes=2\n",
+           "RingName=a Nodes=n2,n1\nRingName=b Nodes=n3\n",
+           "SwitchName=a Nodes=n[1-2]\nSwitchName=rail2 Nodes=n2,n1\nSwitchName = b Nodes = n3\n",
+           // From `scontrol show topology`.
+           "SwitchName=top Level=1 LinkSpeed=1 Nodes=n[1-3] Switches=a,b\n"
+           "SwitchName=a Level=0 LinkSpeed=1 Nodes=n[1-2]\n"
+           "SwitchName=b Level=0 LinkSpeed=1 Nodes=n3\n"
+           "SwitchName=spare Level=0 LinkSpeed=1 Nodes=(null)\n",
+           "BlockName=a BlockIndex=0 Nodes=n[1-2] BlockSize=2\n"
+           "BlockName=b BlockIndex=1 Nodes=n3 BlockSize=2\n"
+           "AggregatedBlock=a,b BlockIndex=2 Nodes=n[1-3] BlockSize=4\n",
+           "RingName=a Nodes=n[1-2] RingSize=2\nRingName=b Nodes=n3 RingSize=1\n",
+           "TorusName=a Dims=2x1x1 Nodes=n[1-2]\n  TorusName=a PlacementDims=2x1x1(2) Anchors=1\n"
+           "TorusName=b Dims=1x1x1 Nodes=n3\n",
+           // topology.yaml.
+           "---\n- topology: t\n  tree:\n    switches:\n      - switch: top\n        children: "
+           "a,b\n"
+           "      - switch: a\n        nodes: n[1-2]\n      - switch: b\n        nodes: n3\n",
+           "- topology: t\n  ring: {rings: [{ring: a, nodes: 'n1,n2'}, {ring: b, nodes: n3}]}\n",
+           "- topology: t\n  torus3d:\n    toruses:\n    - {name: b, nodes: n3}\n"
+           "    - {name: a, regions: [{nodes: n1}, {nodes: n2}]}\n",
+           // The default counts, unless it is flat; others only if they have other nodes.
+           "- topology: other\n  tree: {switches: [{switch: x, nodes: 'n[1-4]'}]}\n"
+           "- topology: main\n  cluster_default: true\n  block:\n    block_sizes: [2]\n"
+           "    blocks: [{block: a, nodes: 'n[1-2]'}, {block: spare}, {block: b, nodes: n3}]\n",
+           "- {topology: f, cluster_default: true, flat: true}\n"
+           "- {topology: cpu, tree: {switches: [{switch: a, nodes: 'n[1-2]'}]}}\n"
+           "- {topology: gpu, block: {blocks: [{block: b, nodes: n3}]}}\n",
+       }) {
+    SCOPED_TRACE(text);
+    const Topology topology = read(text);
+    EXPECT_EQ(topology.hosts().size(), 3);
+    EXPECT_EQ(topology.domain_of("n1"), "a");
+    EXPECT_EQ(topology.domain_of("n2"), "a");
+    EXPECT_EQ(topology.domain_of("n3"), "b");
+  }
+  EXPECT_EQ(read("SwitchName=s-1 Nodes=n1\nSwitchName=s01 Nodes=n2\n").domain_of("n2"), "s01");
+}
+
+TEST_F(TopologyFile, FollowsSlurmsIncludes) {
+  const harness::ScratchDirectory folder;
+  std::ofstream(folder.path() / "outer") << "Include inner\nSwitchName=b Nodes=n2\n";
+  std::ofstream(folder.path() / "inner") << "SwitchName=a Nodes=n1\n";
+  EXPECT_EQ(Topology(folder.path() / "outer").domain_of("n1"), "a");
+  EXPECT_THAT([&] { read("include " + path.string()); }, fails_with("a second time"));
+  EXPECT_THAT([&] { read("Include /no/such/file"); }, fails_with("No such file"));
+}
+
+TEST_F(TopologyFile, RefusesHostfiles) {
+  for (const char* text :
+       {"n1 slots=32\nn2 slots=64\n", "n1 slots=4 max_slots=8\n", "n1\nn2 slots = 4\n",
+        "n1 np=16\nn2 np=16\n", "n1:4 ifhn=n1-ib\n", "n1:4\nn2:8\n", "n1\nn1\nn2\nn2\n",
+        "n1 32\nn2 64\n", "n1 1\nn2 1\n", "rank 0=n1 slot=0\n"}) {
+    EXPECT_THAT([&] { read(text); }, fails_with("hostfile")) << text;
+  }
+  EXPECT_EQ(read("n1 1\nn2 2\n").domain_of("n2"), "2");
+  EXPECT_EQ(read("host rack\nn1 32\nn2 64\n").domain_of("n2"), "64");
+  EXPECT_EQ(read("n1 rack=a\nn2 rack=b\n").domain_of("n2"), "rack=b");
 }
 
 TEST_F(TopologyFile, KeepsWholeDomainNames) {
-  const Topology topology =
-      read("n1,Chassis 1\nn2 \"row 2, left\"\nn3 rack#3\nn4,Bob's # x\nn5,Rack #5\n");
-  EXPECT_EQ(topology.domain_of("n1"), "Chassis 1");
-  EXPECT_EQ(topology.domain_of("n2"), "row 2, left");
-  EXPECT_EQ(topology.domain_of("n3"), "rack#3");
-  EXPECT_EQ(topology.domain_of("n4"), "Bob's");
-  EXPECT_EQ(topology.domain_of("n5"), "Rack #5");
+  const Topology commas =
+      read("n1,Rack 1\nn2,\"row 2, left\"\nn3,rack#3\nn4,Bob's # x\nn5,Rack #5\n");
+  EXPECT_EQ(commas.domain_of("n1"), "Rack 1");
+  EXPECT_EQ(commas.domain_of("n2"), "row 2, left");
+  EXPECT_EQ(commas.domain_of("n3"), "rack#3");
+  EXPECT_EQ(commas.domain_of("n4"), "Bob's");
+  EXPECT_EQ(commas.domain_of("n5"), "Rack #5");
+  const Topology blanks = read("n2 \"row 2, left\"\nn3 rack#3\n");
+  EXPECT_EQ(blanks.domain_of("n2"), "row 2, left");
+  EXPECT_EQ(blanks.domain_of("n3"), "rack#3");
 }
 
 TEST_F(TopologyFile, NeverTakesAHostForPartOfADomain) {
-  for (const char* text : {"n1 c1\nn2,login \"c1\"\n", "host domain\nn1 c1\nn2,login c1\n"}) {
+  for (const char* text : {"n1 c1\nn2,login \"c1\"\n", "host domain\nn1 c1\nn2,login c1\n",
+                           "n1 c1\nn2,login c1\n", "n2,login c1\nn1 c1\n"}) {
     EXPECT_EQ(read(text).domain_of("login"), "c1") << text;
   }
+  EXPECT_EQ(read("cn1,gpu1,fat1 a\n").domain_of("fat1"), "a");
+  EXPECT_EQ(read("rack1n1,Rack 1\nrack2n1,Rack 2\n").domain_of("rack2n1"), "Rack 2");
   EXPECT_EQ(read("host,domain\nn1,row east\n").domain_of("n1"), "row east");
   EXPECT_EQ(read("n1, \"row east\"\n").domain_of("n1"), "row east");
-  for (const char* text : {"n1 c1\nn2,login c1\n", "n1 a\nn2,login a\n", "n1 1\nn2, n3 1\n",
-                           "n1,login left\nn2,gate left\n"}) {
+  for (const char* text :
+       {"n1,c1\nn2,login c1\n", "n1, n2 1\nn3, n4 1\n", "n1,login left\nn2,gate left\n"}) {
     EXPECT_THAT([&] { read(text); }, fails_with("may be a list of hosts")) << text;
   }
+  EXPECT_THAT([&] { read("n1 1\nn2, n3 1\n"); }, fails_with("more columns"));
 }
 
 TEST_F(TopologyFile, TellsDomainsApartByWhatAReaderSees) {
@@ -98,7 +172,18 @@ TEST_F(TopologyFile, TellsDomainsApartByWhatAReaderSees) {
 
 TEST_F(TopologyFile, NamesTheLineOfAMistake) {
   const std::vector<std::pair<std::string_view, std::string>> mistakes{
-      {"n1 a\nn2\n", "line 2: \"n2\" needs a host and its domain"},
+      {"n1 a\nn2\n", "line 2: \"n2\" has no domain"},
+      {"host,rack\nn1,a\nn2,\n", "line 3: \"n2\" has no domain"},
+      {"host,rack\nn1,a\n,b\n", "line 3: \",b\" needs a host and its domain"},
+      {"host,cores\nn1,64\nn2,32\n", "a header with no column of domains"},
+      {"n1 10.0.0.1\nn2 10.0.0.2\n", "has an address"},
+      {"SwitchName=a Nodes=n[1-2]\nSwitchName=b Nodes=n[2-3]\n", "line 2: host \"n2\" is in \"b\""},
+      {"SwitchName=a Nodes=n1 SwitchName=b Nodes=n2\n", "give each group a line"},
+      {"- topology: t\n  flat: true\n", "no tree, block, ring or torus3d"},
+      {"- topology: t\n  tree: [\n", "topology.yaml"},
+      {"- topology: t\n  tree:\n    switches: a\n", "line 3: \"switches must be a list"},
+      {"- topology: t\n  block:\n    blocks:\n    - nodes: n1\n", "line 4: \"block is missing"},
+      {"- topology: t\n  ring:\n    rings:\n    - {ring: a, nodes: 'n[2-1]'}\n", "line 4"},
       {"n1 a r1\n", "line 1: \"n1 a r1\" has more columns"},
       {"n[1-4] a\n\nn3 b\n", "line 3: host \"n3\" is in \"b\", but line 1 puts it in \"a\""},
       {"n1.site a\nn1 b\n", "line 2: host \"n1\""},
@@ -116,10 +201,10 @@ TEST_F(TopologyFile, NamesTheLineOfAMistake) {
       {"Nodes=n1\n", "needs a SwitchName"},
       {"n1,a\nn2,N/A\n", "placeholder"},
       {"Cluster map\nn1 a\nn2 b\n", "line 1: \"Cluster map\" looks like a title"},
-      {"n[1-8],a\nExported,2024-05-01\n", "line 2: \"Exported 2024-05-01\" looks like a title"},
+      {"n[1-8],a\nExported,2024-05-01\n", "line 2: \"Exported,2024-05-01\" looks like a title"},
       {"n1,rack 7\nn2,Rack-07\n", "line 2: domain \"Rack-07\" is too like \"rack 7\" of line 1"},
       {"n1,<b>a</b>\n", "has HTML"},
-      {"SwitchName=a\n", "needs Nodes="},
+      {"SwitchName=a\n", "lists no hosts"},
       {"# nothing\n", "lists no hosts"},
       {"n\x1b[2J a\n", "\\x1b"},
       {"\xFF\xFEn\0 \0a\0"sv, "save it as UTF-8"},
@@ -146,14 +231,52 @@ TEST(Topology, ExpandsHostLists) {
                           "r2n10-ib", "login"));
 }
 
+std::string slurms(std::string_view address, std::string_view pattern, std::string node = "n1") {
+  return domain_from_slurm(address, pattern, {&node, 1});
+}
+
 TEST(Topology, TakesSlurmsLeafSwitch) {
-  EXPECT_EQ(domain_from_slurm("core.leaf3.n1", "switch.switch.node"), "leaf3");
-  EXPECT_EQ(domain_from_slurm("core.leaf3.n1.site.org", "switch.switch.node"), "leaf3");
-  EXPECT_EQ(domain_from_slurm("core.leaf3.n1", ""), "leaf3");
-  EXPECT_EQ(domain_from_slurm(".leaf3.n1", "switch.switch.node"), "leaf3");
-  EXPECT_EQ(domain_from_slurm("b1.n1", "block.node"), "b1");
-  EXPECT_EQ(domain_from_slurm("n1.site.org", "node"), "");
-  EXPECT_EQ(domain_from_slurm("", ""), "");
+  EXPECT_EQ(slurms("core.leaf3.n1", "switch.switch.node"), "leaf3");
+  EXPECT_EQ(slurms("core.leaf3.n1", "switch.switch.node", "unknown"), "leaf3");
+  EXPECT_EQ(slurms("core.leaf3.n1.site.org", "switch.switch.node", "n1.site.org"), "leaf3");
+  EXPECT_EQ(slurms("core.leaf3.n1", ""), "leaf3");
+  EXPECT_EQ(slurms(".leaf3.n1", "switch.switch.node"), "leaf3");
+  EXPECT_EQ(slurms("core[1-4],top.leaf[2-3].n1", "switch.switch.node"), "leaf[2-3]");
+  EXPECT_EQ(slurms("..n1", "switch.switch.node"), "");
+  EXPECT_EQ(slurms("n1.site.org", "node"), "");
+  EXPECT_EQ(slurms("", ""), "");
+}
+
+TEST(Topology, TellsLeavesApartWhateverDotsTheirNamesHave) {
+  EXPECT_EQ(slurms("core.sw.1.2.n1", "switch.switch.node"), "sw.1.2");
+  for (const std::string& top : {std::string("a.1,b.1"), "a." + std::string(300, 'x')}) {
+    const auto domain = [&](const std::string& leaf, const std::string& node) {
+      return slurms(top + "." + leaf + "." + node, "switch.switch.node", node);
+    };
+    EXPECT_EQ(domain("sw.1.1", "n1"), domain("sw.1.1", "n2.site"));
+    EXPECT_NE(domain("sw.1.1", "n1"), domain("sw.1.2", "n2"));
+    EXPECT_NE(domain("sw.1.1", "n1"), domain("sw.2.1", "n2"));
+    EXPECT_LE(domain("sw.1.1", "n1").size(), 255);
+  }
+}
+
+TEST(Topology, TakesSlurmsBlockRingOrTorus) {
+  EXPECT_EQ(slurms("b1.n1", "block.node"), "b1");
+  EXPECT_EQ(slurms("b.1.n1", "block.node"), "b.1");
+  EXPECT_EQ(slurms("ring0:3.n1", "ring:position.node"), "ring0");
+  EXPECT_EQ(slurms("row:a.ring0:3.n1", "ring:position.node"), "row:a.ring0");
+  EXPECT_EQ(slurms("pod1:0:3:1.n1", "torus:x:y:z.node"), "pod1");
+}
+
+TEST(Topology, RefusesAnAddressThatItCannotBeSureOf) {
+  const auto fails_with = [](const char* words) {
+    return ThrowsMessage<std::invalid_argument>(HasSubstr(words));
+  };
+  EXPECT_THAT([] { slurms("g1.3.n1", "group.slot.node"); }, fails_with("not that of a tree"));
+  EXPECT_THAT([] { slurms("ring0:3.n1", ""); }, fails_with("not that of a tree"));
+  EXPECT_THAT([] { slurms("leaf.n1", "switch.switch.node"); }, fails_with("more parts"));
+  EXPECT_THAT([] { slurms("pod:1.n1", "torus:x:y:z.node"); }, fails_with("more parts"));
+  EXPECT_THAT([] { slurms("a.b.c", "switch.node"); }, fails_with("SLURMD_NODENAME"));
 }
 
 }  // namespace
