@@ -59,6 +59,7 @@ RankOptions agreed_options(const holdfast_options& given) {
 
 std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& restore) {
   config.first_generation = restore.first_generation();
+  config.snapshot_id = restore.snapshot_id();
   std::unique_ptr<LocalRank> rank;
   try {
     rank = open_rank(config);

@@ -10,6 +10,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr uint64_t kLeastMemory = 1 << 20;
+constexpr uint32_t kMostRequeues = 1 << 30;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
 
 std::string directory(const holdfast_options& options, const Sources& sources) {
@@ -39,6 +40,27 @@ void read_place(const holdfast_options& options, const Sources& sources, const L
   if (config.rank >= config.size) {
     rank.refuse(fmt::format("a rank must be below the size, and {} is {}", size.source, size.text));
   }
+}
+
+// The outermost system's ID, as one allocation may start a job's ranks in several steps.
+BatchJob read_batch_job(const Sources& sources) {
+  if (const Setting job = sources.text("job", nullptr); job.given()) {
+    return {job.text == kNoBatchJob ? "" : job.as_name()};
+  }
+  if (const Setting job = sources.variable("SLURM_JOB_ID"); job.given()) {
+    const Setting restarts = sources.variable("SLURM_RESTART_COUNT");
+    return {job.as_name(), 1 + (restarts.given() ? restarts.as_number(0, kMostRequeues) : 0)};
+  }
+  if (const Setting job = sources.variable("LSB_JOBID"); job.given()) {
+    // The elements of an LSF array share their ID.
+    const std::string index = sources.variable("LSB_JOBINDEX").as_name();
+    return {index.empty() || index == "0" ? job.as_name()
+                                          : fmt::format("{}[{}]", job.as_name(), index)};
+  }
+  for (const char* name : {"PBS_JOBID", "FLUX_ENCLOSING_ID", "FLUX_JOB_ID"}) {
+    if (const Setting job = sources.variable(name); job.given()) return {job.as_name()};
+  }
+  return {};
 }
 
 void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
@@ -83,7 +105,9 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   config.all_gather = all_gather_of(options);
   config.interrupted = interrupted_of(options);
   read_place(options, sources, launcher, config);
+  config.batch_job = read_batch_job(sources);
   config.site = read_site(options, sources, launcher);
+  config.node_is_default = !sources.text("node", options.node).given();
   config.address = sources.text("address", options.address).as_name();
   if (const Setting ports = sources.text("ports", options.ports); ports.given()) {
     config.ports = ports.as_ports();

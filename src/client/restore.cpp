@@ -169,8 +169,11 @@ Restore::Restore(std::string path) : path_(std::move(path)) {
   }
 }
 
+// The manifest has the hash of every file.
+uint64_t Restore::snapshot_id() const { return hash_of(encode(manifest_)) | 1; }
+
 void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
-  // The ranks have agreed on the first generation, so none of them could read the manifest.
+  // The ranks have agreed on the snapshot's ID, so none of them could read the manifest.
   if (!problem_.empty() && !role.rejoined) throw SnapshotError(problem_);
   Loader loader(endpoint, layout, role);
   loader.run([&](Rank share) {

@@ -26,6 +26,8 @@ class Restore {
 
   // For RankConfig: new versions are above all that the saved job had given out.
   [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
+  // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
+  [[nodiscard]] uint64_t snapshot_id() const;
   // Why the manifest could not be read; empty if it could.
   [[nodiscard]] const std::string& problem() const { return problem_; }
 

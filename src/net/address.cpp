@@ -19,47 +19,25 @@ namespace {
 
 constexpr std::array<uint8_t, 12> kMappedPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
-struct Interface {
-  std::string name;
-  Address address;
+bool named_like(const std::string& name, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
 
-  [[nodiscard]] bool named_like(std::initializer_list<std::string_view> prefixes) const {
-    return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
-  }
-  [[nodiscard]] auto order() const {
-    return std::tuple(is_loopback(address), named_like({"docker", "virbr", "br-", "cni", "usb"}),
-                      !is_ipv4(address), !named_like({"ib", "hsn", "opa"}));
-  }
-};
+auto preference(const Interface& interface) {
+  return std::tuple(is_loopback(interface.address),
+                    named_like(interface.name, {"docker", "virbr", "br-", "cni", "usb"}),
+                    !is_ipv4(interface.address), !interface.is_fast(), !interface.up);
+}
 
 bool is_link_local(const Address& address) {
   return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
 }
 
-std::vector<Interface> interfaces() {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return {};
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  std::vector<Interface> found;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_UP) == 0) continue;
-    const Address address = address_of(entry->ifa_addr);
-    if (has_ip(address) && !is_link_local(address)) found.push_back({entry->ifa_name, address});
-  }
-  std::ranges::stable_sort(found, {}, &Interface::order);
-  return found;
-}
-
 [[noreturn]] void reject_setting(const std::string& setting) {
-  std::string choices;
-  for (const Interface& interface : interfaces()) {
-    choices += fmt::format("{}{} ({})", choices.empty() ? "" : ", ", interface.name,
-                           ip_text(interface.address));
-  }
   throw StartError(
       fmt::format("HOLDFAST_ADDRESS is {:?}, which is not an address, a known host name or an "
                   "interface that is up on {}; unset it, or choose from {}",
-                  setting, host_name(), choices));
+                  setting, host_name(), interfaces_text(host_interfaces())));
 }
 
 // Prefers an address that other hosts can reach.
@@ -144,18 +122,56 @@ std::string host_name() {
   return name.data();
 }
 
-std::vector<Address> host_addresses() {
-  std::vector<Address> addresses;
-  for (const Interface& interface : interfaces()) addresses.push_back(interface.address);
-  return addresses;
+bool Interface::subnet_has(const Address& other) const {
+  if (!has_ip(mask)) return other.ip == address.ip;
+  for (size_t index = 0; index < mask.ip.size(); ++index) {
+    if (((address.ip[index] ^ other.ip[index]) & mask.ip[index]) != 0) return false;
+  }
+  return is_ipv4(address) == is_ipv4(other);
+}
+
+bool Interface::is_fast() const { return named_like(name, {"ib", "hsn", "opa"}); }
+
+std::string Interface::text() const {
+  return name.empty() ? ip_text(address) : fmt::format("{} ({})", name, ip_text(address));
+}
+
+std::vector<Interface> host_interfaces() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  std::vector<Interface> found;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_netmask == nullptr) continue;
+    const Address address = address_of(entry->ifa_addr);
+    if (!has_ip(address) || is_link_local(address)) continue;
+    found.push_back({entry->ifa_name, address, address_of(entry->ifa_netmask),
+                     (entry->ifa_flags & IFF_UP) != 0});
+  }
+  std::ranges::stable_sort(found, {}, preference);
+  return found;
+}
+
+Interface interface_with(const Address& address, std::span<const Interface> interfaces) {
+  const auto found = std::ranges::find(interfaces, address.ip,
+                                       [](const Interface& each) { return each.address.ip; });
+  return found != interfaces.end() ? *found : Interface{.address = {address.ip}};
+}
+
+std::string interfaces_text(std::span<const Interface> interfaces) {
+  std::string list;
+  for (const Interface& interface : interfaces) {
+    if (interface.up) list += (list.empty() ? "" : ", ") + interface.text();
+  }
+  return list;
 }
 
 Address resolve_setting(const std::string& setting) {
   if (setting.empty() || setting == "0.0.0.0") return {};
   if (const auto address = parse_ip(setting == "localhost" ? "127.0.0.1" : setting))
     return *address;
-  for (const Interface& interface : interfaces()) {
-    if (interface.name == setting) return interface.address;
+  for (const Interface& interface : host_interfaces()) {
+    if (interface.up && interface.name == setting) return interface.address;
   }
   const auto address = resolve_host(setting, nullptr);
   if (!address) reject_setting(setting);

@@ -10,31 +10,53 @@
 namespace holdfast::core {
 
 Attendance::Attendance(Opening& opening, Meeting meeting)
-    : opening_(opening), meeting_(std::move(meeting)) {
+    : opening_(opening), meeting_(std::move(meeting)), dial_order_(meeting_.addresses) {
   const RankConfig& config = opening.config;
   registration_ = {.rank = {config.rank},
                    .size = config.size,
                    .copies = config.copies,
                    .first_generation = config.first_generation,
+                   .snapshot_id = config.snapshot_id,
+                   // To share a communicator is to be of one job, whatever started it.
+                   .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
                    .site = config.site,
+                   .machine = opening.machine_facts(),
+                   .fixed = has_ip(opening.station.identity.source),
                    .process = opening.process};
   if (meeting_.host == host_name()) {
-    std::stable_partition(meeting_.addresses.begin(), meeting_.addresses.end(), is_loopback);
+    std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }
+}
+
+std::vector<Attachment> Attendance::attachments() const {
+  const Address& fixed = opening_.station.identity.source;
+  const Meeting& meeting = opening_.arranged ? *opening_.arranged : meeting_;
+  std::vector<Attachment> found;
+  for (const Address& address : meeting.addresses) {
+    const size_t index = found.size();
+    const Interface leader{index < meeting.interfaces.size() ? meeting.interfaces[index] : "",
+                           address};
+    // On rank 0's own host, the rendezvous may resolve to loopback.
+    found.push_back(opening_.arranged && opening_.is_on_this_host(address)
+                        ? Attachment{Attachment::Kind::kDirect, fixed}
+                        : attachment_to(leader, opening_.interfaces, fixed, route_source(address)));
+  }
+  return found;
 }
 
 ViewPtr Attendance::run() {
   std::optional<Progress> progress = await_end();
-  if (!progress && prepared_) {
+  if (!progress && tree_) {
     // The parent and rank 0 have both gone. The job's record tells whether it was launched.
     const auto job = opening_.directory.read_job();
     if (job && job->secret == secret()) progress = Progress{Progress::Stage::kLaunched};
   }
   if (!progress) return nullptr;
-  tree_.conclude(*progress);
+  if (tree_) tree_->conclude(*progress);
   if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
-  missed_launch_ = !tree_.view();
-  return tree_.view();
+  ViewPtr view = tree_ ? tree_->view() : nullptr;
+  missed_launch_ = !view;
+  return view;
 }
 
 // Registers again and again until the start has ended, or nobody is left to say that it has.
@@ -46,6 +68,8 @@ std::optional<Progress> Attendance::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       opening_.obstacle = answer->reason;
+      // The network of the last trial may have failed before it told of the parent's hang-up.
+      if (tree_ && answer->trial != tree_->trial()) opening_.station.listener->set_paused(false);
     } else if (answer->stage != Progress::Stage::kTaken) {
       return answer;
     } else if (contest(*answer)) {
@@ -63,12 +87,12 @@ ChannelPtr Attendance::reach_rank_zero() {
   abandoned_ = true;
   // A rendezvous is also the way back into a running job, whose rank 0 may have been restarted.
   const Member zero = opening_.arranged ? kAnyone : Member{};
-  for (auto address = meeting_.addresses.begin(); address != meeting_.addresses.end(); ++address) {
+  for (auto address = dial_order_.begin(); address != dial_order_.end(); ++address) {
     ChannelPtr channel = opening_.dial(secret(), Purpose::kStart, zero, *address);
     opening_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
                   kAnswerTimeout);
     if (channel->is_open()) {
-      std::rotate(meeting_.addresses.begin(), address, address + 1);
+      std::rotate(dial_order_.begin(), address, address + 1);
       abandoned_ = false;
       return channel;
     }
@@ -91,11 +115,12 @@ std::optional<Progress> Attendance::register_once() {
   Identity& identity = opening_.station.identity;
   identity.secret = secret();
   identity.self = opening_.launch_self;
+  registration_.attachments = attachments();
   registration_.address = opening_.address_behind(*channel);
-  if (!has_ip(identity.source) && within_host(channel->socket())) registration_.address.ip = {};
   channel->send(registration_);
   opening_.wait([&] { return channel->has_news() || heard_from_parent(); }, kAnswerTimeout);
-  return channel->take<Progress>().value_or(Progress{Progress::Stage::kWaiting, opening_.obstacle});
+  return channel->take<Progress>().value_or(
+      Progress{.reason = opening_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}});
 }
 
 // Another process has registered as this rank. Returns whether it is dead and can be replaced.
@@ -137,13 +162,18 @@ void Attendance::take_roster() {
   if (entry == opening_.callers.end()) return;
   ChannelPtr caller = std::move(*entry);
   opening_.callers.erase(entry);
-  const auto roster = caller->take<EncodedRoster>();
+  auto roster = caller->take<EncodedRoster>();
   if (!roster) return;
-  if (!prepared_) prepared_ = tree_.prepare(*roster);
+  const Trial trial = roster->trial;
+  if (tree_ && trial.leader == tree_->trial().leader && trial.number < tree_->trial().number)
+    return;
+  if (!tree_ || trial != tree_->trial()) {
+    prepared_ = tree_.emplace(opening_, std::move(*roster)).prepare();
+  }
   parent_ = std::move(caller);
-  parent_->send(*prepared_);
+  parent_->send(prepared_);
   // Ranks that hear of the launch before this one will dial it. They wait in the kernel.
-  opening_.station.listener->set_paused(true);
+  opening_.station.listener->set_paused(prepared_.stage == Progress::Stage::kReady);
 }
 
 }  // namespace holdfast::core

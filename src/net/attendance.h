@@ -16,10 +16,12 @@ class Attendance {
   ViewPtr run();
   // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
   [[nodiscard]] bool abandoned() const { return abandoned_; }
+  [[nodiscard]] bool has_reached_rank_zero() const { return has_ip(registration_.address); }
   // Whether rank 0 has said that the job runs, and this process had no part in its launch.
   [[nodiscard]] bool missed_launch() const { return missed_launch_; }
 
  private:
+  [[nodiscard]] std::vector<Attachment> attachments() const;
   std::optional<Progress> await_end();
   ChannelPtr reach_rank_zero();
   std::optional<Progress> register_once();
@@ -30,12 +32,13 @@ class Attendance {
 
   Opening& opening_;
   Meeting meeting_;
+  std::vector<Address> dial_order_;  // Rank 0's addresses, the last that answered first.
   Registration registration_;
   bool abandoned_ = false;
   bool missed_launch_ = false;
-  LaunchTree tree_{opening_};
+  std::optional<LaunchTree> tree_;  // Of the latest trial.
   ChannelPtr parent_;
-  std::optional<Progress> prepared_;
+  Progress prepared_;  // How the tree's preparation went.
 };
 
 }  // namespace holdfast::core

@@ -11,6 +11,7 @@
 
 #include "net/address.h"
 #include "net/descriptor.h"
+#include "net/file_claim.h"
 #include "net/rank.h"
 #include "storage/file.h"
 #include "wire/codec.h"
@@ -20,9 +21,10 @@ namespace {
 
 constexpr const char* kMeetingFile = "holdfast.meeting";
 constexpr const char* kJobFile = "holdfast.job";
-constexpr std::string_view kFormat = "holdfast 1\n";
+constexpr std::string_view kFormat = "holdfast 2\n";
 constexpr size_t kMaxFileBytes = size_t{16} << 10;
 constexpr size_t kMaxContacts = 64;
+constexpr int kMaxRevisions = 100;
 
 // The record goes inside a Value, for its checksum.
 template <class Record>
@@ -88,6 +90,31 @@ std::optional<JobRecord> Directory::read_job() const {
 void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
 void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }
 
+bool Directory::revise_job(Revision revise) const {
+  for (int count = 0; count < kMaxRevisions; ++count) {
+    const std::optional<JobRecord> old = read_job();
+    const std::optional<JobRecord> job = revise(old);
+    if (!job) return false;
+    if (path_.empty() || job == old || swap_job(old, *job)) return true;
+  }
+  errno = EBUSY;
+  fail("write", kJobFile);
+}
+
+bool Directory::swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const {
+  try {
+    FileClaim claim(job_path());
+    create_file(claim.draft(), kJobFile, seal(job));
+    claim.acquire();
+    if (read_job() != old) return false;
+    // NFS may report a rename as failed when it has only repeated it.
+    return claim.commit() || read_job() == job;
+  } catch (const std::filesystem::filesystem_error& error) {
+    errno = error.code().value();
+    fail("write", kJobFile);
+  }
+}
+
 void Directory::remove_meeting() const {
   if (!path_.empty()) unlink((path_ + "/" + kMeetingFile).c_str());
 }
@@ -120,15 +147,23 @@ void Directory::write_file(const char* name, const std::string& bytes) const {
   std::error_code ignored;  // The open that follows gives the reason.
   std::filesystem::create_directories(path_, ignored);
   const std::string draft = fmt::format("{}/.{}.{:x}", path_, name, random_number());
-  Descriptor file = open_path(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
+  create_file(draft, name, bytes);
+  if (rename(draft.c_str(), (path_ + "/" + name).c_str()) != 0) discard(draft, name);
+}
+
+void Directory::create_file(const std::string& draft, const char* name,
+                            const std::string& bytes) const {
+  const Descriptor file = open_path(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
   if (!file) fail("write", name);
   errno = ENOSPC;  // The cause of a short write, which sets no error.
   // On NFS a full quota shows only when the bytes are synced.
   const bool whole = TEMP_FAILURE_RETRY(::write(file.get(), bytes.data(), bytes.size())) ==
                          static_cast<ssize_t>(bytes.size()) &&
                      TEMP_FAILURE_RETRY(fsync(file.get())) == 0;
-  file.reset();
-  if (whole && rename(draft.c_str(), (path_ + "/" + name).c_str()) == 0) return;
+  if (!whole) discard(draft, name);
+}
+
+void Directory::discard(const std::string& draft, const char* name) const {
   const int error = errno;
   unlink(draft.c_str());
   errno = error;

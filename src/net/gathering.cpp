@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "net/address.h"
-#include "net/launch_tree.h"
 #include "net/socket.h"
 
 namespace holdfast::core {
@@ -20,23 +19,30 @@ std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::t
 Gathering::Gathering(Opening& opening)
     : opening_(opening),
       meeting_{.secret = opening.arranged ? opening.arranged->secret : random_secret(),
-               .host = host_name()},
-      roster_{std::vector<Site>(config_.size), std::vector<Address>(config_.size)},
-      processes_(config_.size) {
+               .host = host_name(),
+               .batch_job = config_.batch_job},
+      ranks_(config_.size),
+      machines_(config_.size) {
   const Address& source = opening.station.identity.source;
   const uint16_t port = opening.station.listener->port();
-  for (const Address& address : has_ip(source) ? std::vector{source} : host_addresses()) {
-    if (meeting_.addresses.size() < kMaxAddresses) meeting_.addresses.push_back({address.ip, port});
+  for (const Interface& interface : has_ip(source)
+                                        ? std::vector{interface_with(source, opening.interfaces)}
+                                        : opening.interfaces) {
+    if (meeting_.addresses.size() == kMaxAddresses) break;
+    meeting_.addresses.push_back({interface.address.ip, port});
+    meeting_.interfaces.push_back(interface.name);
   }
   if (meeting_.addresses.empty()) {
     throw StartError(fmt::format("{} has no network interface that is up", meeting_.host));
   }
-  roster_.sites[0] = config_.site;
-  roster_.addresses[0] = {source.ip, port};
-  processes_[0] = opening.process;
+  ranks_[0] = {.site = config_.site,
+               .address = {source.ip, port},
+               .fixed = has_ip(source),
+               .process = opening.process};
+  machines_[0] = opening.machine_facts();
 }
 
-ViewPtr Gathering::run(absl::FunctionRef<bool()> called_off) {
+ViewPtr Gathering::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
   Identity& identity = opening_.station.identity;
   identity.secret = meeting_.secret;
   identity.self = opening_.launch_self;
@@ -48,43 +54,53 @@ ViewPtr Gathering::run(absl::FunctionRef<bool()> called_off) {
                              kReviewInterval);
     check_meeting_is_ours();
     if (called_off()) {
-      opening_.directory.remove_meeting();
+      if (meeting_is_ours()) opening_.directory.remove_meeting();
       identity.secret = random_secret();
       return nullptr;
     }
     if (!complete && opening_.expired()) meeting_.failure = opening_.timeout_text();
-    if (!meeting_.failure.empty()) fail();
+    if (!meeting_.failure.empty()) fail(meeting_.failure);
   }
-  return launch();
+  return launch(is_over);
 }
 
 void Gathering::answer_callers() {
   std::erase_if(opening_.callers, [&](const ChannelPtr& caller) {
-    const auto registration = caller->take<Registration>();
+    auto registration = caller->take<Registration>();
     if (!registration) return caller->has_news();
-    caller->send(admit(*registration, *caller));
+    caller->send(admit(std::move(*registration), *caller));
     opening_.station.reactor.send_all();
     return true;
   });
 }
 
-Progress Gathering::admit(const Registration& registration, const Channel& channel) {
+Progress Gathering::admit(Registration registration, const Channel& channel) {
+  // A rank of another job fails alone. Rank 0 may have been started by hand, and not know the job.
+  BatchJob& job = meeting_.batch_job;
+  if (!job.id.empty() && !job.admits(registration.batch_job)) {
+    return {Progress::Stage::kFailed, job.refusal_of(registration.batch_job)};
+  }
   if (meeting_.failure.empty()) meeting_.failure = disagreement(registration);
   if (!meeting_.failure.empty()) return {Progress::Stage::kFailed, meeting_.failure};
 
-  const uint32_t rank = registration.rank.value;
-  uint64_t& process = processes_[rank];
+  Registration& held = ranks_[registration.rank.value];
   const Address local = local_address(channel.socket());
-  if (process != 0 && process != registration.process && process != registration.replaces) {
-    const Address& held = roster_.addresses[rank];
-    return {Progress::Stage::kTaken, {}, {has_ip(held) ? held.ip : local.ip, held.port}, process};
+  if (held.process != 0 && held.process != registration.process &&
+      held.process != registration.replaces) {
+    const Address& address = held.address;
+    const bool here = !held.fixed && opening_.is_on_this_host(address);
+    return {
+        Progress::Stage::kTaken, {}, {here ? local.ip : address.ip, address.port}, held.process};
   }
-  if (process == 0) ++arrived_;
-  process = registration.process;
-  roster_.sites[rank] = registration.site;
-  roster_.addresses[rank] = registration.address;
-  if (!has_ip(reached_at_) && !within_host(channel.socket())) reached_at_ = local;
-  return {Progress::Stage::kWaiting, opening_.obstacle};
+  if (held.process == 0) ++arrived_;
+  held = std::move(registration);
+  machines_[held.rank.value] = std::move(held.machine);
+  if (job.id.empty()) job = held.batch_job;
+  const Address remote = remote_address(channel.socket());
+  if (!has_ip(reached_at_) && has_ip(remote) && !opening_.is_on_this_host(remote)) {
+    reached_at_ = local;
+  }
+  return {.reason = opening_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}};
 }
 
 std::string Gathering::disagreement(const Registration& theirs) const {
@@ -100,7 +116,8 @@ std::string Gathering::disagreement(const Registration& theirs) const {
         "rank {} has HOLDFAST_COPIES {}, but rank 0 has {}; give every rank the same", rank,
         copies_text(theirs.copies), copies_text(config_.copies));
   }
-  if (theirs.first_generation != config_.first_generation) {
+  if (theirs.snapshot_id != config_.snapshot_id ||
+      theirs.first_generation != config_.first_generation) {
     return fmt::format(
         "rank {} and rank 0 do not restore the same snapshot; give every rank the same "
         "HOLDFAST_RESTORE, on a file system that all nodes share",
@@ -113,9 +130,9 @@ std::string Gathering::describe_missing() const {
   std::string runs;
   int count = 0;
   for (uint32_t rank = 0; rank < config_.size && count <= kMaxNamedRuns; ++rank) {
-    if (processes_[rank] != 0) continue;
+    if (ranks_[rank].process != 0) continue;
     const uint32_t first = rank;
-    while (rank + 1 < config_.size && processes_[rank + 1] == 0) ++rank;
+    while (rank + 1 < config_.size && ranks_[rank + 1].process == 0) ++rank;
     if (count++ > 0) runs += ", ";
     if (count > kMaxNamedRuns) {
       runs += "...";
@@ -134,7 +151,7 @@ std::string Gathering::describe_missing() const {
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
 void Gathering::check_meeting_is_ours() {
   const auto published = opening_.directory.read_meeting();
-  if (!published) {
+  if (!published || meeting_.batch_job.supersedes(published->batch_job)) {
     opening_.directory.write(meeting_);
   } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
     opening_.reject_duplicate(published->addresses.front());
@@ -143,42 +160,118 @@ void Gathering::check_meeting_is_ours() {
   }
 }
 
-void Gathering::settle_addresses() {
-  Address own = roster_.addresses[0];
-  if (!has_ip(own)) own = has_ip(reached_at_) ? reached_at_ : meeting_.addresses.front();
-  for (uint32_t rank = 0; rank < config_.size; ++rank) {
-    Address& address = roster_.addresses[rank];
-    if (!has_ip(address)) address.ip = own.ip;
-    if (!has_ip(reached_at_) || !is_loopback(address)) continue;
-    meeting_.failure = fmt::format(
-        "rank {} listens on the loopback address {}, but the job spans several hosts; unset "
-        "HOLDFAST_ADDRESS, or name an interface that all nodes share",
-        rank, ip_text(address));
-    fail();
-  }
+bool Gathering::meeting_is_ours() const {
+  const auto published = opening_.directory.read_meeting();
+  return published && published->secret == meeting_.secret;
 }
 
-ViewPtr Gathering::launch() {
-  settle_addresses();
+std::vector<Network> Gathering::networks() const {
+  std::vector<Interface> leaders;
+  for (const Address& address : meeting_.addresses) {
+    leaders.push_back(interface_with(address, opening_.interfaces));
+  }
+  if (!has_ip(reached_at_)) {
+    // Every address of a host reaches its others. The best lets guests in from elsewhere.
+    std::ranges::stable_partition(leaders, &Interface::up);
+    Network network{leaders.front()};
+    for (const Registration& rank : ranks_) {
+      network.addresses.push_back(
+          {rank.fixed ? rank.address.ip : network.leader.address.ip, rank.address.port});
+    }
+    return {network};
+  }
+  if (opening_.arranged) return {network_of(interface_with(reached_at_, opening_.interfaces), 0)};
+  std::vector<Network> found;
+  for (size_t index = 0; index < leaders.size(); ++index) {
+    if (!is_loopback(leaders[index].address)) found.push_back(network_of(leaders[index], index));
+  }
+  return found;
+}
+
+// `index` is that of the ranks' attachments.
+Network Gathering::network_of(const Interface& leader, size_t index) const {
+  Network network{leader, {{leader.address.ip, ranks_[0].address.port}}};
+  for (uint32_t rank = 1; rank < config_.size; ++rank) {
+    const Registration& theirs = ranks_[rank];
+    const auto [kind, address] =
+        index < theirs.attachments.size() ? theirs.attachments[index] : Attachment{};
+    if (kind == Attachment::Kind::kNone) {
+      network.fault = theirs.fixed
+                          ? fmt::format("HOLDFAST_ADDRESS puts rank {} on another network, at {}",
+                                        rank, ip_text(theirs.address))
+                          : fmt::format("rank {}, on {:?}, is not on it", rank, theirs.site.node);
+      break;
+    }
+    if (kind == Attachment::Kind::kRouted && !network.routed) network.routed = Rank{rank};
+    network.addresses.push_back(
+        {has_ip(address) ? address.ip : leader.address.ip, theirs.address.port});
+  }
+  return network;
+}
+
+// Leaves every rank ready to run on the best network that connects them all.
+void Gathering::prepare_on_a_network() {
+  std::vector<Site> sites;
+  for (const Registration& rank : ranks_) {
+    sites.push_back(rank.site);
+    if (!has_ip(reached_at_) || !rank.fixed || !is_loopback(rank.address)) continue;
+    fail(fmt::format(
+        "rank {} listens on the loopback address {}, but the job spans several hosts; unset "
+        "HOLDFAST_ADDRESS, or name an interface that all nodes share",
+        rank.rank.value, ip_text(rank.address)));
+  }
+  std::vector<Network> all = networks();
+  const std::vector<Network*> order = trial_order(all);
+  Trial trial{opening_.process};
+  for (Network* network : order) {
+    trial.last = ++trial.number == order.size();
+    const Roster roster{name_machines(sites, machines_, network->addresses), network->addresses};
+    Progress progress =
+        tree_.emplace(opening_, EncodedRoster{trial, encode_value(roster)}).prepare();
+    if (progress.stage == Progress::Stage::kReady) {
+      if (network != &all.front() && config_.log) {
+        config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
+                                describe_faults({all.data(), network})));
+      }
+      return;
+    }
+    if (progress.stage == Progress::Stage::kFailed) fail(std::move(progress.reason));
+    network->fault = std::move(progress.reason);
+    if (opening_.expired()) break;
+  }
+  fail(fmt::format(
+      "no network connects all ranks: not {}; if they all still run, set HOLDFAST_ADDRESS to an "
+      "interface that all nodes share, and HOLDFAST_PORTS to ports that no firewall blocks",
+      describe_faults(all)));
+}
+
+ViewPtr Gathering::launch(IsOver is_over) {
   opening_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
-  LaunchTree tree(opening_);
-  const Progress progress = tree.prepare({encode_value(roster_)});
-  if (progress.stage != Progress::Stage::kReady) {
-    tree.conclude(progress);
-    meeting_.failure = progress.reason;
-    fail();
+  prepare_on_a_network();
+  // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
+  // processes that have come this far in one directory, only one is granted the record.
+  JobRecord record = record_of(meeting_.secret, *tree_->view());
+  record.origin = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
+  const bool granted = opening_.directory.revise_job([&](const std::optional<JobRecord>& old) {
+    return !old || is_over(*old) ? std::optional(record) : std::nullopt;
+  });
+  if (!granted) {
+    fail(fmt::format(
+        "rank 0 is already running, and has just launched a job in {:?}; give each process its "
+        "own HOLDFAST_RANK, and each job its own HOLDFAST_DIR",
+        opening_.directory.path()));
   }
-  // Recorded before any rank runs, so that a restart can never take a live job for none.
-  opening_.directory.write(record_of(meeting_.secret, *tree.view()));
   opening_.directory.remove_meeting();
-  tree.conclude({Progress::Stage::kLaunched});
-  return tree.view();
+  tree_->conclude({Progress::Stage::kLaunched});
+  return tree_->view();
 }
 
 // Stays until each waiting rank has asked once more, so that all of them learn the reason.
-void Gathering::fail() {
-  opening_.directory.write(meeting_);
+void Gathering::fail(std::string reason) {
+  meeting_.failure = std::move(reason);
+  if (tree_) tree_->conclude({Progress::Stage::kFailed, meeting_.failure});
+  if (meeting_is_ours()) opening_.directory.write(meeting_);
   opening_.sleep(2 * opening_.poll_interval());
   throw StartError(meeting_.failure);
 }

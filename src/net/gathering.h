@@ -1,6 +1,7 @@
 #pragma once
 
-#include "net/opening.h"
+#include "net/launch_tree.h"
+#include "net/network.h"
 
 namespace holdfast::core {
 
@@ -14,27 +15,34 @@ class Gathering {
 
   [[nodiscard]] const Meeting& meeting() const { return meeting_; }
 
+  // Whether a record is of a job that has ended, so that the new one may take its place.
+  using IsOver = absl::FunctionRef<bool(const JobRecord&)>;
+
   // Publishes the meeting and returns view 0. Returns null, having withdrawn, once `called_off()`.
   // Throws StartError, which the other ranks get too.
-  ViewPtr run(absl::FunctionRef<bool()> called_off);
+  ViewPtr run(absl::FunctionRef<bool()> called_off, IsOver is_over);
 
  private:
   void answer_callers();
-  Progress admit(const Registration& registration, const Channel& channel);
+  Progress admit(Registration registration, const Channel& channel);
   [[nodiscard]] std::string disagreement(const Registration& theirs) const;
   [[nodiscard]] std::string describe_missing() const;
   void check_meeting_is_ours();
-  void settle_addresses();
-  ViewPtr launch();
-  [[noreturn]] void fail();
+  [[nodiscard]] bool meeting_is_ours() const;
+  [[nodiscard]] std::vector<Network> networks() const;
+  [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
+  void prepare_on_a_network();
+  ViewPtr launch(IsOver is_over);
+  [[noreturn]] void fail(std::string reason);
 
   Opening& opening_;
   const RankConfig& config_ = opening_.config;
   Meeting meeting_;
-  Roster roster_;
-  std::vector<uint64_t> processes_;  // By rank; 0 until it has arrived.
+  std::vector<Registration> ranks_;     // Each has a process once it has arrived.
+  std::vector<MachineFacts> machines_;  // Moved out of ranks_.
   uint32_t arrived_ = 1;
   Address reached_at_;  // Where the first rank from another host found this one.
+  std::optional<LaunchTree> tree_;
 };
 
 }  // namespace holdfast::core

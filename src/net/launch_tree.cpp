@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "net/address.h"
+#include "net/reach_check.h"
+#include "net/socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -13,12 +15,15 @@ constexpr uint64_t kFanOut = 16;
 constexpr Duration kRedialInterval = 100ms;
 // A rank that has registered and then cannot be dialed for this long has a wrong address.
 constexpr Duration kReachTimeout = 10s;
+// While there is another network to try. An outage must last this long to cost the job a better
+// one.
+constexpr Duration kFallbackTimeout = 5s;
 
 }  // namespace
 
-std::string LaunchTree::build_view(const EncodedRoster& encoded) {
+std::string LaunchTree::build_view() {
   const RankConfig& config = opening_.config;
-  auto roster = decode_value<Roster>(encoded.bytes);
+  auto roster = decode_value<Roster>(roster_.bytes);
   if (!roster || roster->sites.size() != config.size || roster->addresses.size() != config.size) {
     return "the ranks run different versions of Holdfast; use the same one on every node";
   }
@@ -32,49 +37,78 @@ std::string LaunchTree::build_view(const EncodedRoster& encoded) {
   return {};
 }
 
-Progress LaunchTree::prepare(const EncodedRoster& encoded) {
-  std::string failure = build_view(encoded);
-  const uint64_t first = opening_.config.rank * kFanOut + 1;
+Progress LaunchTree::prepare() {
+  if (std::string failure = build_view(); !failure.empty()) {
+    return {Progress::Stage::kFailed, std::move(failure)};
+  }
+  const Rank self{opening_.config.rank};
+  const uint64_t first = self.value * kFanOut + 1;
   for (uint64_t rank = first; rank < first + kFanOut && rank < opening_.config.size; ++rank) {
     children_.push_back({.member = {{static_cast<uint32_t>(rank)}, {}}});
   }
-  const Time overdue = opening_.station.reactor.tick() + kReachTimeout;
+  // The tree alone proves little: in a small job, all of its parents are on one host.
+  std::optional<ReachCheck> check;
+  if (is_first_on_host()) {
+    check.emplace(opening_, opening_.station.identity.secret, *view_, view_->state(self).address);
+  }
   const auto has_news = [](const Child& child) {
     return !child.ready && child.channel && child.channel->has_news();
   };
-  while (failure.empty()) {
+  began_ = opening_.station.reactor.tick();
+  while (true) {
     for (Child& child : children_) {
-      if (child.ready || !failure.empty()) continue;
-      failure = attend(child, encoded, opening_.station.reactor.now() >= overdue);
+      if (auto failure = attend(child)) return std::move(*failure);
     }
-    if (std::ranges::all_of(children_, &Child::ready)) break;
-    opening_.wait([&] { return std::ranges::any_of(children_, has_news); }, kRedialInterval);
+    if (check && check->passed()) check.reset();
+    if (!check && std::ranges::all_of(children_, &Child::ready)) return {Progress::Stage::kReady};
+    if (check && has_waited(patience())) return unconnected(check->missing(), /*refused=*/false);
+    if (check) check->dial();
+    opening_.wait(
+        [&] { return (check && check->passed()) || std::ranges::any_of(children_, has_news); },
+        kRedialInterval);
   }
-  return {failure.empty() ? Progress::Stage::kReady : Progress::Stage::kFailed, failure};
+}
+
+bool LaunchTree::is_first_on_host() const {
+  const Rank self{opening_.config.rank};
+  for (Rank rank; rank < self; rank = rank.next()) {
+    if (view_->state(rank).address.ip == view_->state(self).address.ip) return false;
+  }
+  return true;
 }
 
 // Returns why the child will never be ready, or nothing.
-std::string LaunchTree::attend(Child& child, const EncodedRoster& encoded, bool overdue) {
-  const Rank rank = child.member.rank;
-  const Address& address = view_->state(rank).address;
+std::optional<Progress> LaunchTree::attend(Child& child) {
+  if (child.ready) return std::nullopt;
   if (!child.channel) {
-    child.channel =
-        opening_.dial(opening_.station.identity.secret, Purpose::kStart, child.member, address);
-    child.channel->send(encoded);
+    child.channel = opening_.dial(opening_.station.identity.secret, Purpose::kStart, child.member,
+                                  view_->state(child.member.rank).address);
+    child.channel->send(roster_);
   } else if (auto progress = child.channel->take<Progress>()) {
     child.ready = progress->stage == Progress::Stage::kReady;
-    return std::move(progress->reason);
+    return child.ready ? std::nullopt : progress;
   }
-  const bool unreachable = child.channel->refused() || (overdue && !child.channel->is_open());
-  if (unreachable || opening_.expired()) {
-    return fmt::format(
-        "rank {} arrived, but {} at {} when rank {} called; if it still runs, set HOLDFAST_ADDRESS "
-        "to an interface that all nodes share, and HOLDFAST_PORTS to ports that no firewall blocks",
-        rank.value, child.channel->refused() ? "no longer listened" : "did not answer",
-        address_text(address), opening_.config.rank);
+  // A rank whose kernel has answered is only slow, and would be so on any network.
+  const Channel& channel = *child.channel;
+  const Duration longest = has_ip(remote_address(channel.socket())) ? kReachTimeout : patience();
+  if (channel.refused() || opening_.expired() || (!channel.is_open() && has_waited(longest))) {
+    return unconnected(child.member.rank, channel.refused());
   }
-  if (child.channel->ended()) child.channel.reset();
-  return {};
+  if (channel.ended()) child.channel.reset();
+  return std::nullopt;
+}
+
+bool LaunchTree::has_waited(Duration length) const {
+  return opening_.station.reactor.now() >= began_ + length || opening_.expired();
+}
+
+Duration LaunchTree::patience() const { return trial().last ? kReachTimeout : kFallbackTimeout; }
+
+Progress LaunchTree::unconnected(Rank rank, bool refused) const {
+  return {Progress::Stage::kUnconnected,
+          fmt::format("rank {} arrived, but {} at {} when rank {} called", rank.value,
+                      refused ? "no longer listened" : "did not answer",
+                      address_text(view_->state(rank).address), opening_.config.rank)};
 }
 
 void LaunchTree::conclude(const Progress& progress) {

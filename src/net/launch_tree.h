@@ -8,13 +8,16 @@ namespace holdfast::core {
 // down, so that no rank watches for heartbeats while another still builds its view.
 class LaunchTree {
  public:
-  explicit LaunchTree(Opening& opening) : opening_(opening) {}
+  LaunchTree(Opening& opening, EncodedRoster roster)
+      : opening_(opening), roster_(std::move(roster)) {}
 
-  // Builds view 0, passes the roster on, and waits for the ranks below. Gives kReady or kFailed.
-  Progress prepare(const EncodedRoster& encoded);
+  // Builds view 0, passes the roster on, checks the network, and waits for the ranks below. Gives
+  // kReady, kUnconnected or kFailed.
+  Progress prepare();
   // Passes on how the start ended.
   void conclude(const Progress& progress);
 
+  [[nodiscard]] const Trial& trial() const { return roster_.trial; }
   [[nodiscard]] const ViewPtr& view() const { return view_; }
 
  private:
@@ -24,10 +27,16 @@ class LaunchTree {
     bool ready = false;
   };
 
-  std::string build_view(const EncodedRoster& encoded);
-  std::string attend(Child& child, const EncodedRoster& encoded, bool overdue);
+  std::string build_view();
+  [[nodiscard]] bool is_first_on_host() const;
+  std::optional<Progress> attend(Child& child);
+  [[nodiscard]] bool has_waited(Duration length) const;
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Progress unconnected(Rank rank, bool refused) const;
 
   Opening& opening_;
+  EncodedRoster roster_;
+  Time began_;
   ViewPtr view_;
   std::vector<Child> children_;
 };

@@ -12,6 +12,7 @@ constexpr Duration kInterruptInterval = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kQuietWait = 10s;
 constexpr size_t kMinSecretBytes = 16;
+constexpr size_t kMaxHostAddresses = 64;
 
 std::optional<Meeting> arranged_by(const RankConfig& config) {
   if (config.rendezvous.empty()) return std::nullopt;
@@ -21,11 +22,16 @@ std::optional<Meeting> arranged_by(const RankConfig& config) {
         "make one with `openssl rand -hex 16`",
         kMinSecretBytes));
   }
-  return Meeting{
-      secret_from(config.secret), config.rendezvous, {resolve_rendezvous(config.rendezvous)}};
+  return Meeting{rendezvous_secret(config, config.batch_job.run),
+                 config.rendezvous,
+                 {resolve_rendezvous(config.rendezvous)}};
 }
 
 }  // namespace
+
+Secret rendezvous_secret(const RankConfig& config, uint32_t run) {
+  return secret_from(fmt::format("{} {}", std::max(run, 1U), config.secret));
+}
 
 bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
                         const std::function<bool()>& interrupted) {
@@ -110,8 +116,7 @@ Opening::Presence Opening::probe(const Secret& secret, Member who, const Address
   if (address.port == station.listener->port()) {
     // This process may have been given the very port of the one that it replaces.
     const Address& source = station.identity.source;
-    const std::vector<Address> own = has_ip(source) ? std::vector{source} : host_addresses();
-    if (std::ranges::count(own, address.ip, &Address::ip) > 0) return Presence::kGone;
+    if (has_ip(source) ? source.ip == address.ip : is_on_this_host(address)) return Presence::kGone;
   }
   const ChannelPtr channel = dial(secret, Purpose::kProbe, who, address);
   wait([&] { return channel->is_open() || channel->ended(); }, kProbeTimeout);
@@ -130,6 +135,18 @@ Address Opening::address_behind(const Channel& channel) const {
   const Address& source = station.identity.source;
   return {has_ip(source) ? source.ip : local_address(channel.socket()).ip,
           station.listener->port()};
+}
+
+bool Opening::is_on_this_host(const Address& address) const {
+  return is_loopback(address) || !interface_with(address, interfaces).name.empty();
+}
+
+MachineFacts Opening::machine_facts() const {
+  MachineFacts facts{.named_by_user = !config.node_is_default, .kernel = kernel_id()};
+  for (const Interface& interface : interfaces) {
+    if (facts.addresses.size() < kMaxHostAddresses) facts.addresses.push_back(interface.address);
+  }
+  return facts;
 }
 
 Duration Opening::poll_interval() const { return std::max<Duration>(200ms, config.size * 400us); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "net/address.h"
 #include "net/channel.h"
 #include "net/directory.h"
 #include "net/rank.h"
@@ -23,6 +24,10 @@ std::optional<Outcome> ask_gateway(Reactor& reactor, Channel& gateway, Call call
 
 // The view in an outcome of Op::kView or Op::kJoin, or null.
 ViewPtr view_in(const std::optional<Outcome>& outcome);
+
+// The secret of one run of a job that meets at a rendezvous. A requeued job may well have the same
+// HOLDFAST_SECRET and port, which survivors of its earlier runs must not get through with.
+Secret rendezvous_secret(const RankConfig& config, uint32_t run);
 
 // What the steps of one rank's start share. They run on the opening thread, and answer the
 // listener whenever they wait.
@@ -57,12 +62,15 @@ class Opening {
 
   // This rank's address: the setting, or else the IP from which `channel` got through.
   [[nodiscard]] Address address_behind(const Channel& channel) const;
+  [[nodiscard]] bool is_on_this_host(const Address& address) const;
+  [[nodiscard]] MachineFacts machine_facts() const;
   // How often a waiting rank asks rank 0, which then answers a few thousand times a second.
   [[nodiscard]] Duration poll_interval() const;
 
   const RankConfig& config;
   Station& station;
   const Directory directory{config.dir};
+  const std::vector<Interface> interfaces = host_interfaces();
   const std::optional<Meeting> arranged;  // Given by the settings instead of a file.
   const Member launch_self{{config.rank}, {}};
   const uint64_t process = random_number() | 1;

@@ -2,6 +2,9 @@
 
 #include <variant>
 
+#include "net/batch_job.h"
+#include "net/network.h"
+#include "net/node_names.h"
 #include "wire/call.h"
 #include "wire/message.h"
 #include "wire/view_image.h"
@@ -45,21 +48,45 @@ struct Registration {
   uint32_t size = 0;
   uint32_t copies = 0;
   Generation first_generation;
+  uint64_t snapshot_id = 0;
+  BatchJob batch_job;
   Site site;
-  Address address;        // With no IP: whichever rank 0 takes, as they share a host.
+  MachineFacts machine;
+  Address address;                      // At which rank 0 can reach it now.
+  bool fixed = false;                   // HOLDFAST_ADDRESS gave the address.
+  std::vector<Attachment> attachments;  // One for each address of the meeting.
   uint64_t process = 0;   // A random number, which tells two claimants of a rank apart.
   uint64_t replaces = 0;  // An earlier claimant that was found dead.
-  HOLDFAST_FIELDS(rank, size, copies, first_generation, site, address, process, replaces)
+  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
+                  address, fixed, attachments, process, replaces)
+};
+
+// One try to launch the job, on one network.
+struct Trial {
+  uint64_t leader = 0;  // Rank 0's process.
+  uint32_t number = 0;
+  bool last = true;  // There is no other network to fall back on.
+  bool operator==(const Trial&) const = default;
+  HOLDFAST_FIELDS(leader, number, last)
 };
 
 // How the start stands. It answers a Registration or a Roster, and ends the start.
 struct Progress {
-  enum class Stage : uint8_t { kWaiting, kTaken, kReady, kLaunched, kFailed, kLast = kFailed };
+  enum class Stage : uint8_t {
+    kWaiting,
+    kTaken,
+    kReady,
+    kUnconnected,  // The trial has failed, and another network may do.
+    kLaunched,
+    kFailed,
+    kLast = kFailed
+  };
   Stage stage = Stage::kWaiting;
   std::string reason;    // What the job waits for, or why it failed.
   Address address;       // For kTaken: the process that has the rank.
   uint64_t process = 0;  // Likewise.
-  HOLDFAST_FIELDS(stage, reason, address, process)
+  Trial trial;           // For kWaiting: the one under way.
+  HOLDFAST_FIELDS(stage, reason, address, process, trial)
 };
 
 // What view 0 is made from.
@@ -71,8 +98,9 @@ struct Roster {
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.
 struct EncodedRoster {
+  Trial trial;
   Value bytes;
-  HOLDFAST_FIELDS(bytes)
+  HOLDFAST_FIELDS(trial, bytes)
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,

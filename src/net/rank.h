@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "membership/context.h"
+#include "net/batch_job.h"
 #include "net/endpoint.h"
 
 namespace holdfast::core {
@@ -51,14 +52,18 @@ struct RankConfig {
 
   uint32_t rank = 0;
   uint32_t size = 0;
-  Site site;            // Each name is at most 255 bytes.
+  BatchJob batch_job;
+  Site site;                     // Each name is at most 255 bytes.
+  bool node_is_default = false;  // The user did not name the node.
   std::string address;  // An address, host name or interface. Empty: what reaches the others.
   PortRange ports;
   uint32_t copies = 0;  // 0: chosen from the job's size.
   Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
   // If set, replaces settings.memory_budget, given how many ranks share this rank's host.
   std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
-  Generation first_generation{1};  // All ranks must agree on it, as on size and copies.
+  // All ranks must agree on these two, as on size and copies.
+  Generation first_generation{1};
+  uint64_t snapshot_id = 0;  // Of the snapshot to restore; 0 for none.
   Duration open_timeout = std::chrono::seconds(120);
   std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 

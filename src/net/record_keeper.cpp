@@ -1,6 +1,20 @@
 #include "net/record_keeper.h"
 
 namespace holdfast::core {
+namespace {
+
+// A rank that outlives its job, paused or cut off, must not overwrite the record of a later one.
+std::optional<JobRecord> successor_of(const std::optional<JobRecord>& old, JobRecord record,
+                                      bool first) {
+  if (old && old->secret == record.secret) {
+    record.origin = old->origin;
+    return old->finished ? std::nullopt : std::optional(std::move(record));
+  }
+  const bool later = old && old->origin && record.superseded_by(old->origin->batch_job);
+  return first && !later ? std::optional(std::move(record)) : std::nullopt;
+}
+
+}  // namespace
 
 bool RecordKeeper::is_keeper(const View& view) const {
   const Rank self = identity_.self.rank;
@@ -21,13 +35,12 @@ void RecordKeeper::review(const View& view) {
   JobRecord record = record_of(identity_.secret, view);
   if (record == written_) return;
   written_ = record;
-  const bool launching = view.epoch() == Epoch{};
-  errands_.post([directory = Directory(config_.dir), log = config_.log, record, launching] {
+  // With a rendezvous, rank 0 has recorded the launch only on its own host.
+  const bool first = view.epoch() == Epoch{} && !config_.rendezvous.empty();
+  record.origin = {config_.batch_job, config_.snapshot_id};
+  errands_.post([directory = Directory(config_.dir), log = config_.log, record, first] {
     try {
-      // A rank that wakes from a long pause must not overwrite the record of a later job.
-      const auto old = directory.read_job();
-      const bool ours = old && old->secret == record.secret;
-      if (ours ? !old->finished && *old != record : launching) directory.write(record);
+      directory.revise_job([&](const auto& old) { return successor_of(old, record, first); });
     } catch (const StartError& error) {
       if (log) log(error.what());
     }

@@ -122,11 +122,18 @@ Address local_address(const Descriptor& socket) {
   return address_of(system.get());
 }
 
-bool within_host(const Descriptor& socket) {
+Address remote_address(const Descriptor& socket) {
   SocketAddress system;
-  if (getpeername(socket.get(), system.get(), &system.length) != 0) return true;
-  const Address remote = address_of(system.get());
-  return is_loopback(remote) || remote.ip == local_address(socket).ip;
+  getpeername(socket.get(), system.get(), &system.length);
+  return address_of(system.get());
+}
+
+Address route_source(const Address& target) {
+  const int family = is_ipv4(target) ? AF_INET : AF_INET6;
+  const Descriptor probe([&] { return socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
+  SocketAddress system(target);
+  if (connect(probe.get(), system.get(), system.length) != 0) return {};
+  return {local_address(probe).ip};
 }
 
 }  // namespace holdfast::core

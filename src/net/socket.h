@@ -20,7 +20,10 @@ Descriptor accept_socket(const Descriptor& listener);
 bool is_backing_off(const Descriptor& socket);
 
 Address local_address(const Descriptor& socket);
-// Whether both ends of a connection are on this host.
-bool within_host(const Descriptor& socket);
+// It has no IP unless the socket is connected.
+Address remote_address(const Descriptor& socket);
+
+// The IP from which this host would reach `target`, if it has a route. Nothing is sent.
+Address route_source(const Address& target);
 
 }  // namespace holdfast::core

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
+constexpr uint32_t kMaxGuessedRuns = 32;
 
 void check(const RankConfig& config) {
   if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {
@@ -49,8 +50,14 @@ class Startup {
   void review_record();
   ViewPtr rejoin();
   [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
+  [[nodiscard]] bool has_ended(const JobRecord& job) const;
+  [[nodiscard]] bool may_succeed(const JobRecord& job) const;
+  [[nodiscard]] std::optional<Meeting> read_meeting() const;
   ViewPtr gather();
+  std::optional<Meeting> arranged_meeting();
+  void record_rendezvous(const Meeting& meeting);
   ViewPtr attend();
+  [[nodiscard]] std::string describe_silent_job() const;
   void rest();
 
   Opening opening_;
@@ -59,6 +66,8 @@ class Startup {
   ChannelPtr gateway_;            // What the search has found.
   Secret recorded_{};
   Secret closing_{};
+  std::optional<JobRecord> dead_;  // What the search had proved dead when the gathering began.
+  uint32_t guesses_ = 0;
   std::optional<Secret> earlier_failure_;  // A meeting that had failed before this rank came.
   std::optional<Gathering> gathering_;
   std::optional<Attendance> attendance_;
@@ -80,11 +89,23 @@ void Startup::review_record() {
   if (search_ && job == search_->job()) return;
   gateway_.reset();
   search_.reset();
-  if (!job || job->finished || job->secret == closing_) return;
+  if (!job || has_ended(*job)) return;
   opening_.station.reactor.tick();
   search_.emplace(
       opening_.station.reactor, *job, opening_.station.identity.source,
       [this](ConnectionPtr got) { gateway_ = std::make_unique<Channel>(std::move(got)); });
+}
+
+bool Startup::has_ended(const JobRecord& job) const {
+  return job.finished || job.secret == closing_ || job.superseded_by(opening_.config.batch_job);
+}
+
+bool Startup::may_succeed(const JobRecord& job) const { return has_ended(job) || job == dead_; }
+
+std::optional<Meeting> Startup::read_meeting() const {
+  auto meeting = opening_.directory.read_meeting();
+  if (meeting && opening_.config.batch_job.supersedes(meeting->batch_job)) meeting.reset();
+  return meeting;
 }
 
 ViewPtr Startup::rejoin() {
@@ -103,7 +124,7 @@ ViewPtr Startup::rejoin() {
 
 ViewPtr Startup::gather() {
   if (!directory_is_free()) return nullptr;
-  if (const auto rival = opening_.directory.read_meeting(); rival && rival->failure.empty()) {
+  if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
     for (const Address& address : rival->addresses) {
       if (opening_.probe(rival->secret, Member{}, address) == Opening::Presence::kAlive) {
         opening_.reject_duplicate(address);
@@ -111,17 +132,45 @@ ViewPtr Startup::gather() {
     }
   }
   if (!gathering_) gathering_.emplace(opening_);
-  const Secret earlier = recorded_;
-  ViewPtr view = gathering_->run([&] {
-    review_record();
-    return gateway_ || (search_ && recorded_ != earlier);
-  });
+  if (search_) dead_ = search_->job();
+  ViewPtr view = gathering_->run(
+      [&] {
+        review_record();
+        return gateway_ || (search_ && search_->job() != dead_);
+      },
+      [&](const JobRecord& job) { return may_succeed(job); });
   gathering_.reset();
   return view;
 }
 
+// A rank that is started by hand does not know which run of a requeued job this is, and so tries
+// the secret of each. The first run is by far the likeliest, and has every other turn.
+std::optional<Meeting> Startup::arranged_meeting() {
+  std::optional<Meeting> meeting = opening_.arranged;
+  if (!meeting || opening_.config.batch_job.run != 0) return meeting;
+  if (attendance_ && !attendance_->has_reached_rank_zero()) ++guesses_;
+  const uint32_t run = guesses_ % 2 == 0 ? 1 : 2 + guesses_ / 2 % kMaxGuessedRuns;
+  meeting->secret = rendezvous_secret(opening_.config, run);
+  return meeting;
+}
+
+// A restart on a host that is new to the job has rank 0 as its one contact.
+void Startup::record_rendezvous(const Meeting& meeting) {
+  const BatchJob& own = opening_.config.batch_job;
+  opening_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
+    JobRecord record{meeting.secret, meeting.host, {{{}, meeting.addresses.front()}}};
+    if (old && old->origin && old->origin->batch_job.supersedes(own)) return std::nullopt;
+    if (old && old->secret == meeting.secret && !old->finished) {
+      record.origin = old->origin;
+    } else if (!own.id.empty()) {
+      record.origin = Origin{own};
+    }
+    return record;
+  });
+}
+
 ViewPtr Startup::attend() {
-  const auto meeting = opening_.arranged ? opening_.arranged : opening_.directory.read_meeting();
+  const auto meeting = opening_.arranged ? arranged_meeting() : read_meeting();
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
@@ -132,11 +181,7 @@ ViewPtr Startup::attend() {
   if (attendance_ && (opening_.arranged || !attendance_->abandoned())) {
     if (ViewPtr view = attendance_->run()) return view;
   }
-  if (opening_.arranged && attendance_->missed_launch()) {
-    // A restart on a host that is new to the job has rank 0 as its one contact.
-    opening_.directory.write(
-        JobRecord{meeting->secret, meeting->host, {{{}, meeting->addresses.front()}}});
-  }
+  if (opening_.arranged && attendance_->missed_launch()) record_rendezvous(*meeting);
   if (!attendance_ || failed) {
     opening_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
@@ -147,15 +192,28 @@ ViewPtr Startup::attend() {
   return nullptr;
 }
 
+std::string Startup::describe_silent_job() const {
+  const Address& contact = search_->job().contacts.front().address;
+  const Address& fixed = opening_.station.identity.source;
+  const std::vector<Interface> own =
+      has_ip(fixed) ? std::vector{interface_with(fixed, opening_.interfaces)} : opening_.interfaces;
+  const auto shares_subnet = [&](const Interface& each) { return each.subnet_has(contact); };
+  return fmt::format(
+      "the job in {:?} may still be running, as {}{}; if it has ended, remove {:?} or choose "
+      "another HOLDFAST_DIR",
+      opening_.directory.path(), search_->describe_silence(),
+      is_loopback(contact) || std::ranges::any_of(own, shares_subnet)
+          ? ""
+          : fmt::format(". This rank has only {}, and to rejoin the job it must be on the job's "
+                        "network",
+                        interfaces_text(own)),
+      opening_.directory.job_path());
+}
+
 void Startup::rest() {
   const bool was_free = directory_is_free();
   if (opening_.expired()) {
-    if (!was_free && !gateway_) {
-      opening_.obstacle = fmt::format(
-          "the job in {:?} may still be running, as {}; if it has ended, remove {:?} or choose "
-          "another HOLDFAST_DIR",
-          opening_.directory.path(), search_->describe_silence(), opening_.directory.job_path());
-    }
+    if (!was_free && !gateway_) opening_.obstacle = describe_silent_job();
     opening_.time_out();
   }
   const bool attending = attendance_ && !attendance_->abandoned();
@@ -183,12 +241,16 @@ Meeting Startup::convene() {
       rest();
     }
   }
+  if (search_) dead_ = search_->job();
   search_.reset();
   return gathering_.emplace(opening_).meeting();
 }
 
 ViewPtr Startup::launch(Meeting meeting) {
-  if (gathering_) return gathering_->run([] { return false; });
+  if (gathering_) {
+    return gathering_->run([] { return false; },
+                           [&](const JobRecord& job) { return may_succeed(job); });
+  }
   attendance_.emplace(opening_, std::move(meeting));
   while (true) {
     if (ViewPtr view = attendance_->run()) return view;

@@ -26,6 +26,7 @@ int be_a_held_rank(const std::filesystem::path& folder) {
   RankOptions options = rank_options(holdfast_default_options(), process_environment);
   const Restore restore(options.restore);
   options.config.first_generation = restore.first_generation();
+  options.config.snapshot_id = restore.snapshot_id();
   const auto rank = open_rank(options.config);
   const auto report = folder / std::to_string(options.config.rank);
   std::ofstream(report) << "held\n";
@@ -44,6 +45,13 @@ int main(int argc, char** argv) {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started.
     const bool restarted = std::string_view(std::getenv("HOLDFAST_RESTARTS")) != "0";
     return restarted ? be_a_rank(argv[2]) : be_a_held_rank(argv[2]);
+  }
+  if (argc == 3 && std::string_view(argv[1]) == "own-copy") {
+    using holdfast::core::process_environment;
+    const std::string path =
+        process_environment("HOLDFAST_RESTORE") + "-" + process_environment("HOLDFAST_RANK");
+    setenv("HOLDFAST_RESTORE", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): as above.
+    return be_a_rank(argv[2]);
   }
   if (argc == 3 && std::string_view(argv[1]) == "rank") return be_a_rank(argv[2]);
   testing::InitGoogleMock(&argc, argv);

@@ -240,6 +240,23 @@ TEST_F(RealSnapshot, ARankRestartsWhileARangeIsLost) {
             Status::kUnavailable);
 }
 
+// Each rank restores PATH-RANK.
+TEST_F(RealSnapshot, RanksMayNameCopiesOfOneSnapshotButNotTwo) {
+  take_snapshot(source.guest(), path);
+  const auto of_rank = [&](int rank) { return path.native() + "-" + std::to_string(rank); };
+  for (const int rank : {0, 1, 2}) fs::copy(path, of_rank(rank));
+  {
+    RealJob restored(3, path, "own-copy");
+    ASSERT_THAT(restored.reports(), Each("open"));
+    EXPECT_TRUE(restored.contents() == saved);
+  }
+  fs::remove_all(of_rank(1));
+  source.put(saved, "k", "later");
+  take_snapshot(source.guest(), of_rank(1));
+  EXPECT_THAT(RealJob(3, path, "own-copy").reports(),
+              Each(HasSubstr("rank 1 and rank 0 do not restore the same snapshot")));
+}
+
 TEST_F(RealSnapshot, EveryRankRefusesADamagedOneByName) {
   take_snapshot(source.guest(), path);
   const fs::path file = path / read_manifest(path).parts[4].name;

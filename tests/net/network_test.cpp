@@ -1,0 +1,128 @@
+#include <thread>
+
+#include "test_hosts.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class Networks : public TestHosts {
+ protected:
+  void add_fabric(const std::vector<uint32_t>& hosts) { connect("ib0", "10.8.0", hosts); }
+  static Adjust with_addresses(std::vector<std::string> addresses) {
+    return [addresses = std::move(addresses)](RankConfig& config) {
+      config.address = addresses[config.rank];
+    };
+  }
+  std::vector<std::string> launch(const Adjust& adjust = nullptr) {
+    ranks = opened(start(job, {0, 1, 2, 3}, adjust));
+    EXPECT_TRUE(stores(*ranks[1], "key", "value"));
+    return ips_of(*ranks[3]);
+  }
+
+  TestJob job{4};
+  Ranks ranks;
+};
+
+TEST_F(Networks, AFabricThatAllHaveIsUsed) {
+  add_fabric({0, 1, 2, 3});
+  EXPECT_THAT(launch(), Each(StartsWith("10.8.0.")));
+  EXPECT_THAT(log(), testing::Not(HasSubstr("the job uses")));
+}
+
+TEST_F(Networks, AFabricThatSomeLackIsNot) {
+  add_fabric({0, 1, 2});
+  EXPECT_THAT(launch(), Each(StartsWith("10.9.0.")));
+  EXPECT_THAT(log(), HasSubstr("uses eth0 (10.9.0.1), not ib0 (10.8.0.1), as rank 3"));
+}
+
+TEST_F(Networks, NorIfADefaultRouteLeadsToRankZerosEndOfIt) {
+  add_fabric({0, 1, 2});
+  on_host(3, "route add default via 10.9.0.1");
+  EXPECT_THAT(launch(), Each(StartsWith("10.9.0.")));
+  EXPECT_THAT(log(), HasSubstr("as rank 3 is not on it"));
+}
+
+TEST_F(Networks, AShortOutageDoesNotCostTheFabric) {
+  add_fabric({0, 1, 2, 3});
+  on_switches("link set ib0h0 down");
+  on_host(2, "link set ib0 down");
+  const std::jthread repair([&] {
+    std::this_thread::sleep_for(1s);
+    on_switches("link set ib0h0 up");
+    on_host(2, "link set ib0 up");
+  });
+  EXPECT_THAT(launch(), Each(StartsWith("10.8.0.")));
+}
+
+TEST_F(Networks, ABrokenFabricIsGivenUpAloud) {
+  add_fabric({0, 1, 2, 3});
+  // Only these two cannot reach each other, and the launch tree never asks them to.
+  on_switches(
+      "link set ib0h2 type bridge_slave isolated on\n"
+      "link set ib0h3 type bridge_slave isolated on");
+  EXPECT_THAT(launch(), Each(StartsWith("10.9.0.")));
+  EXPECT_THAT(log(), AllOf(HasSubstr("the job uses eth0"), HasSubstr("did not answer at 10.8.0.")));
+}
+
+TEST_F(Networks, EveryLevelOfTheTreeFallsBack) {
+  add_fabric({0, 1, 2});
+  on_switches("link set ib0h2 down");
+  const TestJob large(20);
+  std::vector<uint32_t> hosts(20, 0);
+  hosts[1] = hosts[17] = 1;
+  hosts[19] = 2;
+  const Ranks all = opened(start(large, hosts));
+  for (const auto& rank : all) EXPECT_THAT(ips_of(*rank), Each(StartsWith("10.9.0.")));
+}
+
+TEST_F(Networks, WithNoneThatConnectsAllEveryRankSaysWhy) {
+  add_fabric({0, 1, 2});
+  on_host(1, "address flush dev eth0");
+  for (Opened& rank : start(job, {0, 1, 2, 3})) {
+    EXPECT_THAT(error_of(std::move(rank)),
+                AllOf(HasSubstr("no network connects all ranks"),
+                      HasSubstr(R"(ib0 (10.8.0.1), as rank 3, on "host3", is not on it)"),
+                      HasSubstr("eth0 (10.9.0.1), as rank 1")));
+  }
+}
+
+TEST_F(Networks, OneRanksSettingChoosesForAll) {
+  add_fabric({0, 1, 2, 3});
+  EXPECT_THAT(launch(with_addresses({"", "", "eth0", ""})), Each(StartsWith("10.9.0.")));
+}
+
+TEST_F(Networks, SettingsThatNameTwoNetworksAreRefused) {
+  add_fabric({0, 1});
+  for (Opened& rank : start(job, {0, 1, 2, 3}, with_addresses({"eth0", "ib0", "eth0", "eth0"}))) {
+    EXPECT_THAT(error_of(std::move(rank)),
+                HasSubstr("HOLDFAST_ADDRESS puts rank 1 on another network, at 10.8.0.2"));
+  }
+}
+
+// Host 5 routes for one host, which has an interface of another name in another subnet.
+class RoutedNetworks : public Networks {
+ protected:
+  void move_behind_router(uint32_t host) {
+    connect("ens3", "10.7.0", {host, 5});
+    on_host(host, "address flush dev eth0\nroute add default via 10.7.0.6");
+    for (uint32_t other = 0; other < 5; ++other) {
+      if (other != host) on_host(other, "route add default via 10.9.0.6");
+    }
+    forward_on(5);
+  }
+};
+
+TEST_F(RoutedNetworks, AreUsedIfTheyWork) {
+  add_fabric({0, 1, 2});
+  move_behind_router(3);
+  EXPECT_THAT(launch(), ElementsAre("10.9.0.1", "10.9.0.2", "10.9.0.3", "10.7.0.4"));
+}
+
+}  // namespace
+}  // namespace holdfast::core
