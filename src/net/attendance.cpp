@@ -37,9 +37,12 @@ std::vector<Attachment> Attendance::attachments() const {
     const Interface leader{index < meeting.interfaces.size() ? meeting.interfaces[index] : "",
                            address};
     // On rank 0's own host, the rendezvous may resolve to loopback.
-    found.push_back(opening_.arranged && opening_.is_on_this_host(address)
-                        ? Attachment{Attachment::Kind::kDirect, fixed}
-                        : attachment_to(leader, opening_.interfaces, fixed, route_source(address)));
+    if (opening_.arranged && opening_.is_on_this_host(address)) {
+      found.push_back({Attachment::Kind::kDirect, fixed});
+    } else {
+      const Address routed = has_ip(fixed) ? Address{} : route_source(address);
+      found.push_back(attachment_to(leader, opening_.interfaces, fixed, routed));
+    }
   }
   return found;
 }
