@@ -32,6 +32,10 @@ bool Ledger::finish(Task task, std::uint64_t claim, int rank) const {
   return replace(task, "done", rank, claim).ok();
 }
 
+void Ledger::withdraw(Task task, std::uint64_t claim) const {
+  (void)store_.run(Call::erase_if("task/" + name_of(task), claim));
+}
+
 std::string Ledger::block_key(Task task, std::uint64_t claim) {
   return "block/" + name_of(task) + "/" + std::to_string(claim);
 }

@@ -33,6 +33,8 @@ class Ledger {
   [[nodiscard]] std::optional<std::uint64_t> claim(Task task, const Entry& seen, int rank) const;
   // False if another rank has claimed the task since.
   [[nodiscard]] bool finish(Task task, std::uint64_t claim, int rank) const;
+  // Erases the entry, unless another rank has claimed the task since.
+  void withdraw(Task task, std::uint64_t claim) const;
 
   // Each claim has its own block, so a rank that lost its claim cannot overwrite the winner's.
   static std::string block_key(Task task, std::uint64_t claim);

@@ -9,8 +9,14 @@
 
 namespace tidewater {
 
-// The hot key, which every rank polls. It starts with the number of the current step.
+// The hot key, which every rank polls. It reads "12 7 0": the step, who wrote it, and the shift.
 inline constexpr const char* kStepKey = "step";
+
+struct Step {
+  int number = 0;  // Ensemble::steps at the end.
+  int shift = 0;   // How many times the members have moved on to the next rank in this step.
+  std::uint64_t version = 0;
+};
 
 struct Event {
   enum class Kind {
@@ -44,6 +50,7 @@ class Worker {
  private:
   [[nodiscard]] int owner_of(int member, const std::vector<int>& down) const;
   void attempt(Task task);
+  void replace_step(int number, int shift);
   [[nodiscard]] bool compute_and_save(Task task, std::uint64_t claim);
   [[nodiscard]] bool is_done(Task task);
 
@@ -51,12 +58,12 @@ class Worker {
   const PatientStore& calls_;
   Ledger ledger_;
   Settings settings_;
+  Step step_{.number = -1};
   std::vector<bool> done_;  // The members known to be through the current step.
   std::chrono::steady_clock::time_point step_began_;
 };
 
-// The step that is being worked on, which is Ensemble::steps at the end, and its key's version.
-std::pair<int, std::uint64_t> current_step(const PatientStore& calls);
+Step current_step(const PatientStore& calls);
 // A member's state before `step`, unless the ensemble has moved on and erased it.
 std::optional<Flood> load_state(const PatientStore& calls, int member, int step);
 

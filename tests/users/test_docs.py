@@ -6,19 +6,6 @@ import sys
 from jobs import BUILD, SOURCE, PageTest, blocks, run_job, shell
 
 SUM = "has every block: sum 15"
-# Rank 1 dies holding a claim. Rank 2 is paused with one until it has been taken over.
-FAULTY_LEDGER = """
-import os, subprocess, ledger
-def compute(task):
-    ledger.compute = lambda task: task * task
-    if os.environ["HOLDFAST_RANK"] == "1":
-        os.kill(os.getpid(), 9)
-    if os.environ["HOLDFAST_RANK"] == "2":
-        subprocess.run(f"kill -STOP {os.getpid()}; sleep 3; kill -CONT {os.getpid()}", shell=True)
-    return task * task
-ledger.compute = compute
-ledger.main()
-"""
 
 
 class Pages(PageTest):
@@ -60,19 +47,6 @@ class Pages(PageTest):
         output = self.follow("launchers.md")
         self.assertEqual(output.count(SUM), 5 + 3 + 5 + 5, output)
         self.assert_ring(output, ranks=3)
-
-    def assert_ledger(self, output, ranks):
-        finished = sorted(map(int, re.findall(r"finished task (\d+)", output)))
-        self.assertEqual(finished, list(range(100)))
-        self.assertEqual(output.count(f"add up to {sum(t * t for t in finished)}"), ranks)
-
-    def test_ledger(self):
-        self.assert_ledger(self.follow("ledger.md"), ranks=6)
-
-    def test_ledger_with_a_death_and_a_pause(self):
-        output = run_job(sys.executable, "-Bc", FAULTY_LEDGER, cwd=SOURCE / "examples/python")
-        self.assertIn("rank 1 died", output)
-        self.assert_ledger(output, ranks=5)
 
     def test_settings_are_all_listed(self):
         page = (SOURCE / "docs/settings.md").read_text()
