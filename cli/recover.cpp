@@ -11,8 +11,9 @@
 #include "cli/guest.h"
 #include "client/topology_hosts.h"
 #include "membership/announcements.h"
-#include "membership/seating.h"
+#include "net/directory.h"
 #include "net/rank.h"
+#include "net/restart_notes.h"
 
 namespace holdfast::cli {
 namespace {
@@ -33,6 +34,11 @@ std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& la
     const Rank rank{index};
     by_name[layout.name_of(layout.node_of(rank))].push_back(rank);
     by_name[layout.name_of(layout.domain_of(rank))].push_back(rank);
+  }
+  // A node whose ranks have all been restarted elsewhere can still be named, to lower the floor.
+  for (const core::Site& site : layout.sites()) {
+    by_name.try_emplace(site.node);
+    if (!site.domain.empty()) by_name.try_emplace(site.domain);
   }
   std::set<Rank> ranks;
   for (const std::string& list : arguments.dead) {
@@ -66,6 +72,12 @@ std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
         "or leave them out of --dead",
         names);
   }
+  if (outcome.status == core::Status::kCancelled) {
+    return "nothing was changed: those nodes, with any ranks that were restarted, may have been "
+           "enough to run the job by themselves, so if the others were cut off or paused before "
+           "they died, the surviving copies are out of date. Restart from a snapshot, or add "
+           "--accept-old-values to carry on with these copies";
+  }
   if (outcome.status == core::Status::kClosed) return "the job has closed";
   if (ranks.empty()) {
     return "the recovery did not finish in time, or another is running; check `holdfast status` "
@@ -75,18 +87,6 @@ std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
       "the recovery needs an answer from {}; if they are gone for good, add them "
       "to --dead, and run this again",
       names);
-}
-
-// Whether the ranks declared dead could have carried on by themselves, unknown to the others.
-bool could_have_moved_on(const std::vector<Rank>& dead, const core::View& view) {
-  std::map<core::NodeId, core::Member> one_a_node;
-  for (const Rank rank : dead) one_a_node.emplace(view.layout().node_of(rank), view.member(rank));
-  std::vector<core::Member> members;
-  for (const auto& entry : one_a_node) members.push_back(entry.second);
-  const size_t seats = std::ranges::count_if(view.council(), [&](core::Member seat) {
-    return std::ranges::binary_search(dead, seat.rank);
-  });
-  return seats >= core::majority_of(view.council().size()) && view.meets_floor(members);
 }
 
 void report(const Arguments& arguments, const std::vector<Rank>& dead, const core::View& before,
@@ -126,13 +126,12 @@ int recover(const Arguments& arguments) {
   }
   const auto job = core::attach(arguments.guest.dir);
   const core::ViewPtr before = fetch_view(*job);
-  const core::Recovery recovery{ranks_named(arguments, before->layout()), arguments.reset_lost};
-  if (!arguments.accept_old_values && could_have_moved_on(recovery.dead, *before)) {
-    throw std::runtime_error(
-        "nothing was changed: those nodes are enough to run the job by themselves, so if the "
-        "others were cut off or paused before they died, the surviving copies are out of date. "
-        "Restart from a snapshot, or add --accept-old-values to carry on with these copies");
-  }
+  const auto record = core::Directory(arguments.guest.dir).read_job();
+  if (!record)
+    throw std::runtime_error("the job's record has just been removed from its directory");
+  const core::Recovery recovery{ranks_named(arguments, before->layout()), arguments.reset_lost,
+                                arguments.accept_old_values,
+                                core::restarts_in(arguments.guest.dir, record->secret)};
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {

@@ -54,8 +54,10 @@ double chance_of_all(size_t wanted, double dead, double nodes) {
 
 // A node with no domain counts as its own, which says nothing about the hardware that it shares.
 bool domains_known(const core::Layout& layout) {
-  return !layout.on_one_host() &&
-         std::ranges::none_of(layout.sites(), [](const auto& site) { return site.domain.empty(); });
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (layout.site_of(rank).domain.empty()) return false;
+  }
+  return !layout.on_one_host();
 }
 
 void assess_ranges(const Reading& now, HealthReport& health) {

@@ -50,6 +50,7 @@ void Aftermath::demand(std::string_view property, Span limit,
   cluster_.announce(fmt::format("demand: {}", property));
   const Instant end = cluster_.now() + limit;
   for (std::string missing = lack(); !missing.empty(); missing = lack()) {
+    stop_if_ended();
     if (cluster_.now() >= end) {
       throw Violation(property, fmt::format("{} after {:.0f} s", missing, seconds_of(limit)));
     }
@@ -57,6 +58,10 @@ void Aftermath::demand(std::string_view property, Span limit,
     // A view that was decided before the healing may show only now that the council is gone.
     if (property != "recover" && council_is_lost()) recover_if_needed();
   }
+}
+
+void Aftermath::stop_if_ended() const {
+  if (cluster_.ended()) throw BeyondRecovery("only ranks that had finished were left");
 }
 
 bool Aftermath::is_lost(RangeId range) {
@@ -87,19 +92,30 @@ Process& Aftermath::any_survivor() {
   throw BeyondRecovery("every rank died");
 }
 
-void Aftermath::recover(bool reset_lost) {
+// The flag is given only when it is asked for, so a wrong answer without it fails the run.
+void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
+  bool accept_old_values = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
-    Recovery recovery{.reset_lost = reset_lost};
+    Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts()};
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       if (cluster_.find(cluster_.view().member(rank)) == nullptr) recovery.dead.push_back(rank);
     }
-    const Outcome outcome = clients_.call_and_wait(
-        any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)});
+    const auto answer = std::make_shared<std::optional<Outcome>>();
+    clients_.call(
+        any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)},
+        [answer](const auto& outcome) { *answer = outcome.value_or(Outcome{Status::kClosed}); });
+    cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
+    const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
+    if (outcome.status == Status::kCancelled) {
+      if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
+      accept_old_values = true;
+    }
     return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
   });
 }
 
 void Aftermath::recover_if_needed() {
+  stop_if_ended();
   if (!council_is_lost()) return;
   // As a user would, this stops the restarts first, and names every rank that has no process.
   for (Process& process : cluster_.processes()) {
@@ -109,25 +125,56 @@ void Aftermath::recover_if_needed() {
   const bool data_lost = any_lost();
   cluster_.forget_lost_views();
   // The survivors cannot know that their copies have been out of date since.
-  if (data_lost && cluster_.view().epoch() < latest->epoch()) {
-    throw BeyondRecovery("a range died with all who knew its list");
-  }
-  recover(false);
+  recover(false, !data_lost || cluster_.view().epoch() == latest->epoch());
 }
 
 bool Aftermath::survivors_span_floor() {
   Members survivors;
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     const Member member = cluster_.view().member(rank);
-    if (cluster_.find(member) != nullptr) survivors.push_back(member);
+    const Process* process = cluster_.find(member);
+    if (process != nullptr && !process->leaving()) survivors.push_back(member);
   }
   return cluster_.view().meets_floor(survivors);
+}
+
+// Wrongly taken for dead, and every process that it knows of has since died, so it cannot say so.
+bool Aftermath::is_forgotten(const Process& process) {
+  const View& known = process.peer().view();
+  if (!cluster_.view().is_dead(process.member())) return false;
+  for (Rank rank; rank.value < known.layout().size(); rank = rank.next()) {
+    if (rank != process.rank() && cluster_.find(known.member(rank), known) != nullptr) return false;
+  }
+  return known.epoch() < cluster_.view().epoch();
 }
 
 void Aftermath::restart_the_dead() {
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     const bool joining = cluster_.process(rank).state() == Process::State::kJoining;
-    if (!joining && cluster_.find(cluster_.view().member(rank)) == nullptr) cluster_.restart(rank);
+    if (joining) {
+      cluster_.power_on(rank);
+    } else if (const Process* process = cluster_.find(cluster_.view().member(rank));
+               process == nullptr || is_forgotten(*process)) {
+      cluster_.restart(rank);
+    }
+  }
+}
+
+// Does what the log asks for, where the survivors have too few nodes or too little memory.
+void Aftermath::act_on_lack_of_hardware() {
+  uint64_t pleas = 0;
+  Members everyone;
+  for (const Process& process : cluster_.processes()) {
+    for (const auto& [name, count] : process.stats().events) {
+      if (name == "no_room_while_silent") pleas += count;
+    }
+  }
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
+  }
+  if (!survivors_span_floor()) restart_the_dead();
+  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone)) {
+    recover(false);
   }
 }
 
@@ -152,7 +199,7 @@ void Aftermath::demand_usable() {
   auto usable = std::make_shared<std::vector<bool>>(probe_keys_.size());
   for (RangeId id; id.value < usable->size(); id = id.next()) probe(id, usable);
   demand("usable", kPromisedRecovery, [&]() -> std::string {
-    if (!survivors_span_floor()) restart_the_dead();
+    act_on_lack_of_hardware();
     for (RangeId id; id.value < usable->size(); id = id.next()) {
       if ((*usable)[id.value] || is_lost(id)) continue;
       return fmt::format("range {} with holders {} does not serve", id.value,
@@ -165,12 +212,14 @@ void Aftermath::demand_usable() {
 void Aftermath::demand_everyone_back() {
   demand("everyone back", kPatience, [&]() -> std::string {
     restart_the_dead();
+    act_on_lack_of_hardware();
     const View& view = cluster_.view();
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       const Process* process = cluster_.find(view.member(rank));
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
       }
+      if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
       if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
       if (process->peer().view().epoch() != view.epoch()) {
         return fmt::format("rank {} holds an old view", rank.value);

@@ -38,12 +38,16 @@ class Aftermath {
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
-  void recover(bool reset_lost);
+  void recover(bool reset_lost, bool old_values_are_safe = true);
+  [[nodiscard]] bool is_forgotten(const Process& process);
+  void stop_if_ended() const;
+  void act_on_lack_of_hardware();
   [[nodiscard]] Process& any_survivor();
 
   Cluster& cluster_;
   Clients& clients_;
   Dice dice_;
+  uint64_t pleas_for_room_ = 0;  // Those that have been acted on.
   std::vector<std::string> probe_keys_;
 };
 

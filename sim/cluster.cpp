@@ -24,7 +24,7 @@ Cluster::Cluster(const Job& job, uint64_t seed)
       latest_(layout_->size()) {
   std::vector<Address> addresses;
   for (uint32_t rank = 0; rank < layout_->size(); ++rank) {
-    addresses.push_back(spawn({rank}).address());
+    addresses.push_back(spawn({rank}, job.sites[rank]).address());
   }
   const auto launch = [&] {
     return View::launch(layout_, addresses, job.first_generation, job.restoring);
@@ -42,16 +42,16 @@ Settings Cluster::settings_of(Rank rank) const {
   return settings;
 }
 
-Process& Cluster::spawn(Rank rank) {
+Process& Cluster::spawn(Rank rank, Site site) {
   const auto index = static_cast<uint32_t>(processes_.size());
-  latest_[rank.value] = &processes_.emplace_back(*this, index, rank, dice_.next());
+  latest_[rank.value] = &processes_.emplace_back(*this, index, rank, std::move(site), dice_.next());
   return processes_.back();
 }
 
 Process* Cluster::find(Member member, const View& view) {
   if (!view.is_current(member)) return nullptr;
   Process& process = processes_[Process::index_at(view.state(member.rank).address)];
-  return process.live() ? &process : nullptr;
+  return process.live() && !process.peer().replaced() ? &process : nullptr;
 }
 
 void Cluster::kill(Process& process) {
@@ -66,45 +66,76 @@ void Cluster::kill(Process& process) {
 
 void Cluster::power_off(Process& process) { process.end(Process::State::kPoweredOff); }
 
-void Cluster::restart(Rank rank) {
+void Cluster::power_on(Rank rank) {
   for (Process& earlier : processes_) {
     if (earlier.rank() == rank) earlier.power_on();
   }
-  if (process(rank).state() == Process::State::kJoining) kill(process(rank));
-  join(spawn(rank));
 }
 
-void Cluster::join(Process& joiner) {
-  agenda_.after(dice_.up_to(kJoinRetryDelay), [this, &joiner] {
+void Cluster::restart(Rank rank, const Relaunch& how) {
+  if (!how.site) power_on(rank);
+  if (process(rank).state() == Process::State::kJoining) kill(process(rank));
+  Process& joiner = spawn(rank, how.site.value_or(process(rank).site()));
+  if (how.patience != Span::max())
+    agenda_.after(how.patience, [this, &joiner] { give_up(joiner); });
+  join(joiner, how.presumes_death);
+}
+
+void Cluster::give_up(Process& joiner) {
+  if (joiner.state() != Process::State::kJoining) return;
+  note(joiner, "gave up joining");
+  kill(joiner);
+  Process* const member = find(view_->member(joiner.rank()));
+  if (member != nullptr && &process(joiner.rank()) == &joiner)
+    latest_[joiner.rank().value] = member;
+}
+
+void Cluster::join(Process& joiner, bool presumes_death) {
+  agenda_.after(dice_.up_to(kJoinRetryDelay), [=, this, &joiner] {
     if (joiner.dead()) return;
     // A rank's latest process may have died joining, and left an earlier one as its member.
     Process& latest = *dice_.pick(latest_);
     Process* const member = find(view_->member(latest.rank()));
-    Process& sponsor = latest.dead() && member != nullptr ? *member : latest;
+    Process& sponsor = !latest.live() && member != nullptr ? *member : latest;
     const bool reachable = !network_.blocked(joiner.rank(), sponsor.rank()) &&
                            !network_.blocked(sponsor.rank(), joiner.rank());
-    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner);
-    join_through(joiner, sponsor);
+    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner, presumes_death);
+    join_through(joiner, sponsor, presumes_death);
   });
 }
 
-void Cluster::join_through(Process& joiner, Process& sponsor) {
+// The steps of Rejoining::attempt.
+void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_death) {
+  const Rank rank = joiner.rank();
   const View& known = sponsor.peer().view();
-  const Join request{known.member(joiner.rank()), joiner.address(), joiner.index()};
-  // An earlier attempt may have worked, and its answer been lost.
-  const bool included = known.state(joiner.rank()).address == joiner.address();
-  const auto joined = [this, &joiner](std::optional<Outcome> outcome) {
+  const auto joined = [=, this, &joiner](std::optional<Outcome> outcome) {
     if (joiner.dead()) return;
-    if (!outcome || outcome->status != Status::kOk) return join(joiner);
+    if (!outcome || outcome->status != Status::kOk) return join(joiner, presumes_death);
     std::optional<ViewImage> image = decode_value<ViewImage>(outcome->value);
     if (!image) throw Violation("join", "its answer is not a view");
     ViewPtr view = View::from_image(std::move(*image), layout_);
-    if (view->state(joiner.rank()).address != joiner.address()) return join(joiner);
-    const Member self = view->member(joiner.rank());
-    joiner.start(self, std::move(view), settings_of(self.rank));
+    if (view->state(rank).address != joiner.address()) return join(joiner, presumes_death);
+    const Member self = view->member(rank);
+    joiner.start(self, std::move(view), settings_of(rank));
     note(joiner, "joined");
   };
-  sponsor.call({.op = included ? Op::kView : Op::kJoin, .value = encode_value(request)}, joined);
+  // An earlier attempt may have worked, and its answer been lost.
+  if (known.state(rank).address == joiner.address()) return sponsor.call({Op::kView}, joined);
+
+  Process& old = processes_[Process::index_at(known.state(rank).address)];
+  if (old.running() && known.is_up(rank)) return give_up(joiner);
+  Join request{known.member(rank), known.next_incarnation(rank),
+               joiner.address(),   joiner.site(),
+               joiner.index(),     presumes_death || old.state() == Process::State::kKilled};
+  const Restart noted{{rank, request.incarnation}, joiner.site() != old.site()};
+  const Call claim{.op = Op::kJoin, .value = encode_value(request)};
+  request.confirmed = true;
+  sponsor.call(claim, [=, this, &joiner, &sponsor](const std::optional<Outcome>& outcome) {
+    if (joiner.dead()) return;
+    if (!outcome || outcome->status != Status::kOk) return join(joiner, presumes_death);
+    restarts_.push_back(noted);
+    sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
+  });
 }
 
 const View& Cluster::surviving_view() const {
@@ -119,7 +150,7 @@ const View& Cluster::surviving_view() const {
 
 void Cluster::forget_lost_views() {
   view_ = View::from_image(surviving_view().image(), layout_);
-  for (Observer* observer : observers_) observer->on_views_lost(view_->epoch());
+  for (Observer* observer : observers_) observer->on_views_lost();
 }
 
 void Cluster::note(const Process& process, std::string_view text) {
@@ -132,6 +163,7 @@ void Cluster::announce(std::string_view fault) {
 
 void Cluster::on_view(const Process& process) {
   const View& view = process.peer().view();
+  ended_ = ended_ || view.closing();
   if (view.epoch() > view_->epoch()) view_ = View::from_image(view.image(), layout_);
   for (Observer* observer : observers_) observer->on_view(process);
 }

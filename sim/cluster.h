@@ -28,6 +28,14 @@ struct Job {
   bool restoring = false;
 };
 
+// How a rank is started again.
+struct Relaunch {
+  std::optional<Site> site;  // If not where its last process ran.
+  // It takes an old process that does not answer for dead, as if a firewall refused its port.
+  bool presumes_death = false;
+  Span patience = Span::max();  // After this it gives up, unless it has joined.
+};
+
 // A whole job in one thread. The same job, seed and calls give the same run.
 class Cluster {
  public:
@@ -37,7 +45,7 @@ class Cluster {
   [[nodiscard]] Instant now() const { return agenda_.now(); }
   [[nodiscard]] Network& network() { return network_; }
   [[nodiscard]] const Model& model() const { return model_; }
-  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  [[nodiscard]] const Layout& layout() const { return *layout_; }  // At launch.
   // The latest view that any rank has held.
   [[nodiscard]] const View& view() const { return *view_; }
   [[nodiscard]] const ViewPtr& shared_view() const { return view_; }
@@ -45,6 +53,10 @@ class Cluster {
   // The latest that a live process holds, and a way to go back to it.
   [[nodiscard]] const View& surviving_view() const;
   void forget_lost_views();
+
+  // Whether the job is over, as every rank that had not finished was dead or suspended.
+  [[nodiscard]] bool ended() const { return ended_; }
+  void note_end() { ended_ = true; }
 
   // Every process there has been, by index.
   [[nodiscard]] std::deque<Process>& processes() { return processes_; }
@@ -57,7 +69,11 @@ class Cluster {
   void power_off(Process& process);  // It falls silent.
   // Starts another process for the rank, which joins through a live one. An earlier process that
   // is still alive is left running.
-  void restart(Rank rank);
+  void restart(Rank rank, const Relaunch& how = {});
+  // The rank's earlier processes that lost power have it back, and refuse connections.
+  void power_on(Rank rank);
+  // What the job's directory would hold.
+  [[nodiscard]] const std::vector<Restart>& restarts() const { return restarts_; }
 
   // The latest to watch is told first, so a trace shows an event before a checker objects to it.
   void watch(Observer& observer) { observers_.insert(observers_.begin(), &observer); }
@@ -67,10 +83,11 @@ class Cluster {
   void on_view(const Process& process);
 
  private:
-  Process& spawn(Rank rank);
+  Process& spawn(Rank rank, Site site);
   [[nodiscard]] Settings settings_of(Rank rank) const;
-  void join(Process& joiner);
-  void join_through(Process& joiner, Process& sponsor);
+  void join(Process& joiner, bool presumes_death);
+  void join_through(Process& joiner, Process& sponsor, bool presumes_death);
+  void give_up(Process& joiner);
 
   Settings settings_;
   std::set<Rank> leasing_;
@@ -82,6 +99,8 @@ class Cluster {
   ViewPtr view_;
   std::deque<Process> processes_;
   std::vector<Process*> latest_;
+  std::vector<Restart> restarts_;
+  bool ended_ = false;
   std::vector<Observer*> observers_;
 };
 

@@ -69,6 +69,8 @@ std::string text_of(const T& item) {
     return item.size() == 0 ? "0" : fmt::format("{}B#{:04x}", item.size(), item.checksum() >> 16);
   } else if constexpr (std::is_same_v<T, Member>) {
     return describe(item);
+  } else if constexpr (std::is_same_v<T, Epoch>) {
+    return describe(item);
   } else if constexpr (std::is_same_v<T, Address>) {
     return "{}";
   } else if constexpr (std::is_same_v<T, RangeId> || std::is_same_v<T, Rank>) {
@@ -117,6 +119,9 @@ std::string describe(const Message& message) {
 std::string describe(const Call& call) { return text_of(call); }
 std::string describe(const Outcome& outcome) { return text_of(outcome); }
 std::string describe(const Members& members) { return text_of(members); }
+std::string describe(Epoch epoch) {
+  return std::to_string(epoch.value) + std::string(epoch.era.count, '\'');
+}
 std::string describe(Member member) {
   return fmt::format("{}.{}", member.rank.value, member.incarnation.value);
 }

@@ -16,6 +16,7 @@ std::string describe(const Call& call);
 std::string describe(const Outcome& outcome);
 std::string describe(const Members& members);
 std::string describe(Member member);
+std::string describe(Epoch epoch);  // With a prime for each era.
 
 // The name of the message's type, such as "Append" or "Heartbeat".
 std::string_view kind_of(const Message& message);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/seating.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -21,11 +22,17 @@ bool outlives_any_domain(const Layout& layout, const std::vector<Member>& counci
 
 }  // namespace
 
-void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath,
-                           const std::vector<Member>& first_council, Dice& dice) {
-  const Layout& layout = cluster.layout();
+void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice) {
+  const ViewPtr view = cluster.shared_view();
+  const Layout& layout = view->layout();
   const bool whole_domain = dice.chance(0.5);
-  if (whole_domain ? layout.domain_count() < 2 : layout.node_count() < 3) return;
+  const Floor floor = lower_of(full_floor(layout), full_floor(cluster.layout()));
+  if (whole_domain ? floor.domains < 2 : floor.nodes < 3) return;
+  // Ranks that were restarted elsewhere are owed the council that a launch there would give.
+  std::vector<Member> first_council;
+  for (const Rank rank : seat_council(layout, {}, [](Rank) { return true; })) {
+    first_council.push_back({rank});
+  }
   cluster.agenda().run_for(3s);  // Seats are reviewed once a second.
 
   const Rank first = dice.pick(cluster.view().council()).rank;
@@ -70,7 +77,7 @@ void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dic
   for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
     Process* process = cluster.find(cluster.view().member(rank));
     open->insert(process);
-    silent->insert(process);
+    if (!process->finished()) silent->insert(process);
     const Answer answer = [=, &cluster](std::optional<Outcome> outcome) {
       if (!outcome) return;
       if (outcome->status != Status::kOk || std::ranges::any_of(*silent, is_live)) {

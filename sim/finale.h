@@ -7,8 +7,7 @@ namespace holdfast::sim {
 
 // Promise 1, after any amount of repair: destroys two nodes or a whole domain, whichever the job is
 // large enough to outlive. No range may be lost, nor the council if the first one would have lived.
-void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath,
-                           const std::vector<Member>& first_council, Dice& dice);
+void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice);
 
 // A lookup finds the ranks that really are closest, whatever the buckets have been through.
 void check_lookup(Cluster& cluster, Clients& clients, Dice& dice);

@@ -10,6 +10,8 @@ namespace {
 // A rank on a saturated machine waits this long for a core, then runs this long.
 constexpr Span kLongestStarvation = 400ms;
 constexpr Span kLongestTimeSlice = 20ms;
+// A process that answers is not replaced, so it has to stand still for this long.
+constexpr Span kTimeToBeReplaced = 250ms;
 
 std::string list_of(const Ranks& ranks) {
   if (ranks.size() > 24) return fmt::format("{} ranks", ranks.size());
@@ -81,8 +83,31 @@ void Injector::break_connections(const Ranks& victims) {
 }
 
 void Injector::replace_while_alive(const Ranks& victims) {
-  cluster_.announce("start a second process for " + list_of(victims));
-  for (const Rank rank : victims) cluster_.restart(rank);
+  begin("pause, and start a second process for", victims, kTimeToBeReplaced, pause(victims, false));
+  for (const Rank rank : victims) {
+    Relaunch how = draw_relaunch();
+    how.presumes_death = true;
+    cluster_.restart(rank, how);
+  }
+}
+
+void Injector::abandon_joins(const Ranks& victims, Span length) {
+  begin("pause, with restarts that give up,", victims, length, pause(victims, false));
+  for (const Rank rank : victims) {
+    Relaunch how = draw_relaunch();
+    how.patience = dice_.magnitude(length / 8, 2 * length);
+    cluster_.restart(rank, how);
+  }
+}
+
+void Injector::offer_sites(std::vector<Site> sites, double chance) {
+  other_sites_ = std::move(sites);
+  move_chance_ = chance;
+}
+
+Relaunch Injector::draw_relaunch() {
+  if (other_sites_.empty() || !dice_.chance(move_chance_)) return {};
+  return {dice_.pick(other_sites_)};
 }
 
 void Injector::begin(std::string_view name, const Ranks& victims, Span length, Undo undo,
@@ -123,7 +148,7 @@ Injector::Undo Injector::destroy(FaultKind kind, const Ranks& victims) {
   }
   return [this, victims] {
     for (const Rank rank : victims) {
-      if (cluster_.process(rank).dead()) cluster_.restart(rank);
+      if (cluster_.process(rank).dead()) cluster_.restart(rank, draw_relaunch());
     }
   };
 }

@@ -30,6 +30,10 @@ class Injector {
   void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
   void break_connections(const Ranks& victims);
   void replace_while_alive(const Ranks& victims);
+  // Pauses the victims, and starts second processes for them that soon give up.
+  void abandon_joins(const Ranks& victims, Span length);
+  // Each later restart is on one of these sites with this chance.
+  void offer_sites(std::vector<Site> sites, double chance);
 
   void undo_one_early();
   // Undoes every fault but the deaths, and calms the network.
@@ -48,6 +52,7 @@ class Injector {
   void begin(std::string_view name, const Ranks& victims, Span length, Undo undo,
              bool outlasts_healing = false);
   void finish(size_t incident);
+  Relaunch draw_relaunch();
   Undo destroy(FaultKind kind, const Ranks& victims);
   Undo pause(const Ranks& victims, bool clock_stops);
   Undo block(std::vector<Obstacle> obstacles);
@@ -58,6 +63,8 @@ class Injector {
   Cluster& cluster_;
   harness::History& history_;
   Dice dice_;
+  std::vector<Site> other_sites_;
+  double move_chance_ = 0;
   std::map<size_t, Active> active_;  // By place in History::incidents.
 };
 

@@ -14,17 +14,6 @@
 namespace holdfast::sim {
 namespace {
 
-// Counted here, and not by View, so that a mistake there cannot hide itself.
-Floor spanned_by(const Layout& layout, const Members& members) {
-  std::set<NodeId> nodes;
-  std::set<DomainId> domains;
-  for (const Member member : members) {
-    nodes.insert(layout.node_of(member.rank));
-    domains.insert(layout.domain_of(member.rank));
-  }
-  return {static_cast<uint32_t>(nodes.size()), static_cast<uint32_t>(domains.size())};
-}
-
 bool holds(const Peer& peer, RangeId range, const std::string& key, Version version,
            bool erasable) {
   const Replica* replica = peer.replica(range);
@@ -62,13 +51,45 @@ void ListRules::on_call(const Process& /*at*/, const Call& call, const Outcome* 
   recovered_ = recovered_ || call.op == Op::kRecover;
 }
 
+// Counted here, and not by View, so that a mistake there cannot hide itself.
+Floor ListRules::spanned_by(const Members& members, const View& view) const {
+  std::set<std::string> nodes;
+  std::set<std::string> domains;
+  for (const Member member : members) {
+    // A process that has been replaced since the last view seen here is taken to be well placed.
+    Site site{describe(member), describe(member)};
+    if (view.is_current(member)) {
+      site = cluster_.processes()[Process::index_at(view.state(member.rank).address)].site();
+    }
+    if (cluster_.layout().on_one_host()) site.node = describe(member);
+    nodes.insert(site.node);
+    domains.insert(site.domain.empty() ? site.node : site.domain);
+  }
+  return {static_cast<uint32_t>(nodes.size()), static_cast<uint32_t>(domains.size())};
+}
+
+Floor ListRules::floor_in(const View& view) const {
+  const Layout& launch = cluster_.layout();
+  Floor floor = recovered_
+                    ? view.floor()
+                    : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
+  Members staying;
+  bool anyone_left = false;
+  for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
+    anyone_left = anyone_left || view.is_leaving(rank);
+    if (!view.is_leaving(rank) && !view.is_dead(view.member(rank)))
+      staying.push_back(view.member(rank));
+  }
+  return anyone_left ? lower_of(floor, spanned_by(staying, view)) : floor;
+}
+
 void ListRules::on_view(const Process& /*process*/) {
   const View& view = cluster_.view();
   if (view.epoch() == last_->epoch()) return;
+  // Generations go back to those of the view that a new era follows.
+  if (view.has_abandoned(last_->epoch())) return on_views_lost();
   const Layout& layout = view.layout();
-  const Floor floor =
-      recovered_ ? view.floor()
-                 : Floor{std::min(3U, layout.node_count()), std::min(2U, layout.domain_count())};
+  const Floor floor = lower_of(floor_in(view), floor_in(*last_));
   for (RangeId id; id.value < layout.size(); id = id.next()) {
     const RangeState& now = view.range(id);
     const RangeState& before = last_->range(id);
@@ -77,8 +98,13 @@ void ListRules::on_view(const Process& /*process*/) {
                                             view.epoch().value, id.value, describe(before.holders),
                                             before.generation.value, describe(now.holders)));
     };
-    const Floor span = spanned_by(layout, now.holders);
-    if (span.nodes < floor.nodes || span.domains < floor.domains) fail("floor");
+    const bool lost_only_the_dead = std::ranges::all_of(before.holders, [&](Member who) {
+      return view.is_dead(who) || std::ranges::count(now.holders, who) > 0;
+    });
+    if (now.holders != before.holders && !(now.thin && lost_only_the_dead) &&
+        lower_of(spanned_by(now.holders, view), floor) != floor) {
+      fail("floor");
+    }
     const bool same = now.holders == before.holders && view.primary(id) == last_->primary(id);
     if (now.generation < before.generation || (now.generation == before.generation && !same)) {
       fail("generation");

@@ -13,25 +13,26 @@ namespace holdfast::sim {
 class ViewAgreement final : public Observer {
  public:
   void on_view(const Process& process) override;
-  void on_views_lost(Epoch after) override {
-    digests_.erase(digests_.upper_bound(after), digests_.end());
-  }
 
  private:
   std::map<Epoch, uint64_t> digests_;
 };
 
-// Every list spans three nodes and two domains, or all that there are, unless the user has lowered
-// the floor; and a range's generation rises whenever its list or primary changes.
+// Every list spans three nodes and two domains by where its processes really run, or all that have
+// not left, unless the user has lowered the floor or it has only lost the dead; and a range's
+// generation rises whenever its list or primary changes.
 class ListRules final : public Observer {
  public:
-  explicit ListRules(const Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  explicit ListRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
-  void on_views_lost(Epoch /*after*/) override { last_ = cluster_.shared_view(); }
+  void on_views_lost() override { last_ = cluster_.shared_view(); }
 
  private:
-  const Cluster& cluster_;
+  [[nodiscard]] Floor spanned_by(const Members& members, const View& view) const;
+  [[nodiscard]] Floor floor_in(const View& view) const;
+
+  Cluster& cluster_;
   ViewPtr last_;
   bool recovered_ = false;
 };

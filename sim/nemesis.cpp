@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/describe.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -18,17 +19,19 @@ Ranks ranks_in(std::span<const Member> members) {
 
 }  // namespace
 
-Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan,
-                 uint64_t seed)
+Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departures& departures,
+                 const Plan& plan, uint64_t seed)
     : cluster_(cluster),
       injector_(injector),
       clients_(clients),
+      departures_(departures),
       plan_(plan),
       dice_(seed),
       bursts_left_(kMostBursts),
       view_(cluster.shared_view()),
       busy_(cluster.layout().range_of(clients.workload_of(cluster.process({})).key(0))) {
   cluster.watch(*this);
+  injector.offer_sites(plan.other_sites, plan.move_chance);
   repeat(std::chrono::duration_cast<Span>(1s / plan.calls_per_second),
          [this] { call_on(cluster_.processes()[dice_.below(cluster_.processes().size())]); });
   repeat(plan.fault_gap, [this] {
@@ -98,7 +101,8 @@ void Nemesis::on_fault(std::string_view /*text*/) { burst(); }
 
 Ranks Nemesis::around(Rank rank) {
   if (dice_.chance(0.3)) return {rank};
-  return cluster_.layout().ranks_of(cluster_.layout().node_of(rank));
+  const Layout& layout = cluster_.view().layout();
+  return layout.ranks_of(layout.node_of(rank));
 }
 
 Ranks Nemesis::some_of(Ranks ranks) {
@@ -108,8 +112,8 @@ Ranks Nemesis::some_of(Ranks ranks) {
 }
 
 Ranks Nemesis::draw_victims() {
-  const Layout& layout = cluster_.layout();
   const View& view = cluster_.view();
+  const Layout& layout = view.layout();
   const Rank anyone{dice_.below(layout.size())};
   switch (dice_.below(8)) {
     case 0:
@@ -142,6 +146,14 @@ void Nemesis::strike(Trouble trouble, const Ranks& victims) {
     case Trouble::kPowerLoss:
     case Trouble::kSecondProcess:
       return destroy(trouble, victims, dice_.chance(0.25) ? kForGood : length);
+    case Trouble::kAbandonedJoin:
+      return destroy(trouble, victims, length);
+    case Trouble::kEarlyClose:
+      return departures_.close(victims);
+    case Trouble::kLeave:
+      return departures_.leave(victims, dice_.chance(0.25) ? kForGood : length);
+    case Trouble::kRecover:
+      return recover_through(cluster_.processes()[dice_.below(cluster_.processes().size())]);
     case Trouble::kPause:
       return injector_.apply(FaultKind::kPause, victims, length);
     case Trouble::kStoppedClock:
@@ -194,8 +206,21 @@ void Nemesis::destroy(Trouble trouble, const Ranks& victims, Span length) {
   while (!doomed.empty() && !can_spare(doomed)) doomed.pop_back();
   if (doomed.empty()) return;
   if (trouble == Trouble::kSecondProcess) return injector_.replace_while_alive(doomed);
+  if (trouble == Trouble::kAbandonedJoin) return injector_.abandon_joins(doomed, length);
   injector_.apply(trouble == Trouble::kKill ? FaultKind::kKill : FaultKind::kPowerLoss, doomed,
                   length);
+}
+
+// Without accept_old_values, so whatever comes of it, every answer must stay right.
+void Nemesis::recover_through(Process& process) {
+  if (!process.live()) return;
+  Recovery recovery{.dead = injector_.all_but({}), .restarts = cluster_.restarts()};
+  for (const Process& other : cluster_.processes()) {
+    if (!other.dead()) std::erase(recovery.dead, other.rank());
+  }
+  if (recovery.dead.empty()) return;
+  cluster_.announce("recover through " + describe(process.member()));
+  clients_.call(process, {.op = Op::kRecover, .value = encode_value(recovery)});
 }
 
 bool Nemesis::can_spare(const Ranks& victims) {

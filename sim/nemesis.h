@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/clients.h"
-#include "sim/injector.h"
+#include "sim/departures.h"
 #include "sim/plan.h"
 
 namespace holdfast::sim {
@@ -10,7 +10,8 @@ namespace holdfast::sim {
 // in the middle of a failover, a copy or a ballot. Calls bunch around each change, where races are.
 class Nemesis final : public Observer {
  public:
-  Nemesis(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan, uint64_t seed);
+  Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departures& departures,
+          const Plan& plan, uint64_t seed);
   void stop() { stopped_ = true; }
 
   void on_send(const Process& from, Member to, const Envelope& envelope) override;
@@ -24,6 +25,7 @@ class Nemesis final : public Observer {
   void strike(const Ranks& victims) { strike(dice_.pick(plan_.troubles), victims); }
   void strike(Trouble trouble, const Ranks& victims);
   void destroy(Trouble trouble, const Ranks& victims, Span length);
+  void recover_through(Process& process);
   [[nodiscard]] Ranks draw_victims();
   [[nodiscard]] Ranks around(Rank rank);
   [[nodiscard]] Ranks some_of(Ranks ranks);
@@ -32,6 +34,7 @@ class Nemesis final : public Observer {
   Cluster& cluster_;
   Injector& injector_;
   Clients& clients_;
+  Departures& departures_;
   const Plan& plan_;
   Dice dice_;
   bool stopped_ = false;

@@ -20,8 +20,8 @@ class Observer {
   virtual void on_call(const Process& /*at*/, const Call& /*call*/, const Outcome* /*outcome*/) {}
   // The process holds a later view than when it last ran.
   virtual void on_view(const Process& /*process*/) {}
-  // All who held the views after this epoch have died, so a recovery may decide them anew.
-  virtual void on_views_lost(Epoch /*after*/) {}
+  // All who held the latest views have died, and the cluster has gone back to the survivors'.
+  virtual void on_views_lost() {}
   // Something happened to the process, or it logged a line.
   virtual void on_note(const Process& /*process*/, std::string_view /*text*/) {}
   virtual void on_fault(std::string_view /*text*/) {}  // Or its end.

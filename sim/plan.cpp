@@ -29,6 +29,21 @@ std::vector<Site> draw_sites(Dice& dice) {
   return sites;
 }
 
+std::vector<Site> draw_other_sites(const std::vector<Site>& sites, Dice& dice) {
+  const auto on_first_node = [&](const Site& site) { return site.node == sites.front().node; };
+  if (std::ranges::all_of(sites, on_first_node)) return {};
+  std::vector<Site> others;
+  for (uint32_t count = dice.between(1, 3); count > 0; --count) {
+    Site site = dice.pick(sites);
+    if (dice.chance(0.7)) {
+      site.node = fmt::format("spare{}", count);
+      if (!site.domain.empty() && dice.chance(0.3)) site.domain = "spares";
+    }
+    others.push_back(std::move(site));
+  }
+  return others;
+}
+
 Model draw_model(Dice& dice) {
   Model model;
   model.latency = dice.magnitude(10us, 5ms);
@@ -120,6 +135,14 @@ Plan draw_plan(uint64_t seed) {
   const double leasing = clocks_hold ? dice.one_of({0.0, 0.0, 0.0, 0.5, 1.0}) : 0;
   for (Rank rank; rank.value < plan.job.sites.size(); rank = rank.next()) {
     if (dice.chance(leasing)) plan.job.leasing.insert(rank);
+  }
+  plan.other_sites = draw_other_sites(plan.job.sites, dice);
+  plan.move_chance = dice.one_of({0.0, 0.3, 1.0});
+  // A rank cannot hand over to others that have no room.
+  if (plan.short_of_memory) std::ranges::replace(plan.troubles, Trouble::kLeave, Trouble::kKill);
+  // A recovery that has anything to decide needs a dead council.
+  if (std::ranges::count(plan.troubles, Trouble::kRecover) > 0 && dice.chance(0.5)) {
+    plan.spares_council = false;
   }
   return plan;
 }

@@ -28,7 +28,11 @@ enum class Trouble : uint8_t {
   kSkew,
   kStarvation,
   kSecondProcess,  // A rank is restarted while its old process still runs.
-  kLast = kSecondProcess,
+  kAbandonedJoin,  // The same while it is paused, by a process that may give up.
+  kEarlyClose,
+  kLeave,
+  kRecover,  // The user declares the dead ranks dead, through any rank, whatever else goes on.
+  kLast = kRecover,
 };
 
 // All that a seed decides before its run starts. Each seed turns on only some kinds of trouble and
@@ -48,6 +52,8 @@ struct Plan {
   std::vector<std::string_view> aims;
   // The chance that a view which suspends running ranks draws a fault on them, before they hear.
   double ambush_chance = 0;
+  std::vector<Site> other_sites;  // Where ranks may be restarted: spares, and the job's own nodes.
+  double move_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
   bool spares_data = true;     // Deaths leave each range a holder.
   bool strikes_again = false;  // Once the job has recovered, within what is promised.

@@ -17,11 +17,12 @@ constexpr Span kShortestSleep = 1us;
 
 }  // namespace
 
-Process::Process(Cluster& cluster, uint32_t index, Rank rank, uint64_t seed)
+Process::Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_t seed)
     : cluster_(cluster),
       agenda_(cluster.agenda()),
       index_(index),
       self_{rank},
+      site_(std::move(site)),
       node_(cluster.layout().node_of(rank)),
       dice_(seed),
       clock_set_at_(agenda_.now()),
@@ -51,6 +52,8 @@ uint32_t Process::index_at(const Address& address) {
 
 void Process::call(Call call, Answer answer) {
   if (dead()) return agenda_.after({}, [answer = std::move(answer)] { answer(std::nullopt); });
+  finished_ = finished_ || call.op >= Op::kClose;
+  leaving_ = leaving_ || call.op == Op::kLeave;
   answers_.emplace(next_call_, std::move(answer));
   enqueue(Submission{next_call_++, std::make_unique<Call>(std::move(call))});
 }

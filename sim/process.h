@@ -31,7 +31,7 @@ class Process final : Host, Sleeper {
  public:
   enum class State : uint8_t { kJoining, kLive, kKilled, kPoweredOff };
 
-  Process(Cluster& cluster, uint32_t index, Rank rank, uint64_t seed);
+  Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_t seed);
   void start(Member self, ViewPtr view, const Settings& settings);
 
   void call(Call call, Answer answer);
@@ -51,9 +51,12 @@ class Process final : Host, Sleeper {
   static uint32_t index_at(const Address& address);
   [[nodiscard]] Member member() const { return self_; }
   [[nodiscard]] Rank rank() const { return self_.rank; }
-  [[nodiscard]] NodeId node() const { return node_; }
+  [[nodiscard]] const Site& site() const { return site_; }
+  [[nodiscard]] NodeId node() const { return node_; }  // Its rank's at launch, whose port it uses.
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool live() const { return state_ == State::kLive; }
+  [[nodiscard]] bool finished() const { return finished_; }  // It has called close or leave.
+  [[nodiscard]] bool leaving() const { return leaving_; }
   [[nodiscard]] bool dead() const { return state_ >= State::kKilled; }
   [[nodiscard]] bool powered() const { return state_ != State::kPoweredOff; }
   [[nodiscard]] bool paused() const { return pauses_ > 0; }
@@ -95,8 +98,11 @@ class Process final : Host, Sleeper {
   Agenda& agenda_;
   uint32_t index_;
   Member self_;
+  Site site_;
   NodeId node_;
   State state_ = State::kJoining;
+  bool finished_ = false;
+  bool leaving_ = false;
   uint32_t pauses_ = 0;
   Dice dice_;
   std::unique_ptr<Peer> peer_;

@@ -39,7 +39,7 @@ void Trace::print_message(const Process& at, std::string_view arrow, Member othe
     return;
   }
   print(describe(at.member()),
-        fmt::format("{} {} e{} {}", arrow, describe(other), envelope.epoch.value, text));
+        fmt::format("{} {} e{} {}", arrow, describe(other), describe(envelope.epoch), text));
 }
 
 void Trace::on_send(const Process& from, Member to, const Envelope& envelope) {
@@ -63,19 +63,22 @@ void Trace::on_call(const Process& at, const Call& call, const Outcome* outcome)
 void Trace::on_view(const Process& process) {
   const View& view = process.peer().view();
   if (view.epoch() > shown_->epoch) print_changes(view);
-  on_note(process, fmt::format("holds view {}", view.epoch().value));
+  on_note(process, fmt::format("holds view {}", describe(view.epoch())));
 }
 
 void Trace::print_changes(const View& view) {
-  const std::string who = fmt::format("e{}", view.epoch().value);
+  const std::string who = fmt::format("e{}", describe(view.epoch()));
   ViewImage image = view.image();
   for (uint32_t index = 0; index < image.ranks.size(); ++index) {
     const RankState& state = image.ranks[index];
     if (!shown_ || shown_->ranks[index] == state) continue;
     constexpr std::array kStandings = {"up", "silent", "dead"};
-    print(who, fmt::format("rank {} is {}{}", describe(view.member({index})),
+    print(who, fmt::format("rank {} on {} is {}{}", describe(view.member({index})),
+                           view.layout().site_of({index}).node,
                            kStandings.at(static_cast<size_t>(state.standing)),
-                           state.finished ? " and finished" : ""));
+                           view.is_leaving({index}) ? " and leaving"
+                           : state.finished         ? " and finished"
+                                                    : ""));
   }
   for (uint32_t index = 0; index < image.ranges.size(); ++index) {
     const RangeState& range = image.ranges[index];

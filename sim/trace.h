@@ -27,7 +27,7 @@ class Trace final : public Observer {
   void on_receive(const Process& at, Member from, const Envelope& envelope) override;
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
-  void on_views_lost(Epoch /*after*/) override { print_changes(cluster_.view()); }
+  void on_views_lost() override { print_changes(cluster_.view()); }
   void on_note(const Process& process, std::string_view text) override;
   void on_fault(std::string_view text) override;
 

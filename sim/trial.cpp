@@ -16,11 +16,11 @@ class Trial final : Observer {
       : plan_(draw_plan(seed)),
         dice_(~seed),
         cluster_(plan_.job, dice_.next()),
-        first_council_(cluster_.view().council()),
         invariants_(cluster_),
         injector_(cluster_, history_, dice_.next()),
         clients_(cluster_, history_, plan_.workload, dice_.next()),
-        nemesis_(cluster_, injector_, clients_, plan_, dice_.next()),
+        departures_(cluster_),
+        nemesis_(cluster_, injector_, clients_, departures_, plan_, dice_.next()),
         aftermath_(cluster_, clients_, dice_.next()) {
     cluster_.watch(*this);
   }
@@ -71,10 +71,12 @@ class Trial final : Observer {
 
   void storm() {
     // With its council gone a job only waits, so the user steps in early.
-    while (cluster_.now() < plan_.storm && !aftermath_.council_is_lost()) {
+    const bool recovers = std::ranges::count(plan_.troubles, Trouble::kRecover) > 0;
+    while (cluster_.now() < plan_.storm && (recovers || !aftermath_.council_is_lost())) {
       cluster_.agenda().run_for(100ms);
     }
     nemesis_.stop();
+    departures_.stop_restarts();
     injector_.heal();
   }
 
@@ -87,7 +89,7 @@ class Trial final : Observer {
 
   void audit() {
     if (plan_.strikes_again && !aftermath_.any_lost()) {
-      strike_within_promise(cluster_, injector_, aftermath_, first_council_, dice_);
+      strike_within_promise(cluster_, injector_, aftermath_, dice_);
       recover();
     }
     aftermath_.demand_rest();
@@ -116,11 +118,11 @@ class Trial final : Observer {
   Plan plan_;
   Dice dice_;
   Cluster cluster_;
-  std::vector<Member> first_council_;
   harness::History history_;
   Invariants invariants_;
   Injector injector_;
   Clients clients_;
+  Departures departures_;
   Nemesis nemesis_;
   Aftermath aftermath_;
   std::optional<Trace> trace_;

@@ -107,13 +107,13 @@ contains
     store%size = raw_size(store%raw)
   end subroutine
 
-  ! Also frees the store, so no other thread may be using it.
+  ! If it succeeds it also frees the store, so no other thread may be using it.
   type(holdfast_result) function holdfast_close(store, timeout) result(outcome)
     class(holdfast_store), intent(inout) :: store
     real, intent(in), optional :: timeout
     if (.not. c_associated(store%raw)) return
     call adopt(raw_close(store%raw, seconds(timeout)), outcome)
-    if (outcome%status /= HOLDFAST_INVALID_ARGUMENT) call store%leave()
+    if (outcome%status == HOLDFAST_OK) call store%leave()
   end function
 
   subroutine holdfast_leave(store)

@@ -196,6 +196,7 @@ struct Store {
       holdfast_leave(store.get());
       return 0;
     });
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();  // Ctrl-C cut it short.
   }
 
   [[nodiscard]] std::vector<int> down_ranks() const {

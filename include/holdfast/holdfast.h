@@ -110,9 +110,11 @@ HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
 /* Keeps serving until every rank that is up has called it, and then stops. Collective, like
  * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
  * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
- * leaves. Closing a closed store does nothing. */
+ * begins to leave. Closing a closed store does nothing. */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
-/* Stops without waiting for the other ranks, who take it for a crash. */
+/* Hands this rank's copies to others and stops, without waiting for the other ranks to finish. They
+ * see it as down at once. If no rank can take the copies, it gives up after the options' timeout.
+ * A process that exits with the store open does the same. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);

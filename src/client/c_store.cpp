@@ -26,7 +26,11 @@ const char* holdfast_version() { return HOLDFAST_VERSION; }
 holdfast_options holdfast_default_options() { return {.rank = -1}; }
 
 holdfast_result holdfast_open(const holdfast_options* options, holdfast_store** store) {
-  return create(store, [&] { return new holdfast_store{open_session(or_default(options))}; });
+  return create(store, [&] {
+    const std::shared_ptr<Session> session = open_session(or_default(options));
+    Session::hand_over_at_exit(session);
+    return new holdfast_store{session};
+  });
 }
 
 holdfast_result holdfast_attach(const holdfast_options* options, holdfast_store** store) {
@@ -38,11 +42,11 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
 }
 
 void holdfast_leave(holdfast_store* store) {
-  guarded([&] { session_of(store)->leave(); });
+  guarded([&] { session_of(store)->leave(/*interruptible=*/true); });
 }
 
 void holdfast_free(holdfast_store* store) {
-  holdfast_leave(store);
+  guarded([&] { session_of(store)->leave(); });
   destroy(store);
 }
 

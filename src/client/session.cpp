@@ -1,5 +1,6 @@
 #include "client/session.h"
 
+#include <cxxabi.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 #include "client/failure.h"
 #include "net/signals_blocked.h"
 #include "wire/codec.h"
+
+extern "C" void* __dso_handle;  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-*)
 
 namespace holdfast::core {
 namespace {
@@ -54,7 +57,7 @@ std::vector<Rank> Session::down_ranks() {
   const ViewImage image = view_from(*endpoint_);
   std::vector<Rank> down;
   for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
-    if (image.ranks[rank].standing != Standing::kUp) down.push_back({rank});
+    if (image.ranks[rank].is_down()) down.push_back({rank});
   }
   return down;
 }
@@ -94,22 +97,21 @@ std::shared_future<int64_t> Session::spawn(std::function<int64_t()> job) {
 }
 
 void Session::close(Duration timeout) {
-  if (forked() || left_) return;
+  if (forked() || leaving_ || stopped_) return;
   closing_ = true;
   const auto deadline = Clock::now() + timeout;
   bool closed = false;
   try {
     closed = finish_work(timeout) && (local_ == nullptr || wait_for_other_ranks(deadline));
   } catch (...) {
-    leave();
+    begin_hand_over();
     throw;
   }
-  leave();
-  if (!closed) {
-    throw Failure(HOLDFAST_TIMEOUT,
-                  "not every rank called close in time, so this one left as if it had crashed; "
-                  "give close a longer timeout");
-  }
+  if (closed) return stop();
+  begin_hand_over();
+  throw Failure(HOLDFAST_TIMEOUT,
+                "not every rank called close in time, so this one is leaving; give close a longer "
+                "timeout");
 }
 
 bool Session::finish_work(Duration timeout) const {
@@ -132,11 +134,44 @@ bool Session::wait_for_other_ranks(Clock::time_point deadline) {
          (*answer == Status::kOk || *answer == Status::kClosed);
 }
 
-void Session::leave() {
+void Session::begin_hand_over() {
+  if (leaving_.exchange(true)) return;
+  if (local_ == nullptr) {
+    handed_over_ = true;
+  } else {
+    endpoint_->start({.op = Op::kLeave}, [this](Outcome&& /*outcome*/) { handed_over_ = true; });
+  }
+}
+
+void Session::hand_over(bool interruptible) {
+  begin_hand_over();
+  while (!handed_over_ && !(interruptible && interrupted_ && interrupted_())) {
+    endpoint_->drive([&] { return handed_over_.load(); }, kSlice);
+  }
+}
+
+void Session::leave(bool interruptible) {
   if (forked()) return;
   closing_ = true;
+  hand_over(interruptible);
+  stop();
+}
+
+// The rank is not stopped: other threads, and exit handlers that run later, may still make calls.
+// Unlike atexit, this passes an argument.
+void Session::hand_over_at_exit(const std::shared_ptr<Session>& session) {
+  const auto handler = [](void* argument) {
+    const std::unique_ptr<std::weak_ptr<Session>> weak(
+        static_cast<std::weak_ptr<Session>*>(argument));
+    const std::shared_ptr<Session> exiting = weak->lock();
+    if (exiting && !exiting->forked()) exiting->hand_over(false);
+  };
+  abi::__cxa_atexit(handler, new std::weak_ptr(session), &__dso_handle);
+}
+
+void Session::stop() {
   const std::scoped_lock lock(mutex_);
-  if (left_.exchange(true)) return;
+  if (stopped_.exchange(true)) return;
   endpoint_->shutdown();
   if (writer_) writer_->stop();
   for (const auto& job : jobs_) job.wait();

@@ -58,12 +58,19 @@ class Session {
   // Runs `job` on a thread of its own, as Work. It must end once its calls end kClosed.
   std::shared_future<int64_t> spawn(std::function<int64_t()> job);
 
+  // If it fails, the rank goes on to hand its copies over, and leave() waits for that.
   void close(Duration timeout);
-  void leave();
+  // Hands this rank's copies over, and stops. With `interruptible`, the user can cut that short.
+  void leave(bool interruptible = false);
+  // Has the process hand them over when it exits, if it has not by then.
+  static void hand_over_at_exit(const std::shared_ptr<Session>& session);
 
  private:
   [[nodiscard]] bool finish_work(Duration timeout) const;
   bool wait_for_other_ranks(Clock::time_point deadline);
+  void begin_hand_over();
+  void hand_over(bool interruptible);
+  void stop();
 
   std::unique_ptr<Endpoint> endpoint_;
   std::shared_ptr<SnapshotWriter> writer_;
@@ -75,8 +82,10 @@ class Session {
 
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;
-  std::atomic<bool> left_ = false;
-  std::mutex mutex_;  // For jobs_, and held while leaving.
+  std::atomic<bool> leaving_ = false;
+  std::atomic<bool> handed_over_ = false;  // Or given up on that.
+  std::atomic<bool> stopped_ = false;
+  std::mutex mutex_;  // For jobs_, and held while stopping.
   std::list<std::shared_future<int64_t>> jobs_;
 };
 

@@ -34,29 +34,37 @@ struct Machine {
   std::pair<std::string, std::string> order;
 };
 
-std::vector<Machine> machines_of(const std::vector<Site>& sites, bool on_one_host) {
+// A node whose name is used again in another domain is another machine.
+std::vector<Machine> machines_of(const Layout& layout) {
   std::vector<Machine> machines;
-  absl::flat_hash_map<std::string_view, size_t> known;
-  for (uint32_t rank = 0; rank < sites.size(); ++rank) {
-    const Site& site = sites[rank];
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, size_t> known;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const Site& site = layout.site_of(rank);
+    const bool alone = layout.on_one_host() && site.node == layout.sites().front().node;
     const size_t index =
-        on_one_host ? rank : known.try_emplace(site.node, machines.size()).first->second;
+        alone ? machines.size()
+              : known.try_emplace({site.node, site.domain}, machines.size()).first->second;
     if (index == machines.size()) {
-      std::string name = on_one_host ? fmt::format("{}/{}", site.node, rank) : site.node;
+      std::string name = alone ? fmt::format("{}/{}", site.node, rank.value) : site.node;
       std::pair order{natural_key(site.domain), natural_key(name)};
       machines.push_back({std::move(name), site.domain, {}, std::move(order)});
     }
-    Machine& machine = machines[index];
-    if (machine.domain != site.domain) {
-      throw std::invalid_argument(fmt::format(
-          "node {:?} is in domain {:?} for rank {} but in {:?} for rank {}; give all ranks of a "
-          "node the same HOLDFAST_DOMAIN",
-          site.node, machine.domain, machine.ranks.front().value, site.domain, rank));
-    }
-    machine.ranks.push_back({rank});
+    machines[index].ranks.push_back(rank);
   }
   std::ranges::sort(machines, {}, &Machine::order);
   return machines;
+}
+
+void check_one_domain_a_node(const std::vector<Site>& sites) {
+  absl::flat_hash_map<std::string_view, size_t> first_rank;
+  for (size_t rank = 0; rank < sites.size(); ++rank) {
+    const size_t first = first_rank.try_emplace(sites[rank].node, rank).first->second;
+    if (sites[first].domain == sites[rank].domain) continue;
+    throw std::invalid_argument(fmt::format(
+        "node {:?} is in domain {:?} for rank {} but in {:?} for rank {}; give all ranks of a "
+        "node the same HOLDFAST_DOMAIN",
+        sites[rank].node, sites[first].domain, first, sites[rank].domain, rank));
+  }
 }
 
 // The place nearest the middle that cuts no group, or the middle itself inside one group.
@@ -71,8 +79,12 @@ uint32_t fork_between(const std::vector<uint32_t>& group_starts, uint32_t begin,
 
 }  // namespace
 
-Layout::Layout(std::vector<Site> sites, uint32_t copies) : sites_(std::move(sites)) {
-  if (sites_.empty()) throw std::invalid_argument("a job needs at least one rank");
+Layout::Layout(std::vector<Site> sites, uint32_t copies)
+    : sites_(std::make_shared<const std::vector<Site>>(std::move(sites))), ranks_(sites_->size()) {
+  if (ranks_.empty()) throw std::invalid_argument("a job needs at least one rank");
+  on_one_host_ = std::ranges::all_of(
+      *sites_, [&](const Site& site) { return site.node == sites_->front().node; });
+  if (!on_one_host_) check_one_domain_a_node(*sites_);
   number_hardware();
   copies_ = choose_copies(*this, copies);
   domain_share_ = domain_share_for(*this, copies_);
@@ -82,12 +94,27 @@ Layout::Layout(std::vector<Site> sites, uint32_t copies) : sites_(std::move(site
   root_ = {0, size(), assign_ids(seating.group_starts, 0, size(), 0, 0)};
 }
 
+std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Layout>& layout,
+                                                 std::vector<Move> moves) {
+  if (moves == layout->moves_) return layout;
+  auto moved = std::make_shared<Layout>(*layout);
+  if (!moved->launch_) moved->launch_ = layout;
+  moved->moves_ = std::move(moves);
+  moved->number_hardware();
+  moved->domain_share_ = domain_share_for(*moved, std::min(moved->copies_, moved->node_count()));
+  return moved;
+}
+
+const Site& Layout::site_of(Rank rank) const {
+  const auto move = std::ranges::lower_bound(moves_, rank, {}, &Move::rank);
+  return move != moves_.end() && move->rank == rank ? move->site : (*sites_)[rank.value];
+}
+
 void Layout::number_hardware() {
-  on_one_host_ =
-      std::ranges::all_of(sites_, [&](const Site& site) { return site.node == sites_[0].node; });
-  ranks_.resize(size());
+  nodes_.clear();
+  domains_.clear();
   std::string_view last_domain;
-  for (Machine& machine : machines_of(sites_, on_one_host_)) {
+  for (Machine& machine : machines_of(*this)) {
     if (machine.domain.empty()) {
       domains_.push_back({machine.name});
     } else if (machine.domain != last_domain) {
@@ -96,7 +123,8 @@ void Layout::number_hardware() {
     last_domain = machine.domain;
     ++domains_.back().nodes;
     for (const Rank rank : machine.ranks) {
-      ranks_[rank.value] = {.node = {node_count()}, .domain = {domain_count() - 1}};
+      ranks_[rank.value].node = {node_count()};
+      ranks_[rank.value].domain = {domain_count() - 1};
     }
     nodes_.push_back({std::move(machine.name), std::move(machine.ranks)});
   }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,21 +24,30 @@ struct Block {
   [[nodiscard]] bool contains(uint32_t place) const { return begin <= place && place < end; }
 };
 
-// The job's hardware and the IDs assigned from it. It never changes after launch.
+// The job's hardware, and the IDs assigned from it at launch. Ranks that restart elsewhere give the
+// job another layout, in which the IDs are the same but nodes and domains are numbered afresh.
 class Layout {
  public:
   // `sites` has one entry a rank. With `copies` 0, the job's size chooses them. On one host, ranks
   // count as nodes; a node with no domain is its own. Throws std::invalid_argument.
   Layout(std::vector<Site> sites, uint32_t copies);
 
-  [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
+  // `moves` is sorted by rank, and replaces any that `layout` has.
+  static std::shared_ptr<const Layout> with_moves(const std::shared_ptr<const Layout>& layout,
+                                                  std::vector<Move> moves);
+
+  // Lives as long as any layout of the job does.
+  [[nodiscard]] const Layout& at_launch() const { return launch_ ? *launch_ : *this; }
+  [[nodiscard]] const std::vector<Site>& sites() const { return *sites_; }  // At launch.
+  [[nodiscard]] const std::vector<Move>& moves() const { return moves_; }
+  [[nodiscard]] const Site& site_of(Rank rank) const;
   // Ranks, and so ranges.
-  [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(sites_.size()); }
-  // At most node_count(). Passing it to the constructor with sites() gives the same layout.
+  [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(ranks_.size()); }
+  // At most the nodes at launch. Passing it to the constructor with sites() gives the same layout.
   [[nodiscard]] uint32_t copies() const { return copies_; }
   // The most copies of a range that one domain holds while every rank is up.
   [[nodiscard]] uint32_t domain_share() const { return domain_share_; }
-  [[nodiscard]] bool on_one_host() const { return on_one_host_; }
+  [[nodiscard]] bool on_one_host() const { return on_one_host_; }  // At launch.
   [[nodiscard]] uint32_t node_count() const { return static_cast<uint32_t>(nodes_.size()); }
   [[nodiscard]] uint32_t domain_count() const { return static_cast<uint32_t>(domains_.size()); }
   [[nodiscard]] NodeId node_of(Rank rank) const { return ranks_[rank.value].node; }
@@ -94,7 +104,9 @@ class Layout {
   uint32_t assign_ids(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end,
                       uint64_t prefix, uint32_t bits);
 
-  std::vector<Site> sites_;
+  std::shared_ptr<const Layout> launch_;  // Null if this is the layout at launch.
+  std::shared_ptr<const std::vector<Site>> sites_;
+  std::vector<Move> moves_;
   uint32_t copies_ = 0;
   uint32_t domain_share_ = 0;
   bool on_one_host_ = false;

@@ -18,10 +18,10 @@ constexpr size_t kDetours = 8;
 }  // namespace
 
 Router::Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host)
-    : layout_(layout),
+    : layout_(layout.at_launch()),
       self_(self),
       host_(host),
-      buckets_(layout, self, Digits::choose(layout, link_budget)),
+      buckets_(layout_, self, Digits::choose(layout_, link_budget)),
       sweep_again_from_(buckets_.count()) {}
 
 bool Router::is_usable(Rank rank) const {

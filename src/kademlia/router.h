@@ -23,7 +23,7 @@ class RouterHost {
 // One rank's k-buckets and the lookups that keep them filled.
 class Router {
  public:
-  // Keeps references to `layout` and `host`, and calls nothing on `host` yet.
+  // Keeps references to `layout`'s at_launch() and to `host`, and calls nothing on `host` yet.
   Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host);
 
   // The contact to pass a message for `target` to. Choice 0 is the lasting link. Higher choices

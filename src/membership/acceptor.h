@@ -15,16 +15,21 @@ class Acceptor {
   }
 
   MembershipMessage answer(const Accept& accept) {
-    if (accept.ballot < promised_) return Outbid{promised_};
+    if (accept.ballot < promised_ || !allows(accept.change)) return Outbid{promised_};
     promised_ = accept.ballot;
     accepted_ = accept;
     return Accepted{promised_};
   }
 
-  // Whether views from `rank` must be ignored. A recovery may be deciding without the council,
-  // whose dead majority may have decided otherwise in a message that is still on its way.
-  [[nodiscard]] bool excludes(Rank rank) const {
-    return std::ranges::find(accepted_.excluded, rank) != accepted_.excluded.end();
+  // A recovery may be deciding without the council, whose dead majority may have decided otherwise.
+  // Once this rank has voted for that, it must follow no other view of this era, unless a fellow
+  // voter has, which shows that the recovery failed.
+  [[nodiscard]] bool heeds(Member sender, const View& view) const {
+    return (!accepted_.change.fork || view.is_current(sender)) &&
+           std::ranges::count(accepted_.excluded, sender.rank) == 0;
+  }
+  [[nodiscard]] bool allows(const Change& change) const {
+    return change.fork || !accepted_.change.fork;
   }
   [[nodiscard]] const Ballot& promised() const { return promised_; }
 

@@ -123,12 +123,24 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
   add("now suspended for silence", with_earlier_part(change.silent, view));
-  add("now dead", with_earlier_part(change.dead, view));
-  add("back up", ranks_in(change.resumed));
+  std::vector<Member> dead;
+  std::vector<Member> left;
+  std::ranges::partition_copy(change.dead, std::back_inserter(left), std::back_inserter(dead),
+                              [&](Member who) { return view.is_leaving(who.rank); });
   std::vector<Rank> restarted;
-  restarted.reserve(change.joins.size());
-  for (const Join& join : change.joins) restarted.push_back(join.replaces.rank);
+  for (const Join& join : change.joins) {
+    const RankState& state = view.state(join.replaces.rank);
+    if (join.confirmed && state.nonce == join.nonce) restarted.push_back(join.replaces.rank);
+  }
+  std::vector<Rank> leaving;
+  for (const Leave& leave : change.leaves) {
+    if (leave.step == Departure::kAsked) leaving.push_back(leave.member.rank);
+  }
+  add("now dead", with_earlier_part(dead, view));
+  add("back up", ranks_in(change.resumed));
   add("restarted empty", restarted);
+  if (!view.closing()) add("leaving without close", leaving);
+  add("now gone", ranks_in(left));
   for (const Recovery& recovery : change.recoveries) {
     add("declared dead by the user", recovery.dead);
     if (recovery.reset_lost) parts.emplace_back("lost ranges were reset and are empty");

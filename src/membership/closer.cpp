@@ -1,5 +1,7 @@
 #include "membership/closer.h"
 
+#include <fmt/format.h>
+
 #include "membership/petitions.h"
 #include "membership/roll_call.h"
 #include "membership/timing.h"
@@ -15,13 +17,35 @@ constexpr size_t kMaxPending = 1024;
 
 }  // namespace
 
-void Closer::on_call(CallId id, Duration timeout) {
+void Closer::on_call(CallId id, const Call& call) {
   finished_ = true;
+  leaving_ = leaving_ || call.op == Op::kLeave;
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
-  pending_.push_back({id, context_.now + std::min<Duration>(timeout, std::chrono::years(100))});
+  pending_.push_back(
+      {id, call.op, context_.now + std::min<Duration>(call.timeout, std::chrono::years(100))});
   if (job_closed()) return;
   petitions_.request({.finished = {context_.self}});
   roll_call_.start();
+  on_view();
+}
+
+// The last step is a view that this rank has no vote in. It shows that the ranks which stay know of
+// the earlier ones, so those are not lost when all who decided them have gone.
+void Closer::on_view() {
+  const View& view = *context_.view;
+  const Member self = context_.self;
+  if (!leaving_) return;
+  const RankState& state = view.state(self.rank);
+  if (state.departure == asked_ && asked_ != Departure::kConfirmed) {
+    asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
+    petitions_.request({.leaves = {{self, asked_}}});
+  }
+  if (!view.has_handed_over(self)) return;
+  left_ = view.is_dead(self);
+  if (!left_ && state.departure == Departure::kConfirmed &&
+      std::exchange(accused_since_, state.since) != state.since) {
+    petitions_.accuse(self, true);
+  }
 }
 
 void Closer::on_farewell(Member from, const Farewell& farewell) {
@@ -77,6 +101,9 @@ Time Closer::tick() {
       next = std::min(next, told_at_ + kFarewellWait);
     }
     if (next == kNever) end_all(Status::kOk);
+  } else if (left_ && !pending_.empty()) {
+    context_.count("handed_over");
+    end_all(Status::kOk);
   } else if (roll_call_.nobody_left_to_serve()) {
     context_.count("closed_without_council");
     end_all(Status::kOk);
@@ -85,6 +112,12 @@ Time Closer::tick() {
     if (now < pending.deadline) {
       next = std::min(next, pending.deadline);
       return false;
+    }
+    if (pending.op == Op::kLeave && !job_closed()) {
+      context_.host.log(fmt::format(
+          "rank {} could not hand its copies over in time, and ends as if it had crashed; see "
+          "`holdfast status`",
+          context_.self.rank.value));
     }
     context_.host.complete(pending.id, {job_closed() ? Status::kOk : Status::kTimeout});
     return true;

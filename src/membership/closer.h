@@ -10,14 +10,16 @@ namespace holdfast::core {
 class Petitions;
 class RollCall;
 
-// Serves Op::kClose. A process exits as soon as the call returns, so before that it makes sure
-// that its neighbours on the ring know of the closing view. Around the ring, everyone then does.
+// Serves Op::kClose and Op::kLeave. A process exits as soon as the call returns, so before that it
+// makes sure that its neighbours on the ring know of the closing view. Around the ring, everyone
+// then does.
 class Closer {
  public:
   Closer(Context& context, Petitions& petitions, RollCall& roll_call)
       : context_(context), petitions_(petitions), roll_call_(roll_call) {}
 
-  void on_call(CallId id, Duration timeout);
+  void on_call(CallId id, const Call& call);
+  void on_view();
   void on_farewell(Member from, const Farewell& farewell);
   void on_link_lost(Member peer);
   void end_all(Status status);
@@ -30,6 +32,7 @@ class Closer {
  private:
   struct Pending {
     CallId id;
+    Op op;
     Time deadline;
   };
   // Walks one way round the ring, until a rank that is up has answered.
@@ -51,6 +54,10 @@ class Closer {
   std::vector<Member> knowing_;
   Time told_at_ = kNever;
   bool finished_ = false;
+  bool leaving_ = false;
+  bool left_ = false;
+  Departure asked_ = Departure::kNone;
+  std::optional<Epoch> accused_since_;  // This rank's standing when it last asked to be let go.
 };
 
 }  // namespace holdfast::core

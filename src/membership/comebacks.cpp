@@ -15,7 +15,8 @@ constexpr Duration kStrikeMemory = seconds(20);
 void Comebacks::on_view() {
   const View& view = *context_.view;
   const Time now = context_.now;
-  if (view.is_up(context_.self)) {
+  if (view.is_up(context_.self) ||
+      (view.is_dead(context_.self) && view.has_handed_over(context_.self))) {
     ask_at_ = kNever;
     return;
   }

@@ -27,6 +27,8 @@ struct Settings {
   Duration repair_delay = std::chrono::seconds(30);
   // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.
   uint64_t repair_rate = uint64_t{128} << 20;
+  // All nodes share the job's directory, so a Recovery lists every restart.
+  bool restarts_on_record = true;
 };
 
 using CallId = uint64_t;
@@ -43,6 +45,8 @@ class Host {
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
   virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
+  // Whether the job's directory said so when it was last looked at. Does not block.
+  virtual bool job_has_ended() { return false; }
 };
 
 // What the parts of one rank's state machine share.
@@ -56,7 +60,10 @@ struct Context {
   Stats stats;
   std::map<std::string_view, uint64_t> events;
   Congestion congestion;
+  bool stranded = false;  // A recovery has abandoned this rank's view.
 
+  // Whether this process is out of the job for good, so that all its calls end kClosed.
+  [[nodiscard]] bool replaced() const { return stranded || !view->is_current(self); }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
 

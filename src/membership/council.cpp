@@ -87,7 +87,9 @@ void Council::on_view(bool standings_changed) {
   new_accusations_ = true;
   deadlock_reported_ = false;
   expiries_ = 0;
+  if (view.has_abandoned(agenda_epoch_)) agenda_ = {};
   if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
+  agenda_epoch_ = std::max(agenda_epoch_, view.epoch());
   accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
   due_ = due_for(agenda_);
 }
@@ -105,8 +107,7 @@ Time Council::tick() {
   const Time allowed = paced_until_ - (at_once - 1) * pace();
   if (context_.now < allowed) return allowed;
   due_ = kNever;
-  const bool seated = std::ranges::count(view.council(), context_.self) > 0;
-  if (!seated) {
+  if (!view.is_seated(context_.self)) {
     if (view.epoch() >= agenda_epoch_) agenda_ = {};
   } else {
     proposer_.propose(council_electorate(view), [this] { return draft(); });

@@ -148,7 +148,12 @@ void Inquiries::ask_witnesses(Inquiry& inquiry) {
   for (const Member witness : witnesses) {
     context_.send(witness, AskWitness{suspect, stamp_of(now), heartbeats_.hears_nobody()});
   }
-  if (witnesses.empty()) inquiry.finding = inquiry.refused ? Finding::kRefuses : Finding::kSilent;
+  // A council of one seat can outlive every witness.
+  const bool last_alive = inquiry.rounds > kQuickRounds && !inquiry.finding &&
+                          context_.view->council() == std::vector{context_.self};
+  if (witnesses.empty() || last_alive) {
+    inquiry.finding = inquiry.refused ? Finding::kRefuses : Finding::kSilent;
+  }
   const Duration round = patience_.stretch(kWitnessWait) + kRoundMargin;
   inquiry.ask_at = now + (inquiry.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
   inquiry.first_asked = std::min(inquiry.first_asked, now);
@@ -169,14 +174,18 @@ Members Inquiries::witnesses_for(Rank suspect, uint32_t round) const {
   const Rank self = context_.self.rank;
   // The first round goes to ring neighbours, and later ones anywhere: these may be gone too.
   const uint32_t skip = round == 0 ? 0 : context_.random() % layout.size();
+  // All the witnesses that are far from both ends may be dead too, and have nobody to report that.
+  const bool anyone = round >= kQuickRounds && round % 2 == 0;
   Members best;
   int best_independence = 0;
   for (uint32_t steps = 0; steps < std::min(layout.size(), kWitnessSearch); ++steps) {
     const Rank rank = view.ring().after(self, (skip + steps) % layout.size());
     if (rank == self || rank == suspect || !view.is_up(rank)) continue;
-    const int independence = (layout.node_of(rank) != layout.node_of(suspect) ? 4 : 0) +
-                             (layout.node_of(rank) != layout.node_of(self) ? 2 : 0) +
-                             (layout.domain_of(rank) != layout.domain_of(suspect) ? 1 : 0);
+    const int independence =
+        anyone ? 7
+               : (layout.node_of(rank) != layout.node_of(suspect) ? 4 : 0) +
+                     (layout.node_of(rank) != layout.node_of(self) ? 2 : 0) +
+                     (layout.domain_of(rank) != layout.domain_of(suspect) ? 1 : 0);
     if (independence > best_independence) best.clear();
     best_independence = std::max(best_independence, independence);
     if (independence == best_independence && best.size() < kWitnesses) {

@@ -2,6 +2,7 @@
 
 #include "membership/petitions.h"
 #include "membership/recoveries.h"
+#include "membership/requests.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -13,7 +14,7 @@ constexpr size_t kMaxPending = 1024;
 
 void Joins::on_call(CallId id, const Call& call) {
   const std::optional<Join> join = decode_value<Join>(call.value);
-  if (!join || join->replaces.rank.value >= context_.layout().size()) {
+  if (!join || join->nonce == 0 || join->replaces.rank.value >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
@@ -22,8 +23,8 @@ void Joins::on_call(CallId id, const Call& call) {
   on_view();
   // Either half of a council of two is needed for a majority, even to replace that very half.
   const auto& council = context_.view->council();
-  if (council.size() == 2 && std::ranges::count(council, join->replaces) > 0 &&
-      context_.view->is_current(join->replaces)) {
+  if (council.size() == 2 && context_.view->is_seated(join->replaces) &&
+      !is_settled(*join, *context_.view)) {
     recoveries_.force_join(*join);
   }
 }
@@ -33,13 +34,18 @@ void Joins::on_view() {
   Value image;
   std::erase_if(pending_, [&](const Pending& pending) {
     const Join& join = pending.join;
+    if (!is_settled(join, view)) return false;
     const RankState& state = view.state(join.replaces.rank);
-    if (state.incarnation <= join.replaces.incarnation) return false;
-    const bool granted = state.nonce == join.nonce && state.address == join.address;
-    if (image.bytes().empty()) image = encode_value(view.image());
-    context_.count(granted ? "join_granted" : "join_superseded");
-    context_.host.complete(pending.id,
-                           {.status = granted ? Status::kOk : Status::kConflict, .value = image});
+    if (state.nonce == join.nonce) {
+      if (image.bytes().empty()) image = encode_value(view.image());
+      context_.count("join_granted");
+      context_.host.complete(pending.id, {.value = image});
+    } else if (view.admission_of(join) == Admission::kAllowed) {
+      context_.host.complete(pending.id, {});
+    } else {
+      context_.count("join_superseded");
+      context_.host.complete(pending.id, {Status::kConflict});
+    }
     return true;
   });
 }

@@ -9,8 +9,9 @@ namespace holdfast::core {
 class Petitions;
 class Recoveries;
 
-// Serves Op::kJoin for restarted processes that have attached to this rank. The call ends with a
-// ViewImage: kOk if that includes the join, kConflict if another process got the rank first.
+// Serves Op::kJoin for restarted processes that have attached to this rank. The call ends kOk with
+// a ViewImage once that includes the process, kOk with nothing once its claim is granted, or
+// kConflict if the view rules the join out.
 class Joins {
  public:
   Joins(Context& context, Petitions& petitions, Recoveries& recoveries)

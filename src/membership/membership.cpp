@@ -35,7 +35,7 @@ class Membership::Roles {
     MembershipMessage message;
   };
 
-  [[nodiscard]] bool replaced() const { return !context_.view->is_current(context_.self); }
+  [[nodiscard]] bool replaced() const { return context_.replaced(); }
   [[nodiscard]] bool active() const { return !replaced() && !closer_.job_closed(); }
 
   void adopt(const ViewNews& news, bool standings_changed) {
@@ -47,6 +47,7 @@ class Membership::Roles {
       if (standings_changed) heartbeats_.on_view();
       inquiries_.on_view();
       comebacks_.on_view();
+      closer_.on_view();
       petitions_.on_view();
       steward_.on_view(standings_changed);
       council_.on_view(standings_changed);
@@ -61,12 +62,22 @@ class Membership::Roles {
   }
 
   void dispatch(Member from, Epoch epoch, MembershipMessage&& message) {
-    if (from.rank.value >= context_.layout().size()) return;
+    if (from.rank.value >= context_.layout().size() || context_.stranded) return;
+    if (context_.view->has_abandoned(epoch)) return tell_stranded(from, epoch, message);
     // A process may have decided the very view that replaced it, and be the only one to know.
     if (replaced() && !std::holds_alternative<Heartbeat>(message)) {
       return handle(from, epoch, FetchView{});
     }
     std::visit([&](auto& body) { handle(from, epoch, std::move(body)); }, message);
+  }
+
+  void tell_stranded(Member from, Epoch epoch, const MembershipMessage& message) {
+    context_.count("abandoned_view_refused");
+    if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+      spread_.update(from, heartbeat->address, epoch);
+    } else if (std::holds_alternative<FetchView>(message)) {
+      handle(from, epoch, FetchView{});
+    }
   }
 
   void handle(Member from, Epoch epoch, Heartbeat&& heartbeat) {
@@ -107,7 +118,11 @@ class Membership::Roles {
 
   void handle(Member from, Epoch epoch, Petition&& petition) {
     spread_.inform(from, epoch);
-    if (active()) petitions_.on_petition(std::move(petition));
+    // Requests of different eras are never merged: those of an abandoned view could not be told
+    // apart.
+    if (active() && petition.epoch.era == context_.view->epoch().era) {
+      petitions_.on_petition(std::move(petition));
+    }
   }
 
   template <class Ask>
@@ -119,7 +134,7 @@ class Membership::Roles {
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
       spread_.inform(from, epoch);
-    } else if (!acceptor_.excludes(from.rank)) {
+    } else if (acceptor_.heeds(from, view)) {
       context_.send(from, acceptor_.answer(ask));
     }
   }
@@ -131,7 +146,7 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, Decided&& decided) {
-    if (trusts(from)) spread_.on_decided(from, decided);
+    if (trusts(from, decided.epoch)) spread_.on_decided(from, decided);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, Nudge&& /*nudge*/) {}
@@ -143,14 +158,17 @@ class Membership::Roles {
 
   void handle(Member from, Epoch epoch, ViewUpdate&& update) {
     // A view that had to be fetched has probably missed the next rank too.
-    if (trusts(from) && spread_.on_update(epoch, std::move(update)) && active()) heartbeats_.beat();
+    if (trusts(from, epoch) && spread_.on_update(epoch, std::move(update)) && active())
+      heartbeats_.beat();
   }
 
   void handle(Member from, Epoch /*epoch*/, Farewell&& farewell) {
     closer_.on_farewell(from, farewell);
   }
 
-  [[nodiscard]] bool trusts(Member from) const { return !acceptor_.excludes(from.rank); }
+  [[nodiscard]] bool trusts(Member from, Epoch epoch) const {
+    return epoch.era != context_.view->epoch().era || acceptor_.heeds(from, *context_.view);
+  }
 
   void on_loaded(CallId id, const Call& call) {
     if (auto report = decode_value<LoadReport>(call.value))
@@ -240,6 +258,7 @@ Membership::~Membership() = default;
 
 void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;
+  if (roles.context_.view->has_abandoned(epoch)) return;
   roles.heartbeats_.on_heard(from);
   roles.inquiries_.on_heard(from);
   roles.roll_call_.on_heard();
@@ -275,7 +294,7 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
 void Membership::on_call(CallId id, Call&& call) {
   Roles& roles = *roles_;
   roles.changed_ = true;
-  if (call.op == Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call.timeout);
+  if (call.op >= Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call);
   if (call.op == Op::kLoaded && !roles.replaced()) return roles.on_loaded(id, call);
   if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);

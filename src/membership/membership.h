@@ -22,11 +22,12 @@ class Membership {
   Membership(Context& context, Router& router, std::function<void(const ViewNews&)> on_view);
   ~Membership();
 
-  // Called for every message that arrives, before it is handled. Fetches a newer view.
+  // Called for every message that arrives, before it is handled. Fetches a newer view. A message
+  // from a view that this rank's has abandoned must then go to nothing but on_message.
   void on_heard(Member from, Epoch epoch);
   void on_message(Member from, Epoch epoch, MembershipMessage&& message);
   void on_link_lost(Member peer, LinkLoss loss);
-  // Op::kJoin, Op::kRecover, Op::kLoaded and Op::kClose.
+  // Op::kJoin, Op::kRecover, Op::kLoaded, Op::kClose and Op::kLeave.
   void on_call(CallId id, Call&& call);
 
   // Asks the council, and keeps asking until the range's generation has risen.

@@ -82,6 +82,9 @@ void Petitions::on_link_lost(Rank peer) {
 
 void Petitions::on_view() {
   const View& view = *context_.view;
+  std::erase_if(relayed_, [&](const auto& entry) {
+    return entry.second.petition.epoch.era != view.epoch().era;
+  });
   prune(own_, view);
   if (is_empty(own_)) return;
   const bool seated = std::ranges::count(view.council(), seat_, &Member::rank) > 0;

@@ -47,7 +47,7 @@ Time Proposer::tick() {
   while (phase_ != Phase::kIdle && context_.now >= due_) {
     if (phase_ == Phase::kDecided) {
       phase_ = Phase::kIdle;
-      decide_(std::exchange(change_, {}));
+      if (acceptor_.allows(change_)) decide_(std::exchange(change_, {}));
     } else if (phase_ == Phase::kYielding) {
       highest_round_ = std::max(highest_round_, acceptor_.promised().round) + 1;
       ballot_ = {highest_round_, context_.self};
@@ -107,7 +107,7 @@ void Proposer::on_vote(Member from, MembershipMessage&& vote) {
 
 void Proposer::on_promise(Member from, Promise&& promise) {
   if (phase_ != Phase::kPreparing || promise.ballot != ballot_ || !count_vote(from)) return;
-  if (promise.accepted > adopted_) {
+  if (promise.accepted > adopted_ && (promise.change.fork || !electorate_.forks)) {
     adopted_ = promise.accepted;
     change_ = std::move(promise.change);
   }

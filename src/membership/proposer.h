@@ -12,6 +12,7 @@ struct Electorate {
   std::vector<Member> voters;  // Sorted.
   size_t quorum = 0;
   std::vector<Rank> excluded;  // See Accept::excluded.
+  bool forks = false;          // The council's own decision is given up, so only a fork is adopted.
 };
 
 // The view's council, of which a majority decides.

@@ -1,5 +1,6 @@
 #include "membership/recoveries.h"
 
+#include "membership/old_values.h"
 #include "membership/seating.h"
 #include "membership/timing.h"
 #include "wire/codec.h"
@@ -11,6 +12,12 @@ constexpr Duration kProbePause = milliseconds(50);
 constexpr size_t kProbeRounds = 10;
 // Rounds take the nodes in turn, so that a long list costs few descriptors at a time.
 constexpr size_t kProbesInRound = 64;
+
+bool includes(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
+  const auto changes = view.last_changes(view.epoch().value - since.value);
+  return std::ranges::any_of(changes,
+                             [&](const Change& change) { return change.recoveries == recoveries; });
+}
 
 }  // namespace
 
@@ -24,47 +31,58 @@ void Recoveries::on_call(CallId id, const Call& call) {
   std::vector<Rank>& dead = recovery->dead;
   std::ranges::sort(dead);
   dead.erase(std::unique(dead.begin(), dead.end()), dead.end());
-  begin(id, {.recoveries = {*recovery}}, dead);
+  begin(id, {.recoveries = {{dead, recovery->reset_lost}}}, *recovery);
 }
 
 void Recoveries::force_join(const Join& join) {
-  if (!attempt_) begin(std::nullopt, {.joins = {join}}, {join.replaces.rank});
+  Change change{.joins = {join, join}};
+  change.joins.front().gone = true;
+  change.joins.front().confirmed = false;
+  change.joins.back().confirmed = true;
+  if (!attempt_) begin(std::nullopt, std::move(change), {{join.replaces.rank}});
 }
 
-void Recoveries::begin(std::optional<CallId> id, Change change, std::vector<Rank> dead) {
+void Recoveries::begin(std::optional<CallId> id, Change change, Recovery word) {
   const Time now = context_.now;
   const View& view = *context_.view;
   attempt_ = {.id = id,
               .change = std::move(change),
-              .dead = std::move(dead),
+              .word = std::move(word),
               .first_epoch = view.epoch(),
-              .epoch = view.epoch(),
               .began = now,
               .deadline = now + context_.settings.call_deadline,
               .due = now};
-  if (std::ranges::binary_search(attempt_->dead, context_.self.rank)) {
+  if (risks_old_values()) return end(Status::kCancelled);
+  if (std::ranges::binary_search(attempt_->word.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
   }
   to_probe_.clear();
-  for (const Rank rank : attempt_->dead) to_probe_.push_back(view.member(rank));
+  for (const Rank rank : attempt_->word.dead) to_probe_.push_back(view.member(rank));
   // If the list is too long to probe whole, the ranks that are up come first. Any other that
   // lives would have asked to come back.
   std::stable_partition(to_probe_.begin(), to_probe_.end(),
                         [&](Member who) { return view.is_up(who); });
 }
 
+bool Recoveries::risks_old_values() const {
+  return !attempt_->word.accept_old_values &&
+         dead_could_have_written(attempt_->word, *context_.view,
+                                 context_.settings.restarts_on_record);
+}
+
 void Recoveries::on_probe_answer(Member from, Time sent) {
   if (!attempt_ || sent < attempt_->began) return;
-  if (!std::ranges::binary_search(attempt_->dead, from.rank)) return;
+  if (!std::ranges::binary_search(attempt_->word.dead, from.rank)) return;
   if (std::ranges::count(attempt_->answering, from.rank) == 0) {
     attempt_->answering.push_back(from.rank);
   }
 }
 
 // A rank that restarted in a view which only it and the dead know is a stranger here, and has no
-// vote. Deciding that view a second time would leave two that differ.
+// vote. A recovery that went ahead without that view would strand it.
 void Recoveries::on_later_view(Member from, Epoch epoch) {
-  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->dead, from.rank)) return;
+  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->word.dead, from.rank))
+    return;
   attempt_->heard_of = std::max(attempt_->heard_of, epoch);
 }
 
@@ -76,12 +94,11 @@ void Recoveries::on_view() {
   if (!attempt_) return;
   const View& view = *context_.view;
   const Change& wanted = attempt_->change;
-  const auto changes = view.changes_since(std::exchange(attempt_->epoch, view.epoch()));
-  const auto includes_it = [&](const Change& change) {
-    return wanted.joins.empty() ? change.recoveries == wanted.recoveries
-                                : !view.is_current(wanted.joins.front().replaces);
-  };
-  if (changes && std::ranges::any_of(*changes, includes_it)) return end(Status::kOk);
+  if (wanted.joins.empty() ? includes(view, wanted.recoveries, attempt_->first_epoch)
+                           : !view.is_current(wanted.joins.front().replaces)) {
+    return end(Status::kOk);
+  }
+  if (risks_old_values()) return end(Status::kCancelled);
   // The user's word was about the processes that were probed, not about their replacements.
   for (const Member who : to_probe_) {
     const bool came_back =
@@ -111,7 +128,8 @@ Time Recoveries::tick() {
     std::vector<Rank> missing;
     if (has_proposer()) {
       for (const Member voter : proposer_.unanswered()) {
-        if (!std::ranges::binary_search(attempt_->dead, voter.rank)) missing.push_back(voter.rank);
+        if (!std::ranges::binary_search(attempt_->word.dead, voter.rank))
+          missing.push_back(voter.rank);
       }
     }
     end(has_proposer() ? Status::kUnknown : Status::kUnavailable, missing);
@@ -154,7 +172,9 @@ void Recoveries::propose() {
   const View& view = *context_.view;
   attempt_->proposing = true;
   attempt_->due = kNever;
-  const auto declared = [&](Rank rank) { return std::ranges::binary_search(attempt_->dead, rank); };
+  const auto declared = [&](Rank rank) {
+    return std::ranges::binary_search(attempt_->word.dead, rank);
+  };
   const auto survives = [&](Member who) {
     return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
   };
@@ -168,7 +188,11 @@ void Recoveries::propose() {
   Electorate electorate = council_electorate(view);
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
-    electorate = {};
+    electorate = {.forks = dead_held_majority(attempt_->word, view)};
+    if (electorate.forks) {
+      const auto tag = static_cast<uint32_t>(context_.random());
+      change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};
+    }
     std::vector<Rank> incumbents;
     for (const Member seat : view.council()) incumbents.push_back(seat.rank);
     for (uint32_t index = 0; index < view.layout().size(); ++index) {

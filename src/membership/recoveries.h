@@ -11,8 +11,11 @@ namespace holdfast::core {
 // rank proposes the recovery itself: to the council if a majority of it remains, and otherwise to
 // every survivor, all of whom must agree, as any of them may hold the council's last decision.
 //
-// The call ends kOk; kConflict with the ranks that still answer; or kUnknown with the voters that
-// did not answer (both as an encoded vector of Rank); or kUnavailable while another is running.
+// If the dead held a majority, what they decided is given up, and the recovery begins an era.
+//
+// The call ends kOk; kCancelled if it needs Recovery::accept_old_values; kConflict with the ranks
+// that still answer; or kUnknown with the voters that did not answer (both as an encoded vector of
+// Rank); or kUnavailable while another is running.
 class Recoveries {
  public:
   Recoveries(Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
@@ -35,10 +38,9 @@ class Recoveries {
   struct Attempt {
     std::optional<CallId> id;
     Change change;
-    std::vector<Rank> dead;  // Sorted.
+    Recovery word;  // Its dead are sorted.
     std::vector<Rank> answering;
     Epoch first_epoch;
-    Epoch epoch;     // The view up to which changes have been searched for `change`.
     Epoch heard_of;  // The latest that a survivor is known to hold.
     Time began;
     Time deadline;
@@ -48,7 +50,8 @@ class Recoveries {
     bool refused = false;
   };
 
-  void begin(std::optional<CallId> id, Change change, std::vector<Rank> dead);
+  void begin(std::optional<CallId> id, Change change, Recovery word);
+  [[nodiscard]] bool risks_old_values() const;
   [[nodiscard]] bool may_propose() const;
   void probe();
   void propose();

@@ -59,6 +59,11 @@ void add_suspensions(Change& change, const std::vector<Accusation>& accusations)
 
 }  // namespace
 
+bool is_settled(const Join& join, const View& view) {
+  return view.admission_of(join) != Admission::kAllowed ||
+         (!join.confirmed && view.state(join.replaces.rank).claimant == join.nonce);
+}
+
 bool is_empty(const Requests& requests) {
   return std::apply([](const auto&... lists) { return (lists.empty() && ...); }, requests.fields());
 }
@@ -71,6 +76,7 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.comebacks, from.comebacks, bound,
          [&](const Comeback& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
+  append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.loads, from.loads, bound,
          [&](const LoadReport& each) { return exists({each.share}); });
   append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
@@ -91,8 +97,13 @@ void prune(Requests& requests, const View& view) {
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
   prune_list(requests.loads, &LoadReport::share,
              [&](const LoadReport& each) { return is_stale(each, view.restore()); });
-  prune_list(requests.joins, &Join::replaces,
-             [&](const Join& each) { return !view.is_current(each.replaces); });
+  prune_list(requests.leaves, &Leave::member, [&](const Leave& each) {
+    return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
+  });
+  // A confirmation goes before a rival's claim, or two processes could undo each other for ever.
+  prune_list(
+      requests.joins, [](const Join& each) { return std::pair(each.replaces, !each.confirmed); },
+      [&](const Join& each) { return is_settled(each, view); });
   prune_list(requests.promotions, &Promotion::range, [&](const Promotion& each) {
     return view.range(each.range).generation != each.generation;
   });
@@ -136,7 +147,10 @@ bool is_partial(const std::vector<Accusation>& accusations, const View& view, Ep
 }
 
 Change change_for(const Requests& requests, const View& view) {
-  Change change{.finished = requests.finished, .joins = requests.joins, .loads = requests.loads};
+  Change change{.finished = requests.finished,
+                .joins = requests.joins,
+                .loads = requests.loads,
+                .leaves = requests.leaves};
   add_suspensions(change, requests.accusations);
   for (const Comeback& comeback : requests.comebacks) change.resumed.push_back(comeback.member);
   const auto add_promotions = [&](bool urgent) {

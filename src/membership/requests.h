@@ -6,6 +6,9 @@
 // Sets of requests to the council, as origins, relays and seats keep them.
 namespace holdfast::core {
 
+// Whether `view` has granted the join or rules it out.
+bool is_settled(const Join& join, const View& view);
+
 bool is_empty(const Requests& requests);
 // Adds what fits within a bound. Origins repeat whatever is dropped.
 void merge(Requests& into, Requests&& from, const Layout& layout);

@@ -8,75 +8,66 @@ namespace {
 
 constexpr Duration kFirstRoundAfter = milliseconds(500);
 constexpr Duration kRound = seconds(1);
-constexpr uint32_t kRoundsUntilGone = kExpectedBack / kRound;
+constexpr uint32_t kLeastAskedAtOnce = 64;
 
 }  // namespace
 
 void RollCall::start() {
   if (due_ != kNever) return;
-  const uint32_t size = context_.layout().size();
-  if (size <= context_.settings.link_budget) entries_.resize(size);
+  done_.resize(context_.layout().size());
   due_ = context_.now + kFirstRoundAfter;
 }
 
 void RollCall::stop() {
-  entries_.clear();
-  lonely_rounds_ = 0;
+  done_.clear();
+  unanswered_seats_.clear();
   due_ = kNever;
 }
 
 void RollCall::on_answer(Member from, bool finished) {
-  if (entries_.empty() || !context_.view->is_current(from)) return;
-  entries_[from.rank.value] = {.finished = finished};
+  std::erase(unanswered_seats_, from);
+  if (finished) on_refused(from);
 }
 
 void RollCall::on_refused(Member peer) {
-  if (!entries_.empty()) entries_[peer.rank.value].refused = true;
+  if (!done_.empty() && context_.view->is_current(peer)) done_[peer.rank.value] = peer.incarnation;
 }
 
-bool RollCall::is_missing(Member who, uint32_t rounds) const {
-  const Entry& entry = entries_[who.rank.value];
-  return who != context_.self &&
-         (context_.view->is_dead(who) || entry.refused || entry.unanswered >= rounds);
+bool RollCall::is_done(Member who) const {
+  const View& view = *context_.view;
+  return who == context_.self || view.is_dead(who) || view.state(who.rank).finished ||
+         done_[who.rank.value] == who.incarnation;
 }
 
-bool RollCall::council_is_missing(uint32_t rounds) const {
-  const auto& seats = context_.view->council();
-  const size_t present =
-      std::ranges::count_if(seats, [&](Member seat) { return !is_missing(seat, rounds); });
-  return present < majority_of(seats.size());
+bool RollCall::council_is_missing() const {
+  const size_t seats = context_.view->council().size();
+  return unanswered_seats_.size() + majority_of(seats) > seats;
 }
 
-bool RollCall::nobody_left_to_serve() const {
-  if (lonely_rounds_ > kRoundsUntilGone) return true;
-  if (entries_.empty() || !council_is_missing(kRoundsUntilGone)) return false;
-  for (Rank rank; rank.value < entries_.size(); rank = rank.next()) {
-    const Member who = context_.view->member(rank);
-    const bool finished = who == context_.self || entries_[rank.value].finished;
-    if (!finished && !is_missing(who, kRoundsUntilGone)) return false;
+void RollCall::ask_the_rest() {
+  const uint32_t size = context_.layout().size();
+  const uint32_t at_once = std::max(context_.settings.link_budget, kLeastAskedAtOnce);
+  // In a large job every rank would dial every other, so only one that is left alone does.
+  if (size > at_once && heard_in_round_) return;
+  context_.count("roll_called");
+  uint32_t asked = 0;
+  for (uint32_t seen = 0; seen < size && asked < at_once; ++seen) {
+    const Member who = context_.view->member({next_to_ask_++ % size});
+    if (is_done(who)) continue;
+    context_.send(who, Probe{stamp_of(context_.now)});
+    ++asked;
   }
-  return true;
-}
-
-void RollCall::ask(Member who) {
-  if (!context_.view->is_current(who)) return;
-  ++entries_[who.rank.value].unanswered;
-  context_.send(who, Probe{stamp_of(context_.now)});
+  nobody_left_ = asked == 0 || context_.host.job_has_ended();
 }
 
 Time RollCall::tick() {
   if (context_.now < due_) return due_;
-  const View& view = *context_.view;
-  ++lonely_rounds_;
-  due_ = context_.now + kRound;
-  if (entries_.empty()) return due_;
-  if (council_is_missing(1)) {
-    context_.count("roll_called");
-    for (Rank rank; rank.value < entries_.size(); rank = rank.next()) ask(view.member(rank));
-  } else {
-    for (const Member seat : view.council()) ask(seat);
-  }
-  return due_;
+  if (council_is_missing()) ask_the_rest();
+  heard_in_round_ = false;
+  unanswered_seats_ = context_.view->council();
+  std::erase(unanswered_seats_, context_.self);
+  for (const Member seat : unanswered_seats_) context_.send(seat, Probe{stamp_of(context_.now)});
+  return due_ = context_.now + kRound;
 }
 
 }  // namespace holdfast::core

@@ -17,7 +17,7 @@ constexpr size_t kMaxInformed = 1024;
 }  // namespace
 
 void Spread::decide(const Change& change) {
-  const Epoch epoch = context_.view->epoch().next();
+  const Epoch epoch = context_.view->epoch_after(change);
   context_.count("view_decided");
   owed_ = Decided{epoch, change, 0};
   advance({&change, 1});
@@ -25,9 +25,11 @@ void Spread::decide(const Change& change) {
 
 void Spread::on_decided(Member from, const Decided& decided) {
   const Epoch epoch = context_.view->epoch();
+  if (context_.view->has_abandoned(decided.epoch)) return;
   if (decided.epoch <= epoch) return relay(decided);
   owe(decided);
-  if (decided.epoch == epoch.next()) return advance({&decided.change, 1});
+  if (decided.epoch == context_.view->epoch_after(decided.change))
+    return advance({&decided.change, 1});
   context_.count("view_gap");
   want(from, decided.epoch);
 }
@@ -49,7 +51,8 @@ void Spread::relay(const Decided& decided) {
 bool Spread::on_update(Epoch epoch, ViewUpdate&& update) {
   const Epoch mine = context_.view->epoch();
   if (epoch <= mine) return false;
-  if (const size_t missing = epoch.value - mine.value; missing <= update.changes.size()) {
+  const size_t missing = epoch.value - mine.value;
+  if (epoch.era == mine.era && missing <= update.changes.size()) {
     context_.count("view_fetched");
     advance(std::span(update.changes).last(missing));
   } else if (!update.image.empty() && update.image.front().epoch == epoch) {
@@ -69,6 +72,7 @@ void Spread::advance(std::span<const Change> changes) {
       for (const Member who : *members) note(who.rank);
     }
     for (const Join& join : change.joins) note(join.replaces.rank);
+    for (const Leave& leave : change.leaves) note(leave.member.rank);
     for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
     reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
     const bool own = change.author == context_.self;
@@ -87,6 +91,12 @@ void Spread::adopt(ViewImage&& image) {
   } catch (const std::invalid_argument&) {
     return context_.count("bad_view_image");
   }
+  if (view->has_abandoned(context_.view->epoch())) {
+    // What this rank holds may come from generations that the new era gives out again.
+    context_.count("stranded_by_recovery");
+    context_.stranded = true;
+    return on_view_({}, false);
+  }
   context_.count("view_image_adopted");
   std::map<Rank, RankState> before;
   for (uint32_t index = 0; index < context_.layout().size(); ++index) {
@@ -103,6 +113,7 @@ void Spread::publish(const std::map<Rank, RankState>& before, bool reset) {
   bool standings_changed = false;
   for (const auto& [rank, old] : before) {
     const RankState& state = view.state(rank);
+    standings_changed = standings_changed || state.departure != old.departure;
     if (state.since == old.since) continue;
     standings_changed = true;
     const bool was_up = old.standing == Standing::kUp;
@@ -116,6 +127,8 @@ void Spread::publish(const std::map<Rank, RankState>& before, bool reset) {
   }
   for (const Rank rank : news.up) router_.on_up(rank);
 
+  if (view.has_abandoned(wanted_)) wanted_ = view.epoch();
+  if (owed_ && view.has_abandoned(owed_->epoch)) owed_.reset();
   fetches_ = 0;
   fetch_at_ = view.epoch() < wanted_ ? context_.now : kNever;
   // The view goes out before this rank's own messages in it, which would make others fetch it.

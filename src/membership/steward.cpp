@@ -109,12 +109,15 @@ std::vector<Member> Steward::better_council() const {
   std::vector<Rank> staying;  // If nobody can take their seats.
   for (const Member seat : view.council()) {
     seated.push_back(seat.rank);
-    if (is_expected_back(seat.rank) && view.is_current(seat)) staying.push_back(seat.rank);
+    if (is_expected_back(seat.rank) && view.is_current(seat) && !view.is_leaving(seat.rank)) {
+      staying.push_back(seat.rank);
+    }
   }
-  auto ranks = seat_council(view.layout(), seated, [&](Rank rank) { return view.is_up(rank); });
+  auto ranks =
+      seat_council(view.layout(), seated, [&](Rank rank) { return view.takes_roles(rank); });
   if (ranks.size() < seated.size() && !staying.empty()) {
     ranks = seat_council(view.layout(), seated, [&](Rank rank) {
-      return view.is_up(rank) || std::ranges::count(staying, rank) > 0;
+      return view.takes_roles(rank) || std::ranges::count(staying, rank) > 0;
     });
   }
   std::vector<Member> seats;

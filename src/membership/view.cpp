@@ -11,6 +11,9 @@
 namespace holdfast::core {
 namespace {
 
+// An incarnation is this many times its era's count, plus the rank's restarts.
+constexpr uint32_t kIncarnationsInEra = 1'000'000;
+
 void require(bool condition, const char* problem) {
   if (!condition) throw std::invalid_argument(std::string("bad view: ") + problem);
 }
@@ -53,10 +56,12 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   }
   require(std::ranges::all_of(image.restore.shares, [&](Rank share) { return share.value < size; }),
           "its restore names an unknown rank");
+  require(std::ranges::is_sorted(image.moves, {}, &Move::rank), "its moves are out of order");
   auto view = std::make_shared<View>();
-  view->ring_ = std::make_shared<Ring>(*layout);
-  view->layout_ = std::move(layout);
+  view->ring_ = std::make_shared<Ring>(layout->at_launch());
+  view->layout_ = Layout::with_moves(layout, std::move(image.moves));
   view->epoch_ = image.epoch;
+  view->era_ends_ = std::move(image.era_ends);
   view->ranks_ = std::move(image.ranks);
   view->ranges_ = std::move(image.ranges);
   view->council_ = std::move(image.council);
@@ -80,17 +85,71 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 }
 
 ViewImage View::image() const {
-  return {layout_->sites(), layout_->copies(), epoch_,  ranks_, ranges_, council_,
-          floor_,           closing_,          restore_};
+  return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,  council_,
+          floor_,           closing_,          restore_, layout_->moves(), era_ends_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {
-  if (since > epoch_ || epoch_.value - since.value > history_.size()) return std::nullopt;
+  if (since.era != epoch_.era || since > epoch_ || epoch_.value - since.value > history_.size()) {
+    return std::nullopt;
+  }
+  return last_changes(epoch_.value - since.value);
+}
+
+std::vector<Change> View::last_changes(size_t count) const {
   std::vector<Change> changes;
-  for (const auto& change : std::span(history_).last(epoch_.value - since.value)) {
+  for (const auto& change : std::span(history_).last(std::min(count, history_.size()))) {
     changes.push_back(*change);
   }
   return changes;
+}
+
+Epoch View::epoch_after(const Change& change) const {
+  const bool forks = change.fork && change.fork->after == epoch_;
+  return {epoch_.next().value, forks ? change.fork->era : epoch_.era};
+}
+
+bool View::has_abandoned(Epoch other) const {
+  if (other.era == epoch_.era || other.era.count > epoch_.era.count) return false;
+  return std::ranges::none_of(era_ends_,
+                              [&](Epoch end) { return end.era == other.era && other <= end; });
+}
+
+bool View::is_seated(Member who) const { return std::ranges::count(council_, who) > 0; }
+
+bool View::has_handed_over(Member who) const {
+  return is_leaving(who.rank) && !is_seated(who) && ranges_of(who).empty();
+}
+
+Incarnation View::next_incarnation(Rank rank) const {
+  const uint32_t restarts = state(rank).incarnation.value % kIncarnationsInEra;
+  return {epoch_.era.count * kIncarnationsInEra + restarts + 1};
+}
+
+bool View::is_of_this_era(Incarnation incarnation) const {
+  return incarnation.value / kIncarnationsInEra == epoch_.era.count;
+}
+
+Admission View::admission_of(const Join& join) const {
+  const Member old = join.replaces;
+  if (!is_current(old) || join.incarnation != next_incarnation(old.rank) ||
+      (join.confirmed && state(old.rank).claimant != join.nonce)) {
+    return Admission::kOutdated;
+  }
+  if (is_dead(old) || (join.gone && !join.confirmed)) return Admission::kAllowed;
+  if (is_up(old)) return Admission::kUp;
+  return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
+}
+
+bool View::holds_last_copy(Member who) const {
+  if (!last_holders_) {
+    last_holders_.emplace();
+    for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+      if (!primary(id)) std::ranges::copy(range(id).holders, std::back_inserter(*last_holders_));
+    }
+    std::ranges::sort(*last_holders_);
+  }
+  return std::ranges::binary_search(*last_holders_, who);
 }
 
 std::optional<Member> View::primary(RangeId id) const {
@@ -108,9 +167,17 @@ bool View::is_lost(RangeId id) const {
   return std::ranges::all_of(range(id).holders, [&](Member who) { return is_dead(who); });
 }
 
+bool View::lacks_only_the_dead(RangeId id) const {
+  return std::ranges::all_of(range(id).holders,
+                             [&](Member who) { return is_up(who) || is_dead(who); });
+}
+
 bool View::meets_floor(std::span<const Member> holders) const {
-  const Floor span = span_of(holders);
-  return !holders.empty() && span.nodes >= floor_.nodes && span.domains >= floor_.domains;
+  Floor floor = floor_;
+  if (staying_ && std::ranges::none_of(holders, [&](Member who) { return is_leaving(who.rank); })) {
+    floor = lower_of(floor, *staying_);
+  }
+  return !holders.empty() && lower_of(span_of(holders), floor) == floor;
 }
 
 std::vector<RangeId> View::ranges_of(Member who) const {
@@ -146,8 +213,26 @@ Floor View::span_of(std::span<const Member> members) const {
   return span;
 }
 
+Floor View::span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const {
+  std::vector<bool> nodes(layout_->node_count());
+  std::vector<bool> domains(layout_->domain_count());
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!counts(state(rank))) continue;
+    nodes[layout_->node_of(rank).value] = true;
+    domains[layout_->domain_of(rank).value] = true;
+  }
+  const auto count = [](const std::vector<bool>& set) {
+    return static_cast<uint32_t>(std::count(set.begin(), set.end(), true));
+  };
+  return {count(nodes), count(domains)};
+}
+
+Floor lower_of(Floor one, Floor other) {
+  return {std::min(one.nodes, other.nodes), std::min(one.domains, other.domains)};
+}
+
 Floor full_floor(const Layout& layout) {
-  return {std::min(kHoldersToServe, layout.node_count()), std::min(2U, layout.domain_count())};
+  return lower_of({kHoldersToServe, 2}, {layout.node_count(), layout.domain_count()});
 }
 
 }  // namespace holdfast::core

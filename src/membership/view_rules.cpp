@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "kademlia/placement.h"
 #include "membership/restoring.h"
@@ -19,13 +20,14 @@ constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
          change.finished.size() + change.joins.size() + change.promotions.size() +
-         change.loads.size();
+         change.loads.size() + change.leaves.size();
 }
 
 }  // namespace
 
 void View::apply(const Change& change) {
-  epoch_ = epoch_.next();
+  const Epoch before = std::exchange(epoch_, epoch_after(change));
+  if (before.era != epoch_.era) era_ends_.push_back(before);
   closing_ = closing_ || change.closing;
   apply_reports(restore_, change.loads);
   const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
@@ -49,7 +51,9 @@ void View::apply(const Change& change) {
   }
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  if (recovering) waive_floor();
   if (!recovering && !change.promotions.empty()) raise_floor();
+  last_holders_.reset();
   remember(change);
 }
 
@@ -60,6 +64,7 @@ std::vector<Member> View::apply_standings(const Change& change) {
     was_up.try_emplace(who, is_up(who));
     ranks_[who.rank.value].standing = standing;
     ranks_[who.rank.value].since = epoch_;
+    if (standing == Standing::kUp) ranks_[who.rank.value].claimant = 0;
   };
   for (const Member who : change.resumed) set(who, Standing::kUp);
   for (const Member who : change.silent) {
@@ -74,17 +79,22 @@ std::vector<Member> View::apply_standings(const Change& change) {
   for (const Member who : change.finished) {
     if (is_current(who)) ranks_[who.rank.value].finished = true;
   }
-  for (const Join& join : change.joins) {
-    if (!is_current(join.replaces)) continue;
-    set(join.replaces, Standing::kDead);
-    ranks_[join.replaces.rank.value] = {.incarnation = join.replaces.incarnation.next(),
-                                        .address = join.address,
-                                        .nonce = join.nonce,
-                                        .since = epoch_};
-    // Votes are about one view only, so the new process can take the seat from the next one on.
-    std::ranges::replace(council_, join.replaces, member(join.replaces.rank));
+  for (const Leave& leave : change.leaves) {
+    if (!is_current(leave.member)) continue;
+    RankState& leaver = ranks_[leave.member.rank.value];
+    leaver.finished = true;
+    leaver.departure = std::max(leaver.departure, leave.step);
   }
-  if (!was_up.empty() || !change.joins.empty()) index_suspended();
+  last_holders_.reset();
+  std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
+  for (const Join& join : change.joins) {
+    if (admission_of(join) != Admission::kAllowed) continue;
+    if (join.gone || join.confirmed) set(join.replaces, Standing::kDead);
+    ranks_[join.replaces.rank.value].claimant = join.nonce;
+    if (join.confirmed) admit(join, moves);
+  }
+  if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
+  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
 
   std::vector<Member> moved;
   for (const auto& [who, up] : was_up) {
@@ -93,10 +103,29 @@ std::vector<Member> View::apply_standings(const Change& change) {
   return moved;
 }
 
+void View::admit(const Join& join, std::vector<Move>& moves) {
+  const Rank rank = join.replaces.rank;
+  ranks_[rank.value] = {.incarnation = join.incarnation,
+                        .address = join.address,
+                        .nonce = join.nonce,
+                        .since = epoch_};
+  // Votes are about one view only, so the new process can take the seat from the next one on.
+  std::ranges::replace(council_, join.replaces, member(rank));
+
+  std::erase_if(moves, [&](const Move& move) { return move.rank == rank; });
+  Site site = join.site;
+  // Processes that race to one new node, each with another domain, must not pass for two nodes.
+  for (const Move& other : moves) {
+    if (other.site.node == site.node && is_up(other.rank)) site.domain = other.site.domain;
+  }
+  if (site == layout_->sites()[rank.value]) return;
+  moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
+}
+
 bool View::drop_suspended(RangeState& range) const {
   Members up = those_up(range.holders);
   if (up.size() == range.holders.size() || !meets_floor(up)) return false;
-  range.holders = std::move(up);
+  range = {range.generation, range.born, std::move(up)};
   return true;
 }
 
@@ -106,35 +135,45 @@ void View::apply_promotion(const Promotion& promotion) {
   if (range.generation != promotion.generation) return;
   range.generation = range.generation.next();
 
-  Members wanted = those_up(promotion.holders);
+  if (promotion.thin) {
+    // A silent holder stays listed, as it may yet be the only one left.
+    if (!lacks_only_the_dead(promotion.range) || is_lost(promotion.range)) return;
+    range.holders = those_up(range.holders);
+    range.thin = !meets_floor(range.holders);
+    return;
+  }
+
+  // A rank that is leaving goes once no list names it, so none may name it anew.
+  Members wanted;
+  std::ranges::copy_if(those_up(promotion.holders), std::back_inserter(wanted), [&](Member who) {
+    return !is_leaving(who.rank) || std::ranges::count(range.holders, who) > 0;
+  });
   const KademliaId target = layout_->id_of(promotion.range);
   std::ranges::sort(wanted, {},
                     [&](Member who) { return distance(layout_->id_of(who.rank), target); });
   wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
-  if (meets_floor(wanted)) range.holders = std::move(wanted);
+  if (meets_floor(wanted)) range = {range.generation, range.born, std::move(wanted)};
 }
 
 void View::lower_floor() {
-  std::vector<bool> nodes(layout_->node_count());
-  std::vector<bool> domains(layout_->domain_count());
-  for (uint32_t index = 0; index < ranks_.size(); ++index) {
-    if (ranks_[index].standing == Standing::kDead) continue;
-    nodes[layout_->node_of({index}).value] = true;
-    domains[layout_->domain_of({index}).value] = true;
+  floor_ = lower_of(floor_, span_of_ranks([](const RankState& state) {
+                      return state.standing != Standing::kDead;
+                    }));
+}
+
+void View::waive_floor() {
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    RangeState& range = ranges_[id.value];
+    range.waived = lacks_only_the_dead(id) && (range.thin || !serves(id));
   }
-  const auto count = [](const std::vector<bool>& set) {
-    return static_cast<uint32_t>(std::count(set.begin(), set.end(), true));
-  };
-  floor_ = {std::min(floor_.nodes, count(nodes)), std::min(floor_.domains, count(domains))};
 }
 
 // The floor follows the weakest list back up, so no list is ever below it.
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
-  if (floor_ == weakest) return;
+  if (lower_of(floor_, weakest) == weakest) return;
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
-    const Floor span = span_of(ranges_[index].holders);
-    weakest = {std::min(weakest.nodes, span.nodes), std::min(weakest.domains, span.domains)};
+    weakest = lower_of(weakest, span_of(ranges_[index].holders));
     // A list that waits for repair may name dead ranks, and a higher floor could strand it.
     if (!serves({index}) && !is_lost({index})) return;
   }
@@ -149,9 +188,9 @@ void View::reset_lost() {
       for (const Rank rank : place(*layout_, {index}, eligible)) holders.push_back(member(rank));
       return holders;
     };
-    Members holders = place_on([&](Rank rank) { return is_up(rank); });
+    Members holders = place_on([&](Rank rank) { return takes_roles(rank); });
     if (!meets_floor(holders)) {
-      holders = place_on([&](Rank rank) { return !is_dead(member(rank)); });
+      holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
     }
     if (!meets_floor(holders)) continue;
     const Generation generation = ranges_[index].generation.next();
@@ -169,11 +208,26 @@ void View::index_suspended() {
       silent_nodes.emplace(layout_->node_of(rank), layout_->domain_of(rank));
     }
   }
+  index_departures();
   std::map<DomainId, size_t> in_domain;
   size_t largest = 0;
   for (const auto& [node, domain] : silent_nodes) largest = std::max(largest, ++in_domain[domain]);
   // The 5% is rounded up, as any two nodes may fail in a job of any size.
   mass_suspicion_ = silent_nodes.size() > largest + (layout_->node_count() + 19) / 20;
+}
+
+// Deaths alone never lower the floor, but a rank that is handing over does not wait for the dead.
+void View::index_departures() {
+  const auto has_left = [](const RankState& each) {
+    return each.departure == Departure::kConfirmed;
+  };
+  const auto is_dead = [](const RankState& each) { return each.standing == Standing::kDead; };
+  staying_.reset();
+  if (std::ranges::none_of(ranks_, has_left)) return;
+  const bool under_way = std::ranges::any_of(
+      ranks_, [&](const RankState& each) { return has_left(each) && !is_dead(each); });
+  staying_ = span_of_ranks(
+      [&](const RankState& each) { return !has_left(each) && !(under_way && is_dead(each)); });
 }
 
 void View::remember(const Change& change) {

@@ -14,10 +14,14 @@ constexpr Duration kVigilWait = milliseconds(15);
 
 }  // namespace
 
+NodeId Vigils::node_of(const Vigil& vigil) const {
+  return context_.layout().node_of(*vigil.dead.begin());
+}
+
 Members Vigils::remaining(const Vigil& vigil) const {
   const View& view = *context_.view;
   Members members;
-  for (const Rank rank : view.layout().ranks_of(vigil.node)) {
+  for (const Rank rank : view.layout().ranks_of(node_of(vigil))) {
     if (view.is_up(rank) && view.state(rank).since <= vigil.epoch && !vigil.dead.contains(rank)) {
       members.push_back(view.member(rank));
     }
@@ -29,11 +33,13 @@ void Vigils::on_dead(Member dead) {
   const View& view = *context_.view;
   const NodeId node = view.layout().node_of(dead.rank);
   if (!view.is_up(dead) || node == view.layout().node_of(context_.self.rank)) return;
-  if (const auto known = std::ranges::find(vigils_, node, &Vigil::node); known != vigils_.end()) {
+  const auto known =
+      std::ranges::find(vigils_, node, [&](const Vigil& vigil) { return node_of(vigil); });
+  if (known != vigils_.end()) {
     known->dead.insert(dead.rank);
     return;
   }
-  Vigil vigil{node, view.epoch(), context_.now, {dead.rank}};
+  Vigil vigil{view.epoch(), context_.now, {dead.rank}};
   Members neighbours = remaining(vigil);
   if (vigils_.size() == kMaxVigils || neighbours.size() < kDeathsOfAKilledNode) return;
   neighbours.resize(std::min(neighbours.size(), kMaxProbed));
@@ -43,7 +49,7 @@ void Vigils::on_dead(Member dead) {
 
 void Vigils::on_probe_answer(Member from, Time sent) {
   std::erase_if(vigils_, [&](const Vigil& vigil) {
-    return vigil.node == context_.layout().node_of(from.rank) && sent >= vigil.began;
+    return node_of(vigil) == context_.layout().node_of(from.rank) && sent >= vigil.began;
   });
 }
 

@@ -23,12 +23,12 @@ class Vigils {
 
  private:
   struct Vigil {
-    NodeId node;
     Epoch epoch;
     Time began;
     std::set<Rank> dead;
   };
 
+  [[nodiscard]] NodeId node_of(const Vigil& vigil) const;
   [[nodiscard]] Members remaining(const Vigil& vigil) const;
 
   Context& context_;

@@ -52,12 +52,16 @@ Errands::Errands() : queue_(std::make_shared<Queue>()) {}
 
 Errands::~Errands() {
   if (!thread_.joinable()) return;
-  std::unique_lock lock(queue_->mutex);
-  if (queue_->finished.wait_for(lock, kLastWait, [&] { return !queue_->running; })) {
+  if (finish()) {
     thread_.join();
   } else {
     thread_.detach();
   }
+}
+
+bool Errands::finish() {
+  std::unique_lock lock(queue_->mutex);
+  return queue_->finished.wait_for(lock, kLastWait, [&] { return !queue_->running; });
 }
 
 void Errands::post(std::function<void()> errand) {

@@ -19,6 +19,8 @@ class Errands {
 
   // Drops the errand if too many wait.
   void post(std::function<void()> errand);
+  // Waits briefly for all that has been posted, and returns whether it is done.
+  bool finish();
 
  private:
   struct Queue;

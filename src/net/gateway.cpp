@@ -69,7 +69,7 @@ void Gateway::submit(const ClientPtr& guest, GuestCall&& request) {
 
 void Gateway::answer(const ClientPtr& guest, const Packet& packet) {
   Connection& connection = *guest->connection;
-  if (connection.queued_bytes() >= kMaxQueuedBytes || !connection.send(packet)) {
+  if (replaced_() || connection.queued_bytes() >= kMaxQueuedBytes || !connection.send(packet)) {
     dismiss(guest);
   }
 }

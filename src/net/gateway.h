@@ -11,7 +11,9 @@ namespace holdfast::core {
 // A rank's service to its guests: it makes their calls, and hands out names for their writes.
 class Gateway {
  public:
-  Gateway(Machine& machine, const Member& self) : machine_(machine), self_(self) {}
+  // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
+  Gateway(Machine& machine, const Member& self, std::function<bool()> replaced)
+      : machine_(machine), self_(self), replaced_(std::move(replaced)) {}
 
   void adopt(ConnectionPtr connection);
   void close() { guests_.clear(); }
@@ -33,6 +35,7 @@ class Gateway {
 
   Machine& machine_;
   const Member& self_;
+  std::function<bool()> replaced_;
   Passes passes_;
   std::list<ClientPtr> guests_;
 };

@@ -39,6 +39,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     ViewPtr view = start_up(config_, station_);
     layout_ = view->shared_layout();
     Settings settings = config_.settings;
+    settings.restarts_on_record = config_.rendezvous.empty();
     settings.link_budget = std::min<size_t>(settings.link_budget, Links::ceiling() * 2 / 3);
     if (config_.memory_budget) {
       settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
@@ -59,11 +60,13 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
+    if (call.op == Op::kLeave) call.timeout = config_.open_timeout;
     peer_->submit(id, std::move(call), waited);
   }
 
   Time flush() override {
     const Time due = peer_->flush();
+    if (peer_->replaced()) gateway_.close();
     review_view();
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
@@ -85,6 +88,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     station_.listener.reset();
     gateway_.close();
     links_.reset();
+    errands_.finish();  // The application may go on to remove the job's directory.
   }
 
  private:
@@ -102,6 +106,14 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   }
 
   [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
+  bool job_has_ended() override {
+    errands_.post([directory = Directory(config_.dir), secret = station_.identity.secret,
+                   ended = job_ended_] {
+      const auto job = directory.read_job();
+      if (job && job->secret == secret && job->finished) *ended = true;
+    });
+    return *job_ended_;
+  }
 
   void receive(Member from, Envelope&& envelope) override {
     if (!stopping_) peer_->receive(from, std::move(envelope));
@@ -130,7 +142,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   void adopt(ConnectionPtr connection) {
     const Purpose purpose = connection->purpose();
     if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
-      if (!stopping_) gateway_.adopt(std::move(connection));
+      if (!stopping_ && !peer_->replaced()) gateway_.adopt(std::move(connection));
     } else if (purpose != Purpose::kProbe && connection->peer().rank.value < layout_->size()) {
       links_->adopt(std::move(connection));
     }
@@ -141,13 +153,14 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Station station_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this, station_.identity.self};
+  Gateway gateway_{*this, station_.identity.self, [this] { return peer_->replaced(); }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, station_.identity, errands_};
   std::optional<Epoch> reviewed_;
   std::vector<Rank> suspended_;  // In that view.
   Time last_break_;
   Time next_tidy_;
+  std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);
   bool stopping_ = false;
 };
 
@@ -160,7 +173,12 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   }
   std::vector<Rank> down_ranks() override {
     std::vector<Rank> down;
-    inspect([&](const Peer& peer) { down = peer.view().suspended(); });
+    inspect([&](const Peer& peer) {
+      const View& view = peer.view();
+      for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+        if (view.state(rank).is_down()) down.push_back(rank);
+      }
+    });
     return down;
   }
   [[nodiscard]] std::shared_ptr<const Layout> layout() const override { return machine().layout(); }

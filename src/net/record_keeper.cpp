@@ -18,11 +18,11 @@ std::optional<JobRecord> successor_of(const std::optional<JobRecord>& old, JobRe
 
 bool RecordKeeper::is_keeper(const View& view) const {
   const Rank self = identity_.self.rank;
-  const std::vector<Site>& sites = view.layout().sites();
+  const Layout& layout = view.layout();
   const bool shared = config_.rendezvous.empty();
   for (Rank rank; rank < self; rank = rank.next()) {
     if (!view.is_up(rank)) continue;
-    if (shared || sites[rank.value].node == sites[self.value].node) return false;
+    if (shared || layout.site_of(rank).node == layout.site_of(self).node) return false;
   }
   return view.is_up(identity_.self);
 }

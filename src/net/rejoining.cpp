@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/address.h"
+#include "net/restart_notes.h"
 
 namespace holdfast::core {
 
@@ -17,14 +18,34 @@ ViewPtr Rejoining::attempt(const Secret& secret, Channel& gateway) {
   if (!view) return nullptr;
   check_same_job(*view);
   if (includes_us(*view)) return view;  // An earlier attempt worked, and its answer was lost.
-  if (!may_replace(secret, *view)) return nullptr;
+
+  Join join{view->member(rank_), view->next_incarnation(rank_), address, site_in(*view), nonce_};
+  join.gone = old_process_is_gone(secret, *view);
+  const Admission admission = view->admission_of(join);
+  if (admission == Admission::kLastCopy) {
+    opening_.obstacle = fmt::format(
+        "the process that was rank {0} is only silent, and may hold the last copy of some keys; "
+        "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
+        rank_.value);
+  }
+  if (admission != Admission::kAllowed) return nullptr;
 
   // From now on ranks may dial the new incarnation, and a refusal would tell them that it is dead.
-  const Member old = view->member(rank_);
   opening_.station.identity.secret = secret;
-  opening_.station.identity.self = {rank_, old.incarnation.next()};
-  view = ask(gateway, {.op = Op::kJoin, .value = encode_value(Join{old, address, nonce_})});
+  opening_.station.identity.self = {rank_, join.incarnation};
+  if (!claim(gateway, join) || opening_.expired()) return nullptr;
+  note_restart(opening_.directory.path(), secret,
+               {opening_.station.identity.self, join.site != view->layout().site_of(rank_)});
+  join.confirmed = true;
+  view = ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
   return view && includes_us(*view) ? view : nullptr;
+}
+
+bool Rejoining::claim(Channel& gateway, const Join& join) {
+  const auto outcome =
+      ask_gateway(opening_.station.reactor, gateway, {.op = Op::kJoin, .value = encode_value(join)},
+                  opening_.config.interrupted);
+  return outcome && outcome->status == Status::kOk;
 }
 
 ViewPtr Rejoining::ask(Channel& gateway, Call call) {
@@ -46,13 +67,38 @@ void Rejoining::check_same_job(const View& view) const {
 
 bool Rejoining::includes_us(const View& view) const { return view.state(rank_).nonce == nonce_; }
 
+// A site that contradicts the view would have the job count on hardware that it does not have.
+Site Rejoining::site_in(const View& view) const {
+  const Layout& layout = view.layout();
+  Site site = opening_.config.site;
+  bool domains_known = true;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const Site& known = layout.site_of(rank);
+    domains_known = domains_known && !known.domain.empty();
+    if (known.node != site.node || layout.on_one_host()) continue;
+    if (site.domain.empty()) site.domain = known.domain;
+    if (site.domain == known.domain || rank == rank_ || !view.is_up(rank)) continue;
+    throw StartError(fmt::format(
+        "node {:?} is in domain {:?} for rank {} but in {:?} for this one; give all ranks of a "
+        "node the same HOLDFAST_DOMAIN",
+        site.node, known.domain, rank.value, site.domain));
+  }
+  if (domains_known && site.domain.empty() && !layout.on_one_host()) {
+    throw StartError(fmt::format(
+        "the job knows the failure domain of every node, but not of {:?}; set HOLDFAST_DOMAIN or "
+        "HOLDFAST_TOPOLOGY for this rank too",
+        site.node));
+  }
+  return site;
+}
+
 // A join discards the rank's copies, so a job launched twice by mistake must not get that far.
-bool Rejoining::may_replace(const Secret& secret, const View& view) {
+bool Rejoining::old_process_is_gone(const Secret& secret, const View& view) {
   const RankState& state = view.state(rank_);
-  if (state.standing == Standing::kDead) return true;
+  if (state.standing == Standing::kDead) return false;  // The view needs no telling.
   const auto presence = opening_.probe(secret, view.member(rank_), state.address);
   if (presence == Opening::Presence::kAlive) opening_.reject_duplicate(state.address);
-  return presence == Opening::Presence::kGone || !view.is_up(rank_);
+  return presence == Opening::Presence::kGone;
 }
 
 }  // namespace holdfast::core

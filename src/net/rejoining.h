@@ -19,7 +19,9 @@ class Rejoining {
   ViewPtr ask(Channel& gateway, Call call);
   void check_same_job(const View& view) const;
   [[nodiscard]] bool includes_us(const View& view) const;
-  bool may_replace(const Secret& secret, const View& view);
+  [[nodiscard]] Site site_in(const View& view) const;
+  bool old_process_is_gone(const Secret& secret, const View& view);
+  bool claim(Channel& gateway, const Join& join);
 
   Opening& opening_;
   Rank rank_{opening_.config.rank};

@@ -59,7 +59,7 @@ void Origin::note_answer(uint64_t number, Pending& pending, const Reply& reply) 
 
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
-  const bool replaced = !view.is_current(context_.self);
+  const bool replaced = context_.replaced();
   if (!news.down.empty()) unsettled_until_ = context_.now + kUnsettledFor;
   for (auto& [number, pending] : pending_) {
     if (replaced) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
@@ -152,7 +152,7 @@ void Origin::send_again(uint64_t number, Pending& pending) {
 }
 
 void Origin::expire(uint64_t number, Pending& pending) {
-  const bool replaced = !context_.view->is_current(context_.self);
+  const bool replaced = context_.replaced();
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
   // A call that a window held back says only that the caller asked for too much.
   if (is_user_call(pending.call.op) && pending.call.op != Op::kWait && !pending.queued &&

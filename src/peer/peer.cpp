@@ -33,6 +33,7 @@ class Peer::Parts final : private RouterHost {
       case Op::kRecover:
       case Op::kLoaded:
       case Op::kClose:
+      case Op::kLeave:
         return membership.on_call(id, std::move(call));
       case Op::kView:
         return context.host.complete(id, {.value = encode_value(context.view->image())});
@@ -62,8 +63,8 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next =
-          std::min({router.tick(), relay_.tick(), origin_.tick(), ranges.flush(), replier.tick()});
+      next = std::min({router.tick(), relay_.tick(), origin_.tick(),
+                       context.stranded ? kNever : ranges.flush(), replier.tick()});
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
@@ -127,6 +128,16 @@ class Peer::Parts final : private RouterHost {
   }
 
   void dispatch(Member from, Envelope&& envelope) {
+    const View& view = *context.view;
+    if (envelope.epoch.era != view.epoch().era || context.stranded) [[unlikely]] {
+      // Generations and incarnations mean nothing between views of which one may be abandoned.
+      if (!std::holds_alternative<MembershipMessage>(envelope.message)) {
+        if (context.stranded || view.has_abandoned(envelope.epoch)) return;
+        if (envelope.epoch > view.epoch()) {
+          return park(from, envelope.epoch, std::move(envelope.message));
+        }
+      }
+    }
     std::visit([&](auto& message) { handle(from, envelope.epoch, std::move(message)); },
                envelope.message);
   }
@@ -158,19 +169,34 @@ class Peer::Parts final : private RouterHost {
     }
   }
 
+  // A range forgets a rank's writes when it sees one from the rank's next process. It must not do
+  // so on the word of a view that a recovery may yet abandon.
+  [[nodiscard]] bool is_stranger(Member writer) const {
+    const Rank rank{writer.rank.value % kMaxRanks};  // A guest's name is its gateway's, plus some.
+    return is_rank(rank) && writer.incarnation > context.view->state(rank).incarnation;
+  }
+  [[nodiscard]] bool names_stranger(const Append& append) const {
+    return std::ranges::any_of(append.entries,
+                               [&](const Entry& entry) { return is_stranger(entry.id.origin); });
+  }
+  [[nodiscard]] bool names_stranger(const CopyStart& start) const {
+    return std::ranges::any_of(start.records,
+                               [&](const OriginImage& each) { return is_stranger(each.origin); });
+  }
+  static bool names_stranger(const auto& /*message*/) { return false; }
+
   // Between a primary and a follower. Only the range's current generation is heard.
   template <class RangeMessage>
   void handle(Member from, Epoch epoch, RangeMessage message) {
     if (!is_rank(Rank{message.term.range.value})) return;
     const Generation current = context.view->range(message.term.range).generation;
-    if (message.term.generation == current) {
-      // The ranks that a recovery left for dead may have decided a view that no survivor saw, so
-      // their late messages can bear a generation that has since been given to another primary.
+    if (message.term.generation > current ||
+        (epoch > context.view->epoch() && names_stranger(message))) {
+      park(from, epoch, std::move(message));
+    } else if (message.term.generation == current) {
       const std::optional<Member> primary = context.view->primary(message.term.range);
       if (primary != from && primary != context.self) return context.count("false_primary_refused");
       ranges.on(from, std::move(message));
-    } else if (message.term.generation > current) {
-      park(from, epoch, std::move(message));
     } else {
       context.count("old_generation_refused");
       membership.inform(from, epoch);
@@ -222,6 +248,7 @@ void Peer::receive(Member from, Envelope&& envelope) { parts_->receive(from, std
 void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss); }
 Time Peer::flush() { return parts_->flush(); }
 
+bool Peer::replaced() const { return parts_->context.replaced(); }
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 Stats Peer::stats() const { return parts_->stats(); }

@@ -29,6 +29,8 @@ class Peer {
   // Sends what has been batched and runs due timers. Returns when to flush again at the latest.
   Time flush();
 
+  // Whether a restart or a recovery has put this process out of the job for good.
+  [[nodiscard]] bool replaced() const;
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;

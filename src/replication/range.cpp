@@ -51,7 +51,8 @@ void Range::consider_discarding() {
     discard_at_ = kNever;
     return;
   }
-  const Placement wanted = place(view.layout(), id_, [&](Rank rank) { return view.is_up(rank); });
+  const Placement wanted =
+      place(view.layout(), id_, [&](Rank rank) { return view.takes_roles(rank); });
   const bool is_wanted = std::ranges::count(wanted, context.self.rank) > 0;
   discard_at_ = std::min(discard_at_, is_wanted ? context.now + kKeepUnlisted : context.now);
 }

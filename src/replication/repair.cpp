@@ -1,5 +1,7 @@
 #include "replication/repair.h"
 
+#include <fmt/format.h>
+
 #include "kademlia/placement.h"
 
 namespace holdfast::core {
@@ -37,6 +39,7 @@ Members Repair::wanted_ranks() {
     return true;
   };
   const Placement placement = place(view.layout(), term_.range, [&](Rank rank) {
+    if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return !in_force(full_, rank);
     return serves && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
   });
@@ -60,25 +63,39 @@ Members Repair::choose_list(const Members& wanted) const {
   };
 
   if (view.serves(term_.range)) {
-    // A holder that is no longer wanted stays for as long as nobody takes its place.
+    // A holder that is no longer wanted stays for as long as nobody takes its place. One that is
+    // leaving stays only if the floor needs it.
     Members list = wanted;
-    for (const Member holder : holders) {
-      if (list.size() < layout.copies() && on_new_node(list, holder)) list.push_back(holder);
+    for (const bool leaving : {false, true}) {
+      if (leaving && view.meets_floor(list)) break;
+      for (const Member holder : holders) {
+        if (view.is_leaving(holder.rank) == leaving && list.size() < layout.copies() &&
+            on_new_node(list, holder)) {
+          list.push_back(holder);
+        }
+      }
     }
     return list;
   }
 
   // The range is unavailable until the copies end, so make only those that the floor needs.
-  Members list = holders;
-  for (const Member member : wanted) {
-    if (on_new_node(list, member)) list.push_back(member);
-  }
-  for (size_t index = list.size(); index-- > holders.size();) {
-    Members fewer = list;
-    fewer.erase(fewer.begin() + index);
-    if (view.meets_floor(fewer)) list = fewer;
-  }
-  return list;
+  const auto complete = [&](Members list) {
+    const size_t kept = list.size();
+    for (const Member member : wanted) {
+      if (on_new_node(list, member)) list.push_back(member);
+    }
+    for (size_t index = list.size(); index-- > kept;) {
+      Members fewer = list;
+      fewer.erase(fewer.begin() + index);
+      if (view.meets_floor(fewer)) list = fewer;
+    }
+    return list;
+  };
+  if (Members list = complete(holders); view.meets_floor(list)) return list;
+  // The floor may be lower for a list of ranks that stay.
+  const auto leaves = [&](Member holder) { return view.is_leaving(holder.rank); };
+  holders.erase(std::remove_if(holders.begin(), holders.end(), leaves), holders.end());
+  return complete(holders);
 }
 
 void Repair::plan() {
@@ -86,8 +103,10 @@ void Repair::plan() {
   plan_at_ = kNever;
   if (asked_) return;
   next_list_ = choose_list(wanted_ranks());
-  if (context.view->closing() || !context.view->meets_floor(next_list_) ||
-      std::ranges::is_permutation(next_list_, context.view->range(term_.range).holders)) {
+  const bool meets_floor = context.view->meets_floor(next_list_);
+  const RangeState& state = context.view->range(term_.range);
+  if (context.view->closing() || !meets_floor ||
+      (!state.thin && std::ranges::is_permutation(next_list_, state.holders))) {
     next_list_.clear();
   }
 
@@ -96,6 +115,7 @@ void Repair::plan() {
   for (const Member learner : learners) {
     if (!contains(next_list_, learner)) stop(learner);
   }
+  if (!meets_floor) thin_if_no_room();
   for (const Member member : next_list_) {
     if (is_listed(member) || contains(learners, member)) continue;
     if (context.now < services_.copying_held_until) {
@@ -107,6 +127,26 @@ void Repair::plan() {
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
     copies_.emplace_back(services_, replica_, term_, member, ++copies_begun_);
     pipeline_.add_learner(member, copies_begun_);
+  }
+}
+
+// A range that does not serve cannot be erased from either, so no room would ever come free.
+void Repair::thin_if_no_room() {
+  Context& context = services_.context;
+  const View& view = *context.view;
+  const bool no_room =
+      std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
+  if (!no_room || view.serves(term_.range)) return;
+  if (view.lacks_only_the_dead(term_.range)) {
+    asked_ = true;
+    context.count("thin_list_asked");
+    services_.membership.promote({term_.range, term_.generation, {}, true});
+  } else if (!std::exchange(no_room_logged_, true)) {
+    context.count("no_room_while_silent");
+    context.host.log(fmt::format(
+        "range {} is unavailable, as no rank has room for another copy; bring its silent holders "
+        "back, start them again, or run `holdfast recover --dead NODE...`",
+        term_.range.value));
   }
 }
 

@@ -30,6 +30,7 @@ class Repair {
   [[nodiscard]] Members wanted_ranks();
   [[nodiscard]] Members choose_list(const Members& wanted) const;
   [[nodiscard]] bool is_listed(Member member) const;
+  void thin_if_no_room();
   void stop(Member learner);
   void promote_if_ready();
 
@@ -45,6 +46,7 @@ class Repair {
   // Once the council is asked, it may list the learners at any time. So they stay followers until
   // the generation rises, whatever happens to them.
   bool asked_ = false;
+  bool no_room_logged_ = false;
   Time plan_at_;
 };
 

@@ -35,11 +35,12 @@ enum class Op : uint8_t {
   kView,    // The ViewImage that this rank holds.
   kLocate,  // The Location of `key`.
   // Membership.
-  kJoin,     // `value` is a Join; returns a ViewImage that includes it.
+  kJoin,     // `value` is a Join; see Joins for the answer.
   kRecover,  // `value` is a Recovery; returns once a view includes it.
   kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
   kClose,    // Returns once the view is closing; kTimeout after `timeout`.
-  kLast = kClose,
+  kLeave,    // Like kClose, but also returns once this rank has handed over all that it holds.
+  kLast = kLeave,
 };
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }

@@ -67,7 +67,8 @@ struct Requests {
   std::vector<Join> joins;
   std::vector<Promotion> promotions;
   std::vector<LoadReport> loads;
-  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions, loads)
+  std::vector<Leave> leaves;
+  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions, loads, leaves)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.
@@ -136,8 +137,8 @@ struct FetchView {
   HOLDFAST_FIELDS()
 };
 
-// Leads to the view whose epoch is on the envelope: the last changes, or else a whole image,
-// which leaves out the sites.
+// Leads to the view whose epoch is on the envelope: the last changes of one era, or else a whole
+// image, which leaves out the sites at launch.
 struct ViewUpdate {
   std::vector<Change> changes;
   std::vector<ViewImage> image;  // At most one.

@@ -34,10 +34,32 @@ using Rank = Id<struct RankTag>;
 using RangeId = Id<struct RangeTag>;  // Range n has the launch ID of rank n as its prefix.
 using NodeId = Id<struct NodeTag>;
 using DomainId = Id<struct DomainTag>;
-using Incarnation = Id<struct IncarnationTag>;  // 0 at launch; each restart adds one.
-using Epoch = Id<struct EpochTag>;
+using Incarnation = Id<struct IncarnationTag>;  // 0 at launch; see View::next_incarnation.
 using Generation = Id<struct GenerationTag>;
 using KademliaId = Id<struct KademliaTag, uint64_t>;
+
+// A line of views. A recovery that goes over a dead council's head begins a new one, as the council
+// may have decided views that no survivor saw.
+struct Era {
+  uint32_t count = 0;  // Of such recoveries so far.
+  uint32_t tag = 0;    // Random, in case two parts of a job each recover.
+
+  constexpr auto operator<=>(const Era&) const = default;
+  HOLDFAST_FIELDS(count, tag)
+};
+
+// Names a view. No two views that differ have the same one.
+struct Epoch {
+  uint32_t value = 0;  // Runs on across eras.
+  Era era;
+
+  [[nodiscard]] constexpr Epoch next() const { return {value + 1, era}; }
+  constexpr bool operator==(const Epoch&) const = default;
+  constexpr auto operator<=>(const Epoch& other) const {
+    return std::tie(era, value) <=> std::tie(other.era, other.value);
+  }
+  HOLDFAST_FIELDS(value, era)
+};
 
 using Sequence = uint64_t;  // A place in a range's log. It runs on across generations.
 using Version = uint64_t;   // (generation, sequence); 0 means that there is no such key.

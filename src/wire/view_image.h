@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,7 +16,16 @@ using Members = absl::InlinedVector<Member, 5>;
 struct Site {
   std::string node;
   std::string domain;
+  bool operator==(const Site&) const = default;
   HOLDFAST_FIELDS(node, domain)
+};
+
+// A rank that was restarted away from where it was launched.
+struct Move {
+  Rank rank;
+  Site site;
+  bool operator==(const Move&) const = default;
+  HOLDFAST_FIELDS(rank, site)
 };
 
 enum class Standing : uint8_t {
@@ -25,23 +35,40 @@ enum class Standing : uint8_t {
   kLast = kDead,
 };
 
+// How far a rank has come in leaving a job that runs on.
+enum class Departure : uint8_t {
+  kNone,
+  kAsked,      // Its copies and its seat go to others.
+  kConfirmed,  // It has seen a view that says so, and the floor no longer counts on it.
+  kLast = kConfirmed,
+};
+
 struct RankState {
   Incarnation incarnation;
   Address address;
   Standing standing = Standing::kUp;
-  bool finished = false;  // It has called close.
+  bool finished = false;  // It has called close, or is leaving.
   uint32_t nonce = 0;     // From the Join that made this incarnation.
   Epoch since;            // The view that gave it this standing. Older reports about it are stale.
+  uint32_t claimant = 0;  // The nonce of a process that may replace it, until it is up again.
+  Departure departure = Departure::kNone;
+
+  // Whether the application should take its work over.
+  [[nodiscard]] bool is_down() const {
+    return standing != Standing::kUp || departure != Departure::kNone;
+  }
   bool operator==(const RankState&) const = default;
-  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since)
+  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure)
 };
 
 struct RangeState {
   Generation generation;
-  Generation born;  // The generation in which the range was last made empty.
-  Members holders;  // Closest first.
+  Generation born;      // The generation in which the range was last made empty.
+  Members holders;      // Closest first.
+  bool thin = false;    // The list is below the floor, as no other rank has room for a copy.
+  bool waived = false;  // The user has recovered the job, so even a thin list may store values.
   bool operator==(const RangeState&) const = default;
-  HOLDFAST_FIELDS(generation, born, holders)
+  HOLDFAST_FIELDS(generation, born, holders, thin, waived)
 };
 
 // The least that the holders that are up must span for a range to serve.
@@ -52,12 +79,26 @@ struct Floor {
   HOLDFAST_FIELDS(nodes, domains)
 };
 
+// A restarted process asks twice. Its claim harms nothing, and shows it that the council works. It
+// then confirms, which replaces the old process. So a request that waited out a pause of the
+// council, while its process gave up, replaces nobody.
 struct Join {
-  Member replaces;  // The join has no effect unless this is still the rank's incarnation.
+  Member replaces;
+  Incarnation incarnation;  // The new process's.
   Address address;
-  uint32_t nonce = 0;
+  Site site;
+  uint32_t nonce = 0;      // Not 0.
+  bool gone = false;       // The old process's port refuses connections.
+  bool confirmed = false;  // The claim has been granted.
   bool operator==(const Join&) const = default;
-  HOLDFAST_FIELDS(replaces, address, nonce)
+  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed)
+};
+
+struct Leave {
+  Member member;
+  Departure step = Departure::kAsked;
+  bool operator==(const Leave&) const = default;
+  HOLDFAST_FIELDS(member, step)
 };
 
 // A primary's request for a new list, made of ranks that it already treats as holders. If the
@@ -66,16 +107,35 @@ struct Promotion {
   RangeId range;
   Generation generation;
   Members holders;
+  bool thin = false;  // Asks only to drop the dead, though that leaves the list below the floor.
   bool operator==(const Promotion&) const = default;
-  HOLDFAST_FIELDS(range, generation, holders)
+  HOLDFAST_FIELDS(range, generation, holders, thin)
+};
+
+// A process that was about to confirm its Join, as noted in the job's directory.
+struct Restart {
+  Member member;
+  bool moved = false;  // To another site than its rank had.
+  bool operator==(const Restart&) const = default;
+  HOLDFAST_FIELDS(member, moved)
 };
 
 // The user's word, from `holdfast recover`.
 struct Recovery {
   std::vector<Rank> dead;
-  bool reset_lost = false;  // Ranges whose holders are all dead start again, empty.
+  bool reset_lost = false;         // Ranges whose holders are all dead start again, empty.
+  bool accept_old_values = false;  // Even if the dead may have taken writes by themselves.
+  std::vector<Restart> restarts;   // Left out of a Change.
   bool operator==(const Recovery&) const = default;
-  HOLDFAST_FIELDS(dead, reset_lost)
+  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts)
+};
+
+// Begins an era with the successor of view `after`.
+struct Fork {
+  Epoch after;
+  Era era;
+  bool operator==(const Fork&) const = default;
+  HOLDFAST_FIELDS(after, era)
 };
 
 // A rank has loaded a share of the job's snapshot, or says why it cannot.
@@ -105,14 +165,16 @@ struct Change {
   bool closing = false;
   std::vector<LoadReport> loads;
   Member author;  // Drafted it, and so is the one to log it, whoever gets it decided.
+  std::vector<Leave> leaves;
+  std::optional<Fork> fork;
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author)
+                  loads, author, leaves, fork)
 };
 
 // A whole view, for a process that has no earlier one to advance.
 struct ViewImage {
-  std::vector<Site> sites;
+  std::vector<Site> sites;  // At launch.
   uint32_t copies = 0;
   Epoch epoch;
   std::vector<RankState> ranks;
@@ -121,7 +183,10 @@ struct ViewImage {
   Floor floor;
   bool closing = false;
   RestoreState restore;
-  HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore)
+  std::vector<Move> moves;      // By rank.
+  std::vector<Epoch> era_ends;  // The last view that counts of each earlier era.
+  HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
+                  era_ends)
 };
 
 }  // namespace holdfast::core

@@ -5,10 +5,14 @@
 #include <future>
 #include <vector>
 
+#include "client/boundary.h"
 #include "harness/files.h"
 #include "holdfast/store.h"
 
 namespace holdfast {
+
+// Ends a rank as a kill would.
+inline void crash(Store& store) { core::endpoint_of(store.raw()).shutdown(); }
 
 // A job whose ranks all live in this process, and talk over loopback.
 class Job : public testing::Test {

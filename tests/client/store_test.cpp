@@ -238,7 +238,7 @@ TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
 }
 
 TEST_F(Job, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
-  for (int rank = 1; rank < kRanks; ++rank) ranks[rank].leave();
+  for (int rank = 1; rank < kRanks; ++rank) crash(ranks[rank]);
   std::vector calls(5'000, Call::get("stuck"));
   calls.push_back(Call::settle(7).tagged(8));
   const std::vector<Result> results = store().batch(calls);

@@ -272,5 +272,20 @@ TEST(Launch, WaitsForALateRankButNotForEver) {
   EXPECT_THAT(job.ever_suspended, ElementsAre(Rank{20}));
 }
 
+// Each survivor's only witness on a third node is the other dead rank.
+TEST(Witnesses, TwoDeadRanksAreFoundThoughEachIsTheOthersBestWitness) {
+  Troupe job({{"a", ""}, {"b", ""}, {"b", ""}, {"c", ""}});
+  job.run(1s);
+  job.set({{0}}, Troupe::State::kKilled);
+  job.run(1s);  // Its seat goes to node b, which then has a majority.
+  ASSERT_EQ(job.restart({0}, {1}), Status::kOk);
+  job.set({{0}, {3}}, Troupe::State::kKilled);
+  EXPECT_LT(job.run_until([&] {
+    return job.all_agree_on({{0}, {3}});
+  }),
+            10s)
+      << testing::PrintToString(job.log);
+}
+
 }  // namespace
 }  // namespace holdfast::core

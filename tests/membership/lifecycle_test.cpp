@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "joins.h"
 #include "troupe.h"
 #include "wire/codec.h"
 
@@ -83,12 +84,46 @@ TEST(Close, EndsForARankThatWakesAfterTheOthersHaveGone) {
 
 TEST(Close, EndsForARankThatWasCutOffWhileTheOthersLeft) {
   Troupe job(16, 2, 4, 8);
+  job.directory_reachable = true;
   job.run(1s);
   job.fate = [](const Letter& letter) {
     return letter.to.rank == Rank{30} || letter.from.rank == Rank{30} ? Fate::kDrop
                                                                       : Fate::kDeliver;
   };
   EXPECT_LT(time_to_succeed(job, close_running(job)), 34s);
+}
+
+// The cut-off cannot tell this from the loss of all the others, and may hold their last copies.
+TEST(Close, WaitsThroughACutOfAnyLength) {
+  for (const bool each_alone : {false, true}) {
+    Troupe job(9, 1, 0);
+    job.directory_reachable = true;
+    job.run(1s);
+    const auto early = [](Rank rank) { return rank.value < 4; };
+    job.fate = [&](const Letter& letter) {
+      const bool from = early(letter.from.rank);
+      const bool to = early(letter.to.rank);
+      return (each_alone ? from || to : from != to) ? Fate::kDrop : Fate::kDeliver;
+    };
+    std::vector<CallId> calls;
+    for (const Rank rank : job.ranks_where(early)) {
+      job.actor(rank).exits_on_outcome = true;
+      calls.push_back(job.call(rank, {.op = Op::kClose, .timeout = 1h}));
+    }
+    job.run(2min);
+    job.fate = nullptr;
+    job.run(5s);
+    EXPECT_TRUE(job.outcomes.empty());
+    std::ranges::copy(close_running(job), std::back_inserter(calls));
+    EXPECT_LT(time_to_succeed(job, calls), 1s);
+  }
+}
+
+TEST(Close, EndsInALargeJobForARankThatFindsEveryPortClosed) {
+  Troupe job(100, 2, 25, 8);
+  job.run(1s);
+  job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
+  EXPECT_LT(time_to_succeed(job, close_running(job)), 7s);
 }
 
 TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
@@ -100,23 +135,51 @@ TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
   }
 }
 
+// Two domains, of which the one with the council's majority fails. Returns its ranks.
+std::vector<Rank> lose_the_council(Troupe& job, State state) {
+  job.run(1s);
+  const auto first_domain = [](Member seat) { return seat.rank.value < 6; };
+  const bool first_leads = std::ranges::count_if(job.view().council(), first_domain) >= 3;
+  const std::vector<Rank> lost = job.domain_of({first_leads ? 0U : 6U});
+  job.set(lost, state);
+  return lost;
+}
+
 TEST(Close, EndsWithoutACouncilButOnlyOnceEverySurvivorHasFinished) {
-  for (const auto& [state, limit] :
-       {std::pair(State::kKilled, 3s), std::pair(State::kSilent, 34s)}) {
-    Troupe job(6, 2, 3);
-    job.run(1s);
-    const auto first_domain = [](Member seat) { return seat.rank.value < 6; };
-    const bool first_leads = std::ranges::count_if(job.view().council(), first_domain) >= 3;
-    job.set(job.domain_of({first_leads ? 0U : 6U}), state);
-    Troupe::Actor& last = job.actor({first_leads ? 7U : 1U});
-    last.exits_on_outcome = true;
-    auto calls = close_running(job);
-    job.run(45s);
-    EXPECT_TRUE(job.outcomes.empty());
-    calls.push_back(job.call(last.context.self.rank, {.op = Op::kClose, .timeout = 50s}));
-    EXPECT_LT(time_to_succeed(job, calls), limit);
-    EXPECT_EQ(job.view().epoch(), Epoch{0});
+  Troupe job(6, 2, 3);
+  Troupe::Actor& last = job.actor({(lose_the_council(job, State::kKilled)[1].value + 6) % 12});
+  last.exits_on_outcome = true;
+  auto calls = close_running(job);
+  job.run(45s);
+  EXPECT_TRUE(job.outcomes.empty());
+  calls.push_back(job.call(last.context.self.rank, {.op = Op::kClose, .timeout = 50s}));
+  EXPECT_LT(time_to_succeed(job, calls), 3s);
+  EXPECT_EQ(job.view().epoch(), Epoch{0});
+}
+
+TEST(Close, WaitsForTheUsersWordIfTheCouncilIsOnlySilent) {
+  Troupe job(6, 2, 3);
+  const std::vector<Rank> lost = lose_the_council(job, State::kSilent);
+  const auto calls = close_running(job);
+  job.run(45s);
+  EXPECT_TRUE(job.outcomes.empty());
+  const Rank survivor{(lost[1].value + 6) % 12};
+  job.actor(survivor).exits_on_outcome = false;
+  EXPECT_EQ(recover(job, survivor, {lost}).status, Status::kOk);
+  EXPECT_LT(time_to_succeed(job, calls), 3s);
+}
+
+// A troupe has no data and so no repair.
+void fill_every_list(Troupe& job) {
+  Members everyone;
+  for (const Rank rank : job.ranks_where([](Rank) { return true; })) {
+    everyone.push_back(job.view().member(rank));
   }
+  for (const Member who : everyone) {
+    const RangeId range{who.rank.value};
+    job.actor(who.rank).membership.promote({range, job.view().range(range).generation, everyone});
+  }
+  job.run(1s);
 }
 
 TEST(Join, WorksForEveryRankOfASmallJob) {
@@ -127,7 +190,8 @@ TEST(Join, WorksForEveryRankOfASmallJob) {
       job.set({{rank}}, rank % 2 == 0 || ranks == 2 ? State::kKilled : State::kSilent);
       job.run(rank * 200ms);
       ASSERT_EQ(job.restart({rank}, {(rank + 1) % ranks}), Status::kOk) << rank << " of " << ranks;
-      job.run(2s);
+      job.run(1s);
+      fill_every_list(job);
       EXPECT_TRUE(job.all_agree_on({})) << ranks << testing::PrintToString(job.log);
       EXPECT_EQ(job.view().member({rank}).incarnation, Incarnation{1});
     }
@@ -147,8 +211,12 @@ TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
   Troupe job(2, 1, 0);
   job.run(1s);
   job.fate = [](const Letter&) { return Fate::kDrop; };
-  EXPECT_EQ(job.restart({0}, {1}), Status::kUnavailable);
-  EXPECT_EQ(job.restart({1}, {0}), Status::kUnavailable);
+  for (const bool gone : {false, true}) {
+    const Status refusal = gone ? Status::kUnavailable : Status::kConflict;
+    EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1, gone))).status, refusal);
+    EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 2, gone))).status, refusal);
+  }
+  EXPECT_EQ(job.view().epoch(), Epoch{0});
 }
 
 TEST(Join, TellsTheProcessThatItReplaced) {
@@ -156,7 +224,10 @@ TEST(Join, TellsTheProcessThatItReplaced) {
   job.run(1s);
   Troupe::Actor& old = job.actor({3});
   const CallId closing = job.call({3}, {.op = Op::kClose, .timeout = 50s});
+  job.run(1ms);
+  job.set({{3}}, State::kSilent);
   ASSERT_EQ(job.restart({3}, {8}), Status::kOk);
+  old.state = State::kRunning;
   EXPECT_EQ(job.await(closing).status, Status::kClosed);
   EXPECT_FALSE(old.context.view->is_current(old.context.self));
 }
@@ -181,27 +252,87 @@ TEST(Join, AProcessThatDecidesItsOwnReplacementPassesThatOn) {
   const auto seats = job.view().council();
   Troupe::Actor& old = job.actor(seats[0].rank);
   job.set({seats[2].rank}, State::kSilent);
+  // The old process is taken for dead, and its own word to the contrary gets nowhere.
+  const Join claim = claim_on(job.view(), seats[0], 1);
   job.fate = [](const Letter& letter) {
-    return letter.envelope.epoch > Epoch{0} ? Fate::kDrop : Fate::kDeliver;
+    return letter.envelope.epoch > Epoch{1} || letter.is<Petition>() ? Fate::kDrop : Fate::kDeliver;
   };
-  job.call(seats[1].rank, {.op = Op::kJoin, .value = encode_value(Join{seats[0], {}, 1})});
+  job.ask(seats[0].rank, claim);
+  job.run_until([&] { return old.context.view->epoch() == Epoch{1}; });
+  old.membership.on_message(seats[1], {1},
+                            Petition{seats[0].rank, 0, {1}, {.joins = {confirmed(claim)}}});
   job.run(50ms);
-  ASSERT_EQ(old.context.view->epoch(), Epoch{1});
+  ASSERT_EQ(old.context.view->epoch(), Epoch{2});
+  ASSERT_TRUE(old.context.replaced());
   job.fate = nullptr;
   job.run(1s);
-  EXPECT_EQ(job.actor(seats[1].rank).context.view->epoch(), Epoch{1});
+  EXPECT_EQ(job.actor(seats[1].rank).context.view->epoch(), Epoch{2});
 }
 
 TEST(Join, OnlyOneOfTwoRacingProcessesGetsTheRank) {
   Troupe job(8, 2, 2);
   job.set({{3}}, State::kKilled);
-  const auto join = [&](Rank sponsor, uint32_t nonce) {
-    return job.call(sponsor, {.op = Op::kJoin, .value = encode_value(Join{{{3}}, {}, nonce})});
-  };
-  const CallId first = join({8}, 1);
-  const CallId second = join({12}, 2);
+  const Join one = claim_on(job.view(), {{3}}, 1);
+  const Join other = claim_on(job.view(), {{3}}, 2);
+  ASSERT_EQ(job.await(job.ask({8}, one)).status, Status::kOk);
+  ASSERT_EQ(job.await(job.ask({12}, other)).status, Status::kOk);
+  const CallId first = job.ask({8}, confirmed(one));
+  const CallId second = job.ask({12}, confirmed(other));
   EXPECT_THAT((std::set{job.await(first).status, job.await(second).status}),
               ElementsAre(Status::kOk, Status::kConflict));
+}
+
+TEST(Join, AClaimThatOutlivesItsProcessReplacesNobody) {
+  Troupe job(9, 1, 0);
+  job.run(1s);
+  job.set({{8}}, State::kPaused);
+  job.run(1s);
+  const auto seats = job.ranks_where([](Rank rank) { return rank.value > 0 && rank.value < 8; });
+  job.set(seats, State::kPaused);
+  EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{8}}, 1, false))).status,
+            Status::kUnavailable);
+  job.set(seats, State::kRunning);
+  job.run(2s);
+  ASSERT_EQ(job.view().state({8}).claimant, 1U);
+  job.set({{8}}, State::kRunning);
+  job.run(2s);
+  EXPECT_TRUE(job.view().is_up(Member{{8}}));
+}
+
+TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
+  const std::vector<Rank> dead{{0}, {1}};
+  for (const auto& [restart, status] : {std::pair(Restart{{{2}, {1}}, false}, Status::kCancelled),
+                                        std::pair(Restart{{{0}, {1}}, true}, Status::kCancelled),
+                                        std::pair(Restart{{{0}, {1}}, false}, Status::kOk)}) {
+    Troupe job(3, 1, 0);
+    job.run(1s);
+    job.set(dead, State::kSilent);
+    EXPECT_EQ(recover(job, {2}, {.dead = dead, .restarts = {restart}}).status, status);
+    EXPECT_EQ(recover(job, {2}, {dead, false, true, {restart}}).status, Status::kOk);
+  }
+}
+
+// Only the restarted rank knows of its restart, and it is paused while the others recover.
+TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
+  Troupe job(7, 1, 0);
+  job.run(1s);
+  job.fate = [](const Letter& letter) {
+    return letter.to.rank == Rank{0} || letter.from.rank == Rank{0} ? Fate::kDrop : Fate::kDeliver;
+  };
+  job.set({{1}}, State::kKilled);
+  ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
+  Troupe::Actor& stranger = job.actor({1});
+  stranger.state = State::kPaused;
+  const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 1; });
+  job.set({dead.begin() + 1, dead.end()}, State::kSilent);
+  job.run(1s);
+  job.fate = nullptr;
+  ASSERT_EQ(recover(job, {0}, {dead, false, true}).status, Status::kOk);
+  stranger.state = State::kRunning;
+  EXPECT_LT(job.run_until([&] { return stranger.context.replaced(); }), 60s);
+  EXPECT_TRUE(job.all_agree_on(dead));
+  ASSERT_EQ(job.restart({1}, {0}), Status::kOk);
+  EXPECT_GT(job.view().member({1}), stranger.context.self);
 }
 
 TEST(Recover, ReplacesADeadCouncilAndLowersTheFloor) {
@@ -212,7 +343,7 @@ TEST(Recover, ReplacesADeadCouncilAndLowersTheFloor) {
     const auto dead = job.ranks_where([&](Rank rank) { return rank.value / 2 != survivor; });
     job.set(dead, State::kSilent);
     job.run(3s);
-    ASSERT_EQ(recover(job, through, {dead}).status, Status::kOk);
+    ASSERT_EQ(recover(job, through, {dead, false, true}).status, Status::kOk);
     job.run(1s);
     EXPECT_TRUE(job.all_agree_on(dead));
     EXPECT_EQ(job.view().floor(), (Floor{1, 1}));
@@ -224,7 +355,7 @@ TEST(Recover, RefusesRanksThatAnswerAndNamesThoseThatItWaitsFor) {
   Troupe job(5, 1, 0);
   job.run(1s);
   job.set({{0}, {1}, {2}}, State::kSilent);
-  Outcome outcome = recover(job, {4}, {{{0}, {1}, {2}, {3}}});
+  Outcome outcome = recover(job, {4}, {{{0}, {1}, {2}, {3}}, false, true});
   EXPECT_EQ(outcome.status, Status::kConflict);
   EXPECT_THAT(decode_value<std::vector<Rank>>(outcome.value).value(), ElementsAre(Rank{3}));
   outcome = recover(job, {4}, {{{0}, {1}}});
@@ -245,7 +376,7 @@ TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
   ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
   const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
   job.set(dead, State::kKilled);
-  EXPECT_EQ(recover(job, {0}, {dead}).status, Status::kUnknown);
+  EXPECT_EQ(recover(job, {0}, {dead, false, true}).status, Status::kUnknown);
 }
 
 // The troupe itself fails the test if two views ever share an epoch.
@@ -267,7 +398,7 @@ TEST(Recover, BuildsOnAViewThatOnlyOneSurvivorHeardOf) {
     const bool recovering = job.count("recovery_without_council") > 0;
     return letter.envelope.epoch > Epoch{0} && !recovering ? Fate::kDrop : Fate::kDeliver;
   };
-  EXPECT_EQ(recover(job, others[1], {job.ranks_where(seated)}).status, Status::kOk);
+  EXPECT_EQ(recover(job, others[1], {job.ranks_where(seated), false, true}).status, Status::kOk);
   EXPECT_TRUE(job.view().state(seats.front().rank).finished);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "joins.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -51,9 +52,8 @@ void Troupe::Actor::step() {
   due_ = std::min({router.tick(), membership.tick()});
 }
 
-Troupe::Troupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain, uint32_t links)
-    : settings_{.link_budget = links} {
-  auto layout = std::make_shared<Layout>(uniform_sites(nodes, ranks_per_node, nodes_per_domain), 0);
+Troupe::Troupe(std::vector<Site> sites, uint32_t links) : settings_{.link_budget = links} {
+  auto layout = std::make_shared<Layout>(std::move(sites), 0);
   latest_ = View::launch(layout, std::vector<Address>(layout->size()));
   for (uint32_t index = 0; index < layout->size(); ++index) {
     const Member who{{index}};
@@ -138,9 +138,16 @@ Outcome Troupe::await(CallId id) {
   return outcomes.at(id);
 }
 
+CallId Troupe::ask(Rank sponsor, const Join& join) {
+  return call(sponsor, {.op = Op::kJoin, .value = encode_value(join)});
+}
+
 Status Troupe::restart(Rank rank, Rank sponsor) {
-  const Join join{view().member(rank), {.port = 1}, static_cast<uint32_t>(last_call_ + 1)};
-  const Outcome outcome = await(call(sponsor, {.op = Op::kJoin, .value = encode_value(join)}));
+  const bool gone = actor(rank).state == State::kKilled;
+  if (!gone) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
+  const Join claim = claim_on(view(), view().member(rank), last_call_ + 1, gone);
+  Outcome outcome = await(ask(sponsor, claim));
+  if (outcome.status == Status::kOk) outcome = await(ask(sponsor, confirmed(claim)));
   if (outcome.status == Status::kOk) {
     ViewPtr joined = View::from_image(decode_value<ViewImage>(outcome.value).value());
     const Member self = joined->member(rank);

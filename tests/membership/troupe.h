@@ -39,6 +39,9 @@ class Troupe {
     void complete(CallId call, Outcome&& outcome) override;
     void log(std::string_view line) override { troupe_.log.emplace_back(line); }
     Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
+    bool job_has_ended() override {
+      return troupe_.directory_reachable && troupe_.view().closing();
+    }
     [[nodiscard]] Time now() const override { return context.now; }
     [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
     void send_routing(Rank to, RoutingMessage message) override { context.send(to, message); }
@@ -60,7 +63,9 @@ class Troupe {
     Time due_ = Time::min();
   };
 
-  Troupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain, uint32_t links = 384);
+  explicit Troupe(std::vector<Site> sites, uint32_t links = 384);
+  Troupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain, uint32_t links = 384)
+      : Troupe(uniform_sites(nodes, ranks_per_node, nodes_per_domain), links) {}
 
   void run(Duration duration);
   // How long it took for `done` to hold, or `limit`.
@@ -73,6 +78,7 @@ class Troupe {
   Outcome await(CallId id);
   // Joins through `sponsor`, and starts the new process if that succeeds.
   Status restart(Rank rank, Rank sponsor);
+  CallId ask(Rank sponsor, const Join& join);
 
   Actor& actor(Rank rank) { return *std::prev(actors_.lower_bound({rank.next()}))->second; }
   [[nodiscard]] const View& view() const { return *latest_; }  // The latest that anyone holds.
@@ -85,6 +91,7 @@ class Troupe {
   [[nodiscard]] uint64_t count(std::string_view event) const;
 
   std::function<Fate(const Letter&)> fate;
+  bool directory_reachable = false;
   std::vector<std::string> log;
   std::map<CallId, Outcome> outcomes;
   std::set<Rank> ever_suspended;

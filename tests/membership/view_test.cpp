@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "joins.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -39,7 +40,9 @@ Change random_change(const View& view, std::minstd_rand& random) {
   while (random() % 2 == 0) change.silent.push_back(member());
   while (random() % 6 == 0) change.dead.push_back(member());
   while (random() % 5 != 0) change.resumed.push_back(member());
-  while (random() % 8 == 0) change.joins.push_back({member()});
+  while (random() % 8 == 0) {
+    change = restarts({claim_on(view, member(), 1 + any(), random() % 4 != 0)}, change);
+  }
   while (random() % 4 != 0) {
     Promotion promotion{{any()}};
     promotion.generation = view.range(promotion.range).generation;
@@ -108,7 +111,7 @@ TEST(View, OnlyRangesWhoseHoldersAreAllKnownDeadAreReset) {
       View::advance(view, {.silent = {holders[0]}, .dead = {holders.begin() + 1, holders.end()}});
   next = View::advance(next, reset);
   EXPECT_EQ(next->range({0}).holders, holders);
-  next = View::advance(next, {.joins = {{holders[0]}}});
+  next = View::advance(next, restarts({claim_on(*next, holders[0], 1)}));
   EXPECT_TRUE(next->is_lost({0}));
   next = View::advance(next, reset);
   EXPECT_TRUE(next->serves({0}));
@@ -118,7 +121,7 @@ TEST(View, OnlyRangesWhoseHoldersAreAllKnownDeadAreReset) {
 TEST(View, TheFloorRisesAgainOnceEveryListHas) {
   ViewPtr view = View::advance(launch(3, 1, 0), {.recoveries = {{{{1}, {2}}}}});
   EXPECT_EQ(view->floor(), (Floor{1, 1}));
-  view = View::advance(view, {.joins = {{{{1}}}, {{{2}}}}});
+  view = View::advance(view, restarts({claim_on(*view, {{1}}, 1), claim_on(*view, {{2}}, 2)}));
   for (uint32_t range = 0; range < 3; ++range) {
     EXPECT_EQ(view->floor(), (Floor{1, 1}));
     const Members all{view->member({0}), view->member({1}), view->member({2})};
@@ -137,11 +140,93 @@ TEST(View, SharesSuccessorsAndChangesInPlaceWhenAlone) {
   EXPECT_EQ(View::advance(std::move(view), change).get(), address);
 }
 
+TEST(View, RanksRestartedOnOneSpareCountAsOneNode) {
+  ViewPtr view = launch(9, 1, 3);
+  Members members;
+  for (const uint32_t rank : {0U, 3U, 6U}) {
+    Join join = claim_on(*view, {{rank}}, 1);
+    join.site = {"spare", rank == 3 ? "a domain given in error" : "chassis1"};
+    view = View::advance(view, restarts({join}));
+    members.push_back(view->member({rank}));
+  }
+  EXPECT_EQ(view->layout().node_count(), 7U);
+  EXPECT_EQ(view->layout().id_of(Rank{3}), view->layout().at_launch().id_of(Rank{3}));
+  EXPECT_FALSE(view->meets_floor(members));
+  // Two more nodes, but of the spare's own domain.
+  members.insert(members.end(), {view->member({4}), view->member({5})});
+  EXPECT_FALSE(view->meets_floor(members));
+  members.push_back(view->member({1}));
+  EXPECT_TRUE(view->meets_floor(members));
+
+  Join home = claim_on(*view, view->member({3}), 2);
+  home.site = view->layout().sites()[3];
+  EXPECT_THAT(View::advance(view, restarts({home}))->layout().moves(), testing::SizeIs(2));
+}
+
+TEST(View, AJoinReplacesOnlyARankThatHasStayedSuspendedSinceItsClaim) {
+  ViewPtr view = launch(9, 1, 3);
+  const Member old{{2}};
+  const Join claim = claim_on(*view, old, 1, false);
+  EXPECT_EQ(view->admission_of(claim), Admission::kUp);
+  view = View::advance(view, {.silent = {old}, .joins = {confirmed(claim)}});
+  view = View::advance(view, {.joins = {claim}});
+  EXPECT_FALSE(view->is_dead(old));
+  EXPECT_FALSE(View::advance(view, {.joins = {confirmed(claim)}})->is_current(old));
+  view = View::advance(View::advance(view, {.resumed = {old}}), {.silent = {old}});
+  EXPECT_FALSE(View::advance(view, {.joins = {confirmed(claim)}})->is_dead(old));
+}
+
+TEST(View, NoJoinReplacesASilentRankThatMayHoldTheLastCopy) {
+  ViewPtr view = launch(9, 1, 3);
+  const Members holders = view->range({0}).holders;
+  view = View::advance(view, {.silent = {holders.begin(), holders.end()}});
+  const Join claim = claim_on(*view, holders[0], 1, false);
+  EXPECT_EQ(view->admission_of(claim), Admission::kLastCopy);
+  EXPECT_FALSE(View::advance(view, restarts({claim}))->is_dead(holders[0]));
+  EXPECT_FALSE(
+      View::advance(view, restarts({claim}, {.resumed = {holders[1]}}))->is_current(holders[0]));
+}
+
+TEST(View, AThinListDropsOnlyTheDeadAndStoresOnlyOnTheUsersWord) {
+  ViewPtr view = launch(9, 1, 3);
+  const Members holders = view->range({0}).holders;
+  const auto thin = [&] {
+    view = View::advance(view, {.promotions = {{{0}, view->range({0}).generation, {}, true}}});
+  };
+  view = View::advance(view, {.silent = {holders[2]}, .dead = {holders[3]}});
+  thin();
+  EXPECT_EQ(view->range({0}).holders, holders);
+  view = View::advance(view, {.dead = {holders[2]}});
+  thin();
+  EXPECT_TRUE(view->serves({0}));
+  EXPECT_FALSE(view->stores_values({0}));
+  view = View::advance(view, {.recoveries = {{}}});
+  EXPECT_TRUE(view->stores_values({0}));
+  EXPECT_EQ(view->floor(), (Floor{3, 2}));
+}
+
+TEST(View, AnEraAbandonsTheViewsAndIncarnationsThatItDidNotSee) {
+  const ViewPtr base = View::advance(launch(5, 1, 0), {.silent = {{{4}}}});
+  const ViewPtr lost = View::advance(base, restarts({claim_on(*base, {{4}}, 1)}));
+  const ViewPtr forked = View::advance(base, {.fork = Fork{base->epoch(), {1, 7}}});
+  const ViewPtr rival = View::advance(base, {.fork = Fork{base->epoch(), {1, 8}}});
+  EXPECT_TRUE(forked->has_abandoned(lost->epoch()));
+  EXPECT_TRUE(forked->has_abandoned(rival->epoch()));
+  EXPECT_FALSE(forked->has_abandoned(base->epoch()));
+  EXPECT_FALSE(lost->has_abandoned(forked->epoch()));
+  EXPECT_GT(forked->next_incarnation({4}), lost->next_incarnation({4}));
+  EXPECT_EQ(forked->admission_of(claim_on(*base, {{4}}, 1)), Admission::kOutdated);
+}
+
 TEST(View, SurvivesItsImageAndRefusesOneThatContradictsItself) {
-  const ViewPtr view = View::advance(launch(8, 2, 2), {.silent = {{{1}}}, .joins = {{{{4}}}}});
+  ViewPtr view = launch(8, 2, 2);
+  Join join = claim_on(*view, {{4}}, 1);
+  join.site = {"spare", "chassis0"};
+  view = View::advance(view, restarts({join}, {.silent = {{{1}}}}));
   const ViewPtr copy = View::from_image(view->image());
   EXPECT_EQ(encode(copy->image()), encode(view->image()));
   EXPECT_EQ(copy->suspended(), view->suspended());
+  EXPECT_EQ(copy->layout().site_of({4}), join.site);
   ViewImage image = view->image();
   image.ranges[3].holders[0].rank = {16};
   EXPECT_THROW(View::from_image(image), std::invalid_argument);

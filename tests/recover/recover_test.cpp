@@ -2,8 +2,7 @@
 
 #include <future>
 
-#include "harness/files.h"
-#include "holdfast/store.h"
+#include "tests/client/job.h"
 #include "tests/command/shell.h"
 
 namespace holdfast::harness {
@@ -55,8 +54,8 @@ class Recover : public testing::Test {
 
 TEST_F(Recover, BringsBackEveryKeyOnTheLastNodeOfThree) {
   launch(3);
-  ranks[0].leave();
-  ranks[1].leave();
+  crash(ranks[0]);
+  crash(ranks[1]);
   EXPECT_THAT(recover("--dead n0").output, HasSubstr("needs an answer from node n1"));
   const Ran ran = recover("--dead 'n[0-1]' --json");
   ASSERT_EQ(ran.code, 0) << ran.output;
@@ -86,7 +85,7 @@ TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
   std::vector<bool> lives(ranks.size(), true);
   for (const auto& holder : place["holders"]) {
     lives[holder["rank"]] = false;
-    ranks[holder["rank"]].leave();
+    crash(ranks[holder["rank"]]);
     dead += " --dead " + holder["node"].get<std::string>();
   }
   Store& survivor = ranks[std::ranges::find(lives, true) - lives.begin()];

@@ -218,7 +218,7 @@ TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
   job.faults.obstruct(dead, {voter}, {}, 3s);
   job.faults.obstruct(dead, {asker, survivors[2]}, {}, kForGood);
   job.faults.apply(FaultKind::kPause, survivors, 1s);
-  const Join join{job.view().member(survivors[2])};
+  const Join join{job.view().member(survivors[2]), {1}, {}, {}, 1, true};
   job.cluster.process(dead[0]).call({.op = Op::kJoin, .value = encode_value(join)},
                                     [](const auto&) {});
   job.until([&] { return job.view().epoch().value == 1; });
@@ -227,13 +227,13 @@ TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
   job.cluster.forget_lost_views();
 
   // Its decision reaches the voter after that has accepted the recovery's, but before it is told.
-  job.cluster.process(asker).call({.op = Op::kRecover, .value = encode_value(Recovery{dead})},
-                                  [](const auto&) {});
+  job.cluster.process(asker).call(
+      {.op = Op::kRecover, .value = encode_value(Recovery{dead, false, true})}, [](const auto&) {});
   job.until_sent(voter, "Accepted");
   job.faults.obstruct({asker, survivors[2]}, {voter}, {}, 1s);
   job.pass(5s);
   EXPECT_TRUE(job.cluster.process(voter).peer().view().is_dead(seats[0]));
-  EXPECT_TRUE(job.cluster.process(voter).peer().view().is_current(join.replaces));
+  EXPECT_TRUE(job.cluster.process(voter).peer().view().is_up(join.replaces));
 }
 
 TEST(Race, ALookupOnARankThatIsCutOffEndsInTime) {

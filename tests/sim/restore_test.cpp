@@ -141,6 +141,9 @@ void restore_in_a_storm(uint64_t seed, Reached& reached) {
   Plan plan = draw_plan(seed);
   if (plan.short_of_memory || plan.storm > 10s) return;
   plan.spares_council = plan.spares_data = true;
+  // No rank can close or leave before its open has returned.
+  std::ranges::replace(plan.troubles, Trouble::kEarlyClose, Trouble::kPause);
+  std::ranges::replace(plan.troubles, Trouble::kLeave, Trouble::kKill);
   plan.job.first_generation = kSavedGeneration.next();
   plan.job.restoring = true;
   Cluster cluster(plan.job, seed);
@@ -148,7 +151,8 @@ void restore_in_a_storm(uint64_t seed, Reached& reached) {
   const Invariants invariants(cluster);
   Injector injector(cluster, history, seed + 1);
   Clients clients(cluster, history, plan.workload, seed + 2);
-  Nemesis nemesis(cluster, injector, clients, plan, seed + 3);
+  Departures departures(cluster);
+  Nemesis nemesis(cluster, injector, clients, departures, plan, seed + 3);
   Aftermath aftermath(cluster, clients, seed + 4);
   Restorers restorers(cluster, plan.storm, seed + 5);
 

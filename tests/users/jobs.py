@@ -1,6 +1,8 @@
 """Starts the jobs that the tests use."""
 
+import contextlib
 import os
+import random
 import re
 import shutil
 import signal
@@ -57,8 +59,11 @@ def run_job(*command, nodes=6, launcher=HOLDFAST, **options):
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
+    """One below the range that the kernel hands out, so that no connection takes it meanwhile."""
+    while True:
+        port = random.randrange(10_000, 30_000)
+        with contextlib.suppress(OSError), socket.create_server(("", port)):
+            return port
 
 
 def eventually(truth, seconds=60):

@@ -147,12 +147,12 @@ class Store:
         return self._store.down_ranks()
 
     def close(self, timeout: float | None = None) -> None:
-        """Serves until every rank that is up has called close. Raises Timeout, having left."""
+        """Serves until every rank that is up has called close. On Timeout, it is leaving."""
         self._store.close(timeout)
         atexit.unregister(self._at_exit)
 
     def leave(self) -> None:
-        """Stops without waiting for the other ranks, who take it for a crash."""
+        """Hands this rank's copies over and stops, without waiting for the others to finish."""
         self._store.leave()
         atexit.unregister(self._at_exit)
 
