@@ -25,8 +25,8 @@ Waiting ranks register again, about every `size` × 0.3 ms, so rank 0 answers so
 carries the list of missing ranks, a failure, a restarted rank 0, and a lost "launched". An MPI communicator or a rendezvous
 address replaces only the file, so there is one start-up protocol to test.
 
-Addresses are not taken from the host name, which often resolves to loopback. A rank announces the local end of the connection that
-reached rank 0. Ranks on rank 0's own host learn nothing from that, and take the address at which the first remote rank arrived.
+Addresses are not taken from the host name, which often resolves to loopback. [network-choice.md](network-choice.md) says how they are chosen,
+[node-names.md](node-names.md) how machines are told apart, and [one-job.md](one-job.md) how a directory keeps to one job.
 
 ## Restart or launch
 

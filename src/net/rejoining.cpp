@@ -3,24 +3,35 @@
 #include <fmt/format.h>
 
 #include "net/address.h"
+#include "net/restart_checks.h"
 #include "net/restart_notes.h"
 
 namespace holdfast::core {
 
-ViewPtr Rejoining::attempt(const Secret& secret, Channel& gateway) {
+ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
+  const Secret& secret = job.secret;
   closing_ = false;
   opening_.obstacle = fmt::format(
       "a job runs in {:?}, but has not taken rank {} back; see `holdfast status`, and if too many "
       "of its nodes are down, `holdfast recover`",
       opening_.directory.path(), rank_.value);
-  const Address address = opening_.address_behind(gateway);
+  const Address reached = opening_.address_behind(gateway);
   ViewPtr view = ask(gateway, {.op = Op::kView});
   if (!view) return nullptr;
+  const RestartChecks checks(opening_, job, *view);
+  checks.check_batch_job();
   check_same_job(*view);
   if (includes_us(*view)) return view;  // An earlier attempt worked, and its answer was lost.
 
-  Join join{view->member(rank_), view->next_incarnation(rank_), address, site_in(*view), nonce_};
-  join.gone = old_process_is_gone(secret, *view);
+  const bool gone = old_process_is_gone(secret, *view);
+  const std::optional<Address> address = checks.address(reached);
+  if (!address || !checks.suits_restore()) return nullptr;
+  Join join{.replaces = view->member(rank_),
+            .incarnation = view->next_incarnation(rank_),
+            .address = *address,
+            .site = site_in(*view, checks.node(*address)),
+            .nonce = nonce_,
+            .gone = gone};
   const Admission admission = view->admission_of(join);
   if (admission == Admission::kLastCopy) {
     opening_.obstacle = fmt::format(
@@ -68,9 +79,9 @@ void Rejoining::check_same_job(const View& view) const {
 bool Rejoining::includes_us(const View& view) const { return view.state(rank_).nonce == nonce_; }
 
 // A site that contradicts the view would have the job count on hardware that it does not have.
-Site Rejoining::site_in(const View& view) const {
+Site Rejoining::site_in(const View& view, std::string node) const {
   const Layout& layout = view.layout();
-  Site site = opening_.config.site;
+  Site site{std::move(node), opening_.config.site.domain};
   bool domains_known = true;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     const Site& known = layout.site_of(rank);

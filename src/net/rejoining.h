@@ -11,7 +11,7 @@ class Rejoining {
   explicit Rejoining(Opening& opening) : opening_(opening) {}
 
   // Returns a view that includes this process, or null to try again. Throws StartError.
-  ViewPtr attempt(const Secret& secret, Channel& gateway);
+  ViewPtr attempt(const JobRecord& job, Channel& gateway);
   // Whether the job of the last attempt is closing, and so takes no one in.
   [[nodiscard]] bool job_is_closing() const { return closing_; }
 
@@ -19,7 +19,7 @@ class Rejoining {
   ViewPtr ask(Channel& gateway, Call call);
   void check_same_job(const View& view) const;
   [[nodiscard]] bool includes_us(const View& view) const;
-  [[nodiscard]] Site site_in(const View& view) const;
+  [[nodiscard]] Site site_in(const View& view, std::string node) const;
   bool old_process_is_gone(const Secret& secret, const View& view);
   bool claim(Channel& gateway, const Join& join);
 

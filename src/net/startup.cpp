@@ -68,6 +68,11 @@ class Startup {
   Secret closing_{};
   std::optional<JobRecord> dead_;  // What the search had proved dead when the gathering began.
   uint32_t guesses_ = 0;
+  struct Rebuff {
+    std::string reason;
+    Time when;
+  };
+  std::optional<Rebuff> rebuff_;           // Why the last attempt to rejoin came to nothing.
   std::optional<Secret> earlier_failure_;  // A meeting that had failed before this rank came.
   std::optional<Gathering> gathering_;
   std::optional<Attendance> attendance_;
@@ -109,16 +114,17 @@ std::optional<Meeting> Startup::read_meeting() const {
 }
 
 ViewPtr Startup::rejoin() {
-  const Secret secret = search_->job().secret;
+  const JobRecord job = search_->job();
   const ChannelPtr gateway = std::move(gateway_);
   search_.reset();
   // A rank that was launched in this job, and missed the word, is no restart.
-  if (attendance_ && attendance_->secret() == secret) {
+  if (attendance_ && attendance_->secret() == job.secret) {
     if (ViewPtr view = attendance_->run()) return view;
   }
   attendance_.reset();
-  ViewPtr view = rejoining_.attempt(secret, *gateway);
-  if (rejoining_.job_is_closing()) closing_ = secret;
+  ViewPtr view = rejoining_.attempt(job, *gateway);
+  rebuff_ = {opening_.obstacle, opening_.station.reactor.now()};
+  if (rejoining_.job_is_closing()) closing_ = job.secret;
   return view;
 }
 
@@ -213,7 +219,13 @@ std::string Startup::describe_silent_job() const {
 void Startup::rest() {
   const bool was_free = directory_is_free();
   if (opening_.expired()) {
-    if (!was_free && !gateway_) opening_.obstacle = describe_silent_job();
+    // Each attempt to rejoin begins with a new search, which has had no answer yet.
+    const Duration between_attempts = opening_.poll_interval() + kAnswerTimeout;
+    if (!was_free && rebuff_ && opening_.station.reactor.now() < rebuff_->when + between_attempts) {
+      opening_.obstacle = rebuff_->reason;
+    } else if (!was_free && !gateway_) {
+      opening_.obstacle = describe_silent_job();
+    }
     opening_.time_out();
   }
   const bool attending = attendance_ && !attendance_->abandoned();

@@ -105,6 +105,35 @@ TEST_F(Networks, SettingsThatNameTwoNetworksAreRefused) {
   }
 }
 
+TEST_F(Networks, ARestartedRankTakesTheJobsNetworkAndNotItsBest) {
+  add_fabric({0, 1, 3, 4});
+  launch();
+  ranks[3].reset();
+  ranks[3] = start(job, 3, 4).get();
+  EXPECT_EQ(ips_of(*ranks[3])[3], "10.9.0.5");
+}
+
+TEST_F(Networks, ARestartedRankWhoseSettingLeavesTheNetworkIsRefused) {
+  add_fabric({0, 1, 2, 3});
+  launch();
+  ranks[3].reset();
+  for (const char* address : {"eth0", "127.0.0.1"}) {
+    EXPECT_THAT(error_of(start(job, 3, 3, with_addresses({"", "", "", address}))),
+                HasSubstr("HOLDFAST_ADDRESS puts this rank on another"));
+  }
+}
+
+TEST_F(Networks, ASpareWithoutTheFabricIsRefusedWithTheReason) {
+  add_fabric({0, 1, 2, 3});
+  launch();
+  ranks[3].reset();
+  const auto briefly = [](RankConfig& config) { config.open_timeout = 3s; };
+  EXPECT_THAT(error_of(start(job, 3, 4, briefly)), HasSubstr("has only eth0 (10.9.0.5)"));
+  // It now reaches one of the job's hosts.
+  on_host(4, "route add default via 10.9.0.1");
+  EXPECT_THAT(error_of(start(job, 3, 4, briefly)), HasSubstr("outside the job's network"));
+}
+
 // Host 5 routes for one host, which has an interface of another name in another subnet.
 class RoutedNetworks : public Networks {
  protected:
@@ -122,6 +151,15 @@ TEST_F(RoutedNetworks, AreUsedIfTheyWork) {
   add_fabric({0, 1, 2});
   move_behind_router(3);
   EXPECT_THAT(launch(), ElementsAre("10.9.0.1", "10.9.0.2", "10.9.0.3", "10.7.0.4"));
+}
+
+TEST_F(RoutedNetworks, LetASpareIn) {
+  move_behind_router(4);
+  launch();
+  ranks[3].reset();
+  ranks[3] = start(job, 3, 4).get();
+  EXPECT_EQ(ips_of(*ranks[3])[3], "10.7.0.5");
+  EXPECT_EQ(fetch(*ranks[3], "key"), "value");
 }
 
 }  // namespace

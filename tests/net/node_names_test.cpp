@@ -1,6 +1,7 @@
 #include "net/node_names.h"
 
 #include "net/address.h"
+#include "peer/peer.h"
 #include "test_hosts.h"
 
 namespace holdfast::core {
@@ -99,6 +100,25 @@ TEST_F(Machines, SomeOfWhichShareAHostNameAreToldApart) {
   }));
   EXPECT_THAT(nodes_in(ranks[0]->layout()->sites()),
               ElementsAre("host0", "host1", "localhost@10.9.0.3", "localhost@10.9.0.4"));
+}
+
+TEST_F(Machines, GiveARestartedRankTheirOwnName) {
+  const auto nameless = [](RankConfig& config) {
+    config.site.node = "localhost";
+    config.node_is_default = true;
+  };
+  const TestJob job(6);
+  Ranks ranks = opened(start(job, {0, 1, 2, 3, 4, 4}, nameless));
+  const auto restart_on = [&](uint32_t host) {
+    ranks[5].reset();
+    ranks[5] = start(job, 5, host, nameless).get();
+    std::string node;
+    ranks[5]->inspect([&](const Peer& peer) { node = peer.view().layout().site_of({5}).node; });
+    return node;
+  };
+  EXPECT_EQ(restart_on(4), "localhost@10.9.0.5");
+  EXPECT_EQ(restart_on(5), "localhost@10.9.0.6");
+  EXPECT_EQ(restart_on(1), "localhost@10.9.0.2");
 }
 
 TEST_F(Machines, WithSeveralAddressesStayOne) {

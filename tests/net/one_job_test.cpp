@@ -112,6 +112,21 @@ TEST(OneJob, ARankOfAnotherBatchJobIsRefusedAtLaunchAndHarmsNobody) {
   EXPECT_TRUE(stores(*ranks[2], "key", "value"));
 }
 
+TEST(OneJob, OnlyItsOwnRanksAndThoseStartedOnPurposeRejoin) {
+  const TestJob job(5);
+  Ranks ranks = job.open(in_batch_job({"7", 2}));
+  ASSERT_TRUE(stores(*ranks[1], "key", "value"));
+  // Rank 0 keeps the record, which must go on naming the batch job whoever takes its place.
+  for (const BatchJob& own : {BatchJob{}, BatchJob{"7"}, BatchJob{"7", 2}}) {
+    ranks[0].reset();
+    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"8", 2}))),
+                HasSubstr(R"(belongs to batch job "7", and this rank to batch job "8")"));
+    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"7", 1}))), HasSubstr("to run 1"));
+    ranks[0] = open_rank(batch_config(job, 0, own));
+    EXPECT_EQ(fetch(*ranks[0], "key"), "value");
+  }
+}
+
 class Requeue : public testing::TestWithParam<bool> {
  protected:
   RankConfig config(uint32_t rank, uint32_t run) {

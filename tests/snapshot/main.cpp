@@ -44,6 +44,9 @@ int main(int argc, char** argv) {
   if (argc == 3 && std::string_view(argv[1]) == "held") {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started.
     const bool restarted = std::string_view(std::getenv("HOLDFAST_RESTARTS")) != "0";
+    const std::string other = holdfast::core::process_environment("HOLDFAST_RESTORE") + "-restart";
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): as above.
+    if (restarted && std::filesystem::exists(other)) setenv("HOLDFAST_RESTORE", other.c_str(), 1);
     return restarted ? be_a_rank(argv[2]) : be_a_held_rank(argv[2]);
   }
   if (argc == 3 && std::string_view(argv[1]) == "own-copy") {

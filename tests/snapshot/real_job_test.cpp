@@ -204,6 +204,21 @@ TEST_F(RealSnapshot, NeitherAnEarlyRestartNorAGuestSeesAPartlyLoadedStore) {
   EXPECT_TRUE(restored.contents() == saved);
 }
 
+// A restarted rank restores PATH-restart.
+TEST_F(RealSnapshot, ARankRestartedWithAnotherSnapshotLoadsNoneOfIt) {
+  take_snapshot(source.guest(), path);
+  Contents later = saved;
+  for (const auto& [key, stored] : saved) source.put(later, key, "later");
+  take_snapshot(source.guest(), path.native() + "-restart");
+  RealJob restored(6, path, "held");
+  ASSERT_THAT(restored.reports(), Each("held"));
+  restored.restart({2});
+  std::this_thread::sleep_for(1s);  // Time enough to rejoin and load its share.
+  restored.release_held_ranks();
+  ASSERT_TRUE(restored.opens({2}));
+  EXPECT_TRUE(restored.contents() == saved);
+}
+
 TEST_F(RealSnapshot, OthersLoadForDeadAndPausedRanksWhoseLateWritesAreRefused) {
   take_snapshot(source.guest(), path);
   RealJob restored(6, path, "held");
