@@ -51,7 +51,7 @@ target_include_directories(holdfast PUBLIC
 target_link_libraries(holdfast PRIVATE holdfast_dependencies)
 target_link_options(holdfast PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
 
-file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS harness/*.cpp sim/*.cpp)
+file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS tools/*.cpp harness/*.cpp sim/*.cpp)
 add_library(holdfast_tools STATIC ${tool_sources} cli/command.cpp)
 target_include_directories(holdfast_tools PUBLIC .)
 target_link_libraries(holdfast_tools PUBLIC holdfast_core)

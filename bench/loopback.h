@@ -6,12 +6,12 @@
 
 #include <cstdint>
 
-#include "harness/files.h"
+#include "tools/system/files.h"
 
 namespace holdfast::bench {
 
-using harness::checked;
-using harness::Descriptor;
+using tools::checked;
+using tools::Descriptor;
 
 inline sockaddr_in loopback_address(uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};

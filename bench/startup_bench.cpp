@@ -13,9 +13,9 @@
 #include <iostream>
 #include <thread>
 
-#include "harness/files.h"
 #include "net/clock.h"
 #include "net/rank.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -74,7 +74,7 @@ Figures be_rank(RankConfig config, Time release) {
 }
 
 void start_rank(const RankConfig& config, Time release, Figures& figures) {
-  if (harness::checked(fork(), "fork") != 0) return;
+  if (tools::checked(fork(), "fork") != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   try {
     figures = be_rank(config, release);
@@ -94,7 +94,7 @@ void report(std::span<Figures> all, const char* name, double Figures::*figure) {
 void run(uint32_t size) {
   const rlimit limit{1024, 1024};
   setrlimit(RLIMIT_NOFILE, &limit);
-  const harness::ScratchDirectory directory;
+  const tools::ScratchDirectory directory;
   void* shared = mmap(nullptr, size * sizeof(Figures), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   const std::span all(static_cast<Figures*>(shared), size);

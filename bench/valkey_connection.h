@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "harness/bench/target.h"
-#include "harness/files.h"
+#include "tools/system/files.h"
 
 namespace holdfast::bench {
 
@@ -42,7 +42,7 @@ class ValkeyConnection {
   // Handles the reply at the start of `bytes`. Returns its size, or 0 if it has not all arrived.
   size_t take_reply(std::string_view bytes, Target::OnAnswer on_answer);
 
-  harness::Descriptor descriptor_;
+  tools::Descriptor descriptor_;
   uint32_t replicas_;
   std::vector<Put> puts_;
   std::deque<Piece> outbox_;

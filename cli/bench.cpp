@@ -19,9 +19,9 @@ int launch(const Arguments& arguments) {
     throw std::invalid_argument("--ranks must be a multiple of --ranks-per-node");
   }
   const uint32_t nodes = arguments.plan.clients / arguments.ranks_per_node;
-  harness::JobOptions options{.shape = {.nodes = nodes,
-                                        .ranks_per_node = arguments.ranks_per_node,
-                                        .nodes_per_domain = std::max(nodes / 8, 1U)}};
+  tools::JobOptions options{.shape = {.nodes = nodes,
+                                      .ranks_per_node = arguments.ranks_per_node,
+                                      .nodes_per_domain = std::max(nodes / 8, 1U)}};
   if (arguments.copies != 0) {
     options.environment["HOLDFAST_COPIES"] = std::to_string(arguments.copies);
   }

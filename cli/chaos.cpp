@@ -40,7 +40,7 @@ int chaos(Options& options) {
   machine.progress = [&](const std::string& line) {
     if (!options.quiet) fmt::print(stderr, "{}\n", line);
   };
-  harness::Evidence evidence = harness::direct(options.plan, machine);
+  harness::Evidence evidence = harness::run_chaos(options.plan, machine);
   if (!options.out.empty()) save(evidence, options.out);
   if (evidence.timeline.nodes.size() == options.plan.shape.nodes) {
     return options.report.present(harness::Report(evidence.history, std::move(evidence.timeline)));

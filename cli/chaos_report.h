@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/chaos/report.h"
-#include "harness/files.h"
+#include "tools/system/files.h"
 
 namespace holdfast::cli {
 
@@ -31,7 +31,7 @@ struct ReportOptions {
 
   [[nodiscard]] int present(const harness::Report& report) const {
     const int code = print(report);
-    if (!picture.empty()) harness::write_file(picture, to_svg(report));
+    if (!picture.empty()) tools::write_file(picture, to_svg(report));
     return code;
   }
 };

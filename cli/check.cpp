@@ -18,7 +18,7 @@ struct Options {
 void export_history(const harness::History& history, const std::filesystem::path& file) {
   std::ofstream out(file);
   harness::write_json_lines(history, out);
-  harness::checked(out.flush() ? 0 : -1, "cannot write " + file.string());
+  tools::checked(out.flush() ? 0 : -1, "cannot write " + file.string());
 }
 
 int check(const Options& options) {

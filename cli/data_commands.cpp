@@ -9,15 +9,15 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "harness/files.h"
-#include "harness/shown.h"
 #include "holdfast/store.h"
+#include "tools/system/files.h"
+#include "tools/system/shown.h"
 
 namespace holdfast::cli {
 namespace {
 
-using harness::checked;
-using harness::shown;
+using tools::checked;
+using tools::shown;
 
 // For the answers that scripts branch on. Any other failure exits with 1.
 constexpr int kExitNotFound = 2;

@@ -9,27 +9,18 @@
 #include "cli/demo_job.h"
 #include "cli/demo_rank.h"
 #include "cli/guest.h"
-#include "harness/cores.h"
+#include "tools/system/cores.h"
 
 namespace holdfast::cli {
 namespace {
 
-using harness::FaultKind;
 using namespace std::chrono_literals;
 
 DemoPlan plan_for_this_machine() {
   const auto ranks_per_node =
-      static_cast<uint32_t>(std::clamp<size_t>(harness::allowed_cores().size() / 8, 1, 4));
-  const harness::Shape shape{.nodes = 16, .ranks_per_node = ranks_per_node, .nodes_per_domain = 4};
+      static_cast<uint32_t>(std::clamp<size_t>(tools::allowed_cores().size() / 8, 1, 4));
+  const tools::Shape shape{.nodes = 16, .ranks_per_node = ranks_per_node, .nodes_per_domain = 4};
   return {.shape = shape, .ensemble = {.members = static_cast<int>(shape.ranks()), .steps = 72}};
-}
-
-std::vector<DemoFault> faults() {
-  return {
-      {"chassis0 loses power, and rank 0 with it", FaultKind::kPowerLoss, {{0}, {1}, {2}, {3}}, 4s},
-      {"node5 and node10 crash", FaultKind::kKill, {{5}, {10}}, 10s},
-      {"node14 pauses for 20 s", FaultKind::kPause, {{14}}, 16s, 20s},
-  };
 }
 
 bool same_bits(const std::vector<double>& a, const std::vector<double>& b) {
@@ -51,7 +42,9 @@ int demo(bool json) {
                calm.longest_route_hops);
   }
   plan.step_time = 500ms;
-  plan.faults = faults();
+  plan.faults = {{"power:domain=0@4", "chassis0 loses power, and rank 0 with it"},
+                 {"kill:node=5,10@10", "node5 and node10 crash"},
+                 {"pause:node=14@16+20", "node14 pauses for 20 s"}};
   plan.narrate = !json;
   const DemoResult stormy = run_demo_job(plan);
 

@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "cli/demo_rank.h"
 #include "cli/guest.h"
 #include "client/failure.h"
-#include "harness/health.h"
-#include "harness/interrupts.h"
+#include "harness/chaos/plan.h"
 #include "net/rank.h"
+#include "tools/status/health.h"
 
 namespace holdfast::cli {
 namespace {
@@ -19,7 +18,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using tidewater::Event;
 
-harness::JobOptions job_options(const DemoPlan& plan) {
+tools::JobOptions job_options(const DemoPlan& plan) {
   return {.shape = plan.shape,
           .command = {std::filesystem::read_symlink("/proc/self/exe"), "demo", "--in-job",
                       std::to_string(plan.ensemble.members), std::to_string(plan.ensemble.steps),
@@ -32,17 +31,17 @@ class DemoJob {
  public:
   explicit DemoJob(const DemoPlan& plan)
       : plan_(plan),
-        job_(job_options(plan)),
+        director_(job_options(plan), false),
         events_(job_.directory()),
         guest_(core::attach({.dir = job_.directory(), .through = core::Rank{0}, .timeout = 60s})),
-        earlier_(harness::read_job(*guest_, fetch_view(*guest_))) {}
+        earlier_(tools::read_job(*guest_, fetch_view(*guest_))) {}
 
   DemoResult run() {
     measure_routes();
-    start_ = Clock::now();
-    for (auto next_report = start_ + 3s; step_ < plan_.ensemble.steps || faults_remain();) {
+    schedule_faults();
+    for (auto next_report = start_ + 3s;
+         step_ < plan_.ensemble.steps || director_.faults_remain();) {
       supervise();
-      for (size_t index = 0; index < plan_.faults.size(); ++index) advance_fault(index);
       follow();
       if (plan_.narrate && Clock::now() >= next_report) {
         report_progress();
@@ -74,9 +73,8 @@ class DemoJob {
   }
 
   void supervise() {
-    if (interrupts_.take() != 0) throw std::runtime_error("interrupted");
-    for (const harness::Exit& exit : job_.reap(50ms)) {
-      if (doomed_.contains(exit.rank) || (over_ && exit.code == 0 && exit.signal == 0)) continue;
+    for (const tools::Exit& exit : director_.poll(50ms)) {
+      if (over_ && exit.ok()) continue;
       throw std::runtime_error(fmt::format("rank {} ended by itself, with code {} and signal {}",
                                            exit.rank.value, exit.code, exit.signal));
     }
@@ -85,34 +83,18 @@ class DemoJob {
     }
   }
 
-  [[nodiscard]] bool is_pending(size_t index) const {
-    return !incidents_.contains(index) ||
-           (plan_.faults[index].length > 0s && incidents_.at(index).end == core::kNever);
+  void schedule_faults() {
+    harness::Plan chaos{.shape = plan_.shape};
+    for (const auto& [fault, story] : plan_.faults) chaos.faults.push_back(fault);
+    start_ = Clock::now();
+    director_.schedule(harness::Script(chaos).strikes, harness::wall_time(),
+                       [this](const harness::Strike& strike, bool is_over) {
+                         say("** {}", is_over ? "the paused node wakes"
+                                              : plan_.faults.at(to_string(strike.fault)));
+                       });
   }
 
-  [[nodiscard]] bool faults_remain() const {
-    for (size_t index = 0; index < plan_.faults.size(); ++index) {
-      if (is_pending(index)) return true;
-    }
-    return false;
-  }
-
-  void advance_fault(size_t index) {
-    const DemoFault& fault = plan_.faults[index];
-    if (!is_pending(index)) return;
-    if (!incidents_.contains(index) && Clock::now() >= start_ + fault.at) {
-      const std::vector<core::Rank> victims = plan_.shape.ranks_of(fault.nodes);
-      incidents_[index] = {fault.story, victims, true, harness::wall_time()};
-      if (fault.length == 0s) doomed_.insert(victims.begin(), victims.end());
-      job_.apply(fault.kind, fault.nodes);
-      say("** {}", fault.story);
-    } else if (incidents_.contains(index) &&
-               harness::wall_time() >= incidents_[index].begin + fault.length) {
-      job_.undo(fault.kind, fault.nodes);
-      incidents_[index].end = harness::wall_time();
-      say("** the paused node wakes");
-    }
-  }
+  [[nodiscard]] bool is_dead(core::Rank rank) const { return !director_.living().contains(rank); }
 
   void follow() {
     std::map<Event::Kind, std::vector<int>> members;
@@ -141,8 +123,8 @@ class DemoJob {
   }
 
   void report_progress() try {
-    harness::Reading now = harness::read_job(*guest_, fetch_view(*guest_, earlier_.view));
-    const harness::HealthReport health = harness::assess(earlier_, now);
+    tools::Reading now = tools::read_job(*guest_, fetch_view(*guest_, earlier_.view));
+    const tools::HealthReport health = tools::assess(earlier_, now);
     earlier_ = std::move(now);
     say("step {:2} of {}   ranks up {:2}   fewest copies {}   {}", step_, plan_.ensemble.steps,
         health["ranks"]["up"].get<int>(), health["ranges"]["fewest_copies"].get<int>(),
@@ -160,7 +142,7 @@ class DemoJob {
       for (int step = 0; step < plan_.ensemble.steps; ++step) {
         const tidewater::Entry entry = tidewater::Ledger(calls).read({step, member});
         const std::vector<int>& reported = finishers_[{step, member}];
-        const bool once = reported.empty() ? doomed_.contains({static_cast<uint32_t>(entry.rank)})
+        const bool once = reported.empty() ? is_dead({static_cast<uint32_t>(entry.rank)})
                                            : reported == std::vector{entry.rank};
         result_.finished_once += entry.done && once ? 1 : 0;
       }
@@ -176,30 +158,30 @@ class DemoJob {
     over_ = true;
     last_progress_ = Clock::now();  // The audit was progress too, however long it took.
     (void)store.put(kDemoOverKey, "");
-    for (const core::Rank rank : doomed_) job_.signal(rank, SIGKILL);
+    for (core::Rank rank; rank.value < plan_.shape.ranks(); rank = rank.next()) {
+      if (is_dead(rank)) job_.signal(rank, SIGKILL);
+    }
     while (job_.running() > 0) supervise();
   }
 
   [[nodiscard]] harness::History load_history() const {
     harness::History history;
     harness::load(job_.directory(), history);
-    for (const auto& [index, incident] : incidents_) history.incidents.push_back(incident);
+    history.incidents.assign(director_.incidents().begin(), director_.incidents().end());
     return history;
   }
 
   const DemoPlan& plan_;
-  harness::Interrupts interrupts_;
-  harness::Job job_;
+  harness::Director director_;
+  tools::Job& job_ = director_.job();
   EventLog events_;
   std::unique_ptr<core::Endpoint> guest_;
-  harness::Reading earlier_;
+  tools::Reading earlier_;
 
   Clock::time_point start_;
   Clock::time_point last_progress_ = Clock::now();
   int step_ = 0;
   bool over_ = false;
-  std::map<size_t, harness::Incident> incidents_;  // By the fault's place in the plan.
-  std::set<core::Rank> doomed_;
   std::map<tidewater::Task, std::vector<int>> finishers_;
   DemoResult result_;
 };

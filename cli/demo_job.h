@@ -5,24 +5,16 @@
 #include <vector>
 
 #include "examples/tidewater/worker.h"
-#include "harness/checker.h"
-#include "harness/job.h"
+#include "harness/checker/checker.h"
+#include "tools/launcher/job.h"
 
 namespace holdfast::cli {
 
-struct DemoFault {
-  std::string story;
-  harness::FaultKind kind;
-  std::vector<core::NodeId> nodes;
-  Seconds at;
-  Seconds length{};  // 0 for good.
-};
-
 struct DemoPlan {
-  harness::Shape shape;
+  tools::Shape shape;
   tidewater::Ensemble ensemble;
   Seconds step_time{};
-  std::vector<DemoFault> faults;
+  std::map<std::string, std::string> faults;  // As `chaos --fault` takes them, each with its story.
   bool narrate = false;
 };
 

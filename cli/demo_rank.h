@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "examples/tidewater/worker.h"
-#include "harness/history_file.h"
+#include "harness/history/history_file.h"
 
 // The demo's ranks: Tidewater, with its calls and events recorded in the job's directory.
 namespace holdfast::cli {

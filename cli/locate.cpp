@@ -5,13 +5,13 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "harness/shown.h"
 #include "net/rank.h"
+#include "tools/system/shown.h"
 
 namespace holdfast::cli {
 namespace {
 
-using harness::shown;
+using tools::shown;
 
 struct Arguments {
   GuestOptions guest;

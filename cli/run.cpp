@@ -5,9 +5,9 @@
 
 #include "cli/command.h"
 #include "cli/shape_options.h"
-#include "harness/interrupts.h"
-#include "harness/job.h"
-#include "harness/start_watch.h"
+#include "tools/launcher/job.h"
+#include "tools/launcher/start_watch.h"
+#include "tools/system/interrupts.h"
 
 namespace holdfast::cli {
 namespace {
@@ -22,7 +22,7 @@ constexpr auto kTimeToStop = 5s;
 // fail it. A rank that crashed or reported an error does.
 class ExitCode {
  public:
-  void note(const harness::Exit& exit) {
+  void note(const tools::Exit& exit) {
     const bool killed = exit.signal == SIGKILL || exit.signal == SIGTERM;
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
     any_finished_ |= code == 0;
@@ -41,7 +41,7 @@ class ExitCode {
 };
 
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
-int stop(harness::Job& job, harness::Interrupts& interrupts, int signal) {
+int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
   job.signal_all(signal);
   job.signal_all(SIGCONT);
   const auto deadline = Clock::now() + kTimeToStop;
@@ -49,10 +49,10 @@ int stop(harness::Job& job, harness::Interrupts& interrupts, int signal) {
   return kSignalExitBase + signal;
 }
 
-int run(const harness::JobOptions& options, bool quiet) {
-  harness::Interrupts interrupts;
-  harness::StartWatch start(options.directory);
-  harness::Job job(options);
+int run(const tools::JobOptions& options, bool quiet) {
+  tools::Interrupts interrupts;
+  tools::StartWatch start(options.directory);
+  tools::Job job(options);
   if (!quiet) {
     fmt::print(stderr, "holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());
@@ -60,8 +60,8 @@ int run(const harness::JobOptions& options, bool quiet) {
   ExitCode code;
   while (job.running() > 0) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    for (const harness::Exit& exit : job.reap(50ms)) {
-      if (exit.code != 0 || exit.signal != 0) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
+    for (const tools::Exit& exit : job.reap(50ms)) {
+      if (!exit.ok()) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
       code.note(exit);
       start.note(exit);
     }
@@ -71,7 +71,7 @@ int run(const harness::JobOptions& options, bool quiet) {
 }
 
 Action declare(CLI::App& app) {
-  auto options = std::make_shared<harness::JobOptions>();
+  auto options = std::make_shared<tools::JobOptions>();
   options->shape = {.nodes = 6, .ranks_per_node = 1, .nodes_per_domain = 1};
   add_shape_options(app, options->shape);
   app.add_option("--dir", options->directory, "Where the ranks meet; by default a new directory")

@@ -2,11 +2,11 @@
 
 #include <CLI/CLI.hpp>
 
-#include "harness/job.h"
+#include "tools/launcher/job.h"
 
 namespace holdfast::cli {
 
-inline void add_shape_options(CLI::App& app, harness::Shape& shape) {
+inline void add_shape_options(CLI::App& app, tools::Shape& shape) {
   const CLI::Range counts(1, 1'000'000);
   app.add_option("--nodes", shape.nodes, "Nodes in the job")->check(counts)->capture_default_str();
   app.add_option("--ranks-per-node", shape.ranks_per_node, "Processes on each node")

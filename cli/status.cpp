@@ -7,8 +7,8 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "harness/health.h"
 #include "net/rank.h"
+#include "tools/status/health.h"
 
 namespace holdfast::cli {
 namespace {
@@ -22,26 +22,26 @@ struct Arguments {
   double interval_seconds = 1;
 };
 
-void print(const Arguments& arguments, const harness::HealthReport& health) {
+void print(const Arguments& arguments, const tools::HealthReport& health) {
   if (arguments.guest.json) {
     print_json(health);
   } else if (arguments.prometheus) {
-    fmt::print("{}", harness::health_metrics(health));
+    fmt::print("{}", tools::health_metrics(health));
   } else {
     const char* before = !arguments.watch ? "" : isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "\n";
-    fmt::print("{}{}", before, harness::health_text(health));
+    fmt::print("{}{}", before, tools::health_text(health));
   }
   std::fflush(stdout);
 }
 
 int status(const Arguments& arguments) {
   const auto job = core::attach(arguments.guest.dir);
-  harness::Reading earlier = harness::read_job(*job, fetch_view(*job));
+  tools::Reading earlier = tools::read_job(*job, fetch_view(*job));
   while (true) {
     std::this_thread::sleep_until(earlier.time +
                                   std::chrono::duration<double>(arguments.interval_seconds));
-    harness::Reading now = harness::read_job(*job, fetch_view(*job, earlier.view));
-    const harness::HealthReport health = harness::assess(earlier, now);
+    tools::Reading now = tools::read_job(*job, fetch_view(*job, earlier.view));
+    const tools::HealthReport health = tools::assess(earlier, now);
     print(arguments, health);
     if (!arguments.watch || now.view->closing()) {
       return health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;

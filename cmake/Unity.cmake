@@ -16,5 +16,5 @@ set_source_files_properties(
   src/wire/checksum.cpp src/wire/hash_kernel_avx2.cpp
   src/client/erase_prefix.cpp
   src/membership/joins.cpp src/net/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
-  harness/health.cpp harness/health_text.cpp sim/scale.cpp
+  tools/status/health.cpp tools/status/health_text.cpp sim/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

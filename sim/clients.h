@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "harness/history.h"
-#include "harness/workload.h"
+#include "harness/history/history.h"
+#include "harness/load/workload.h"
 #include "sim/cluster.h"
 
 namespace holdfast::sim {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "harness/history.h"
+#include "harness/history/history.h"
 #include "wire/shapes.h"
 
 namespace holdfast::sim {

@@ -7,7 +7,7 @@
 #include <iterator>
 #include <utility>
 
-#include "harness/workload.h"
+#include "harness/load/workload.h"
 
 namespace holdfast::sim {
 

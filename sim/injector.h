@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "harness/fault.h"
-#include "harness/history.h"
+#include "harness/faults/fault.h"
+#include "harness/history/history.h"
 #include "sim/cluster.h"
 
 namespace holdfast::sim {

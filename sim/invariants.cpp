@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "harness/checker.h"
+#include "harness/checker/checker.h"
 #include "replication/replica.h"
 #include "sim/describe.h"
 #include "wire/checksum.h"

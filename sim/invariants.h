@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "harness/history.h"
+#include "harness/history/history.h"
 #include "sim/cluster.h"
 
 // Checkers that watch a cluster from outside, one for each property. They throw Violation.

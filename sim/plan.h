@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "harness/workload.h"
+#include "harness/load/workload.h"
 #include "sim/cluster.h"
 
 namespace holdfast::sim {

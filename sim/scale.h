@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <vector>
 
-#include "harness/fault.h"
+#include "harness/faults/fault.h"
 #include "sim/model.h"
 
 namespace holdfast::sim {

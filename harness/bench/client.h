@@ -8,7 +8,7 @@
 #include "harness/bench/data.h"
 #include "harness/bench/tally.h"
 #include "harness/bench/target.h"
-#include "harness/workload.h"
+#include "harness/load/workload.h"
 
 namespace holdfast::bench {
 

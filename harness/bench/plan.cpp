@@ -9,11 +9,11 @@
 #include <fstream>
 #include <vector>
 
-#include "harness/cores.h"
+#include "tools/system/cores.h"
 
 namespace holdfast::bench {
 
-using harness::allowed_cores;
+using tools::allowed_cores;
 
 void Plan::declare(CLI::App& app) {
   clients = std::max<uint32_t>(static_cast<uint32_t>(allowed_cores().size()), 4);
@@ -63,14 +63,14 @@ Mix Plan::sized_mix() const {
   return sized;
 }
 
-int launch_clients(harness::JobOptions options) {
+int launch_clients(tools::JobOptions options) {
   std::ifstream arguments("/proc/self/cmdline");
   for (std::string word; std::getline(arguments, word, '\0');) options.command.push_back(word);
   options.command.at(0) = std::filesystem::read_symlink("/proc/self/exe");
   options.command.emplace_back("--in-job");
-  harness::Job job(std::move(options));
+  tools::Job job(std::move(options));
   while (job.running() > 0) {
-    for (const harness::Exit& exit : job.reap(std::chrono::seconds(1))) {
+    for (const tools::Exit& exit : job.reap(std::chrono::seconds(1))) {
       if (exit.signal != 0) {
         fmt::print(stderr, "rank {} was killed by signal {}\n", exit.rank.value, exit.signal);
       }
@@ -85,7 +85,7 @@ void pin_to_core(uint32_t rank) {
   cpu_set_t set;
   CPU_ZERO(&set);
   CPU_SET(cores[rank % cores.size()], &set);
-  harness::checked(sched_setaffinity(0, sizeof set, &set), "cannot pin this rank to a core");
+  tools::checked(sched_setaffinity(0, sizeof set, &set), "cannot pin this rank to a core");
 }
 
 }  // namespace holdfast::bench

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "harness/bench/client.h"
-#include "harness/job.h"
+#include "tools/launcher/job.h"
 
 namespace CLI {
 class App;
@@ -35,7 +35,7 @@ struct Plan {
 
 // Runs this program once for each rank, with the same arguments and --in-job. Returns 0 if they
 // all do.
-int launch_clients(harness::JobOptions options);
+int launch_clients(tools::JobOptions options);
 // Confines the calling thread, and those that it starts later, to one of its cores.
 void pin_to_core(uint32_t rank);
 

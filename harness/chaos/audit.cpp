@@ -31,7 +31,7 @@ void Worker::audit() {
   // The history checks the answers for the keys that it holds. For the others, the writers left
   // notes on this machine, whether or not they still live.
   if (plan_.sample == 1) return;
-  const auto notes = files_below(workshop_.directory, {kAcknowledgedExtension});
+  const auto notes = tools::files_below(workshop_.directory, {kAcknowledgedExtension});
   const std::string counter = fmt::format("audit/{}", notes.front().stem().string());
   while (const uint64_t share = draw(counter, notes.size())) audit_writes(notes[share - 1]);
 }

@@ -7,8 +7,8 @@
 
 #include "harness/chaos/plan.h"
 #include "harness/chaos/timeline.h"
-#include "harness/history_file.h"
-#include "harness/timeliness.h"
+#include "harness/checker/timeliness.h"
+#include "harness/history/history_file.h"
 #include "holdfast/store.h"
 
 namespace holdfast::harness {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "harness/checker.h"
+#include "harness/checker/checker.h"
 
 namespace holdfast::harness {
 namespace {

@@ -35,7 +35,7 @@ std::string stem_of(const fs::path& directory, uint32_t first_node) {
 }
 
 void add_costs(const fs::path& directory, Costs& costs) {
-  for (const fs::path& file : files_below(directory, {kCostsExtension})) {
+  for (const fs::path& file : tools::files_below(directory, {kCostsExtension})) {
     for (const Costs& more : read_entries<Costs>(file)) costs.merge(more);
   }
 }
@@ -81,7 +81,7 @@ std::optional<Timeline> load_timeline(std::span<const fs::path> paths) {
   std::optional<Timeline> merged;
   for (const fs::path& path : paths) {
     if (!fs::is_directory(path)) continue;
-    for (const fs::path& file : files_below(path, {kTimelineExtension})) {
+    for (const fs::path& file : tools::files_below(path, {kTimelineExtension})) {
       for (Timeline& timeline : read_entries<Timeline>(file)) {
         if (merged) {
           merged->merge(timeline);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "harness/chaos/director.h"
+#include "harness/chaos/run.h"
 #include "harness/chaos/worker.h"
 
 namespace holdfast::harness {

@@ -3,13 +3,13 @@
 
 #include <fstream>
 
-#include "harness/files.h"
+#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {
 
-void write_words(const Descriptor& file, std::span<const uint32_t> words) {
-  write_all(file, {reinterpret_cast<const char*>(words.data()), words.size_bytes()});
+void write_words(const tools::Descriptor& file, std::span<const uint32_t> words) {
+  tools::write_all(file, {reinterpret_cast<const char*>(words.data()), words.size_bytes()});
 }
 
 std::vector<uint32_t> read_words(std::istream& in, size_t first, size_t count) {
@@ -30,7 +30,7 @@ void write_ledger_index(const Plan& plan, const std::filesystem::path& file) {
   }
   std::vector<uint32_t> starts = {layout.size() + 1};
   for (const auto& range : entries) starts.push_back(starts.back() + range.size());
-  const Descriptor out = create_file(file);
+  const tools::Descriptor out = tools::create_file(file);
   write_words(out, starts);
   for (const auto& range : entries) write_words(out, range);
 }

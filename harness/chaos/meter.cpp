@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "harness/history_file.h"
+#include "harness/history/history_file.h"
 
 namespace holdfast::harness {
 namespace {

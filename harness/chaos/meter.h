@@ -3,7 +3,7 @@
 #include <map>
 
 #include "harness/chaos/costs.h"
-#include "harness/history.h"
+#include "harness/history/history.h"
 
 namespace holdfast::harness {
 

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "harness/chaos/plan.h"
-#include "harness/entry_file.h"
-#include "harness/history_file.h"
+#include "harness/history/entry_file.h"
+#include "harness/history/history_file.h"
 #include "holdfast/store.h"
 #include "wire/stats.h"
 

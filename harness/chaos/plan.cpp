@@ -9,9 +9,12 @@
 
 #include "membership/view.h"
 
+namespace holdfast::tools {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
+}  // namespace holdfast::tools
+
 namespace holdfast::harness {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faults, outside_faults,
                                                 beyond_promises, seconds, seed, ledger_per_rank,
                                                 rate, skew, block_bytes, largest_block, block_rate,
@@ -134,19 +137,6 @@ Plan plan_from_json_text(std::string_view text) {
   auto plan = nlohmann::json::parse(text).get<Plan>();
   plan.validate();
   return plan;
-}
-
-bool Strike::loses_memory() const {
-  return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPowerLoss;
-}
-
-Incident Strike::incident(Time start) const {
-  return {.label = to_string(fault),
-          // Computing is what a healthy rank does.
-          .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
-          .stopped = loses_memory() || fault.kind == FaultKind::kPause,
-          .begin = start + fault.at,
-          .end = is_for_good() ? core::kNever : start + fault.at + fault.length};
 }
 
 Script::Script(const Plan& plan) {

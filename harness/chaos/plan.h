@@ -4,15 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "harness/history.h"
-#include "harness/job.h"
-#include "harness/workload.h"
+#include "harness/faults/director.h"
+#include "harness/load/workload.h"
 
 namespace holdfast::harness {
 
 // A chaos run. Every machine of a job is given the same plan, and derives the same script from it.
 struct Plan {
-  Shape shape{.nodes = 16, .ranks_per_node = 2, .nodes_per_domain = 4};
+  tools::Shape shape{.nodes = 16, .ranks_per_node = 2, .nodes_per_domain = 4};
   uint32_t copies = 0;  // 0 leaves these two to the store.
   uint32_t links = 0;
   std::vector<std::string> faults;
@@ -55,18 +54,6 @@ struct Plan {
 
 std::string to_json_text(const Plan& plan);
 Plan plan_from_json_text(std::string_view text);
-
-// A fault, with its victims chosen.
-struct Strike {
-  Fault fault;
-  bool outside = false;
-  std::vector<core::NodeId> nodes;
-  std::vector<core::Rank> ranks;
-
-  [[nodiscard]] bool is_for_good() const { return fault.length == Duration{}; }
-  [[nodiscard]] bool loses_memory() const;
-  [[nodiscard]] Incident incident(Time start) const;  // As planned.
-};
 
 // What follows from a plan and the job's layout.
 struct Script {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "harness/timeliness.h"
+#include "harness/checker/timeliness.h"
 #include "membership/view.h"
 
 namespace holdfast::harness {

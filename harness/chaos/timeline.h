@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "harness/chaos/costs.h"
-#include "harness/checker.h"
+#include "harness/checker/checker.h"
 #include "wire/stats.h"
 
 namespace holdfast::harness {

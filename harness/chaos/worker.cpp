@@ -46,7 +46,7 @@ std::optional<Time> Workshop::marked(core::Rank rank, std::string_view stage) co
 Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
     : workshop_(std::move(workshop)),
       store_(store),
-      plan_(plan_from_json_text(read_file(workshop_.plan()))),
+      plan_(plan_from_json_text(tools::read_file(workshop_.plan()))),
       script_(plan_),
       self_{{static_cast<uint32_t>(store.rank())}, incarnation},
       client_(incarnation.value * plan_.shape.ranks() + self_.rank.value),

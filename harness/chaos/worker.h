@@ -4,7 +4,7 @@
 
 #include "harness/chaos/caller.h"
 #include "harness/chaos/meter.h"
-#include "harness/entry_file.h"
+#include "harness/history/entry_file.h"
 
 namespace holdfast::harness {
 

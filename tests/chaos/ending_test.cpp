@@ -1,8 +1,8 @@
 // Jobs whose ranks are tests too: see rank/ending_rank.cpp.
 #include <gtest/gtest.h>
 
-#include "harness/files.h"
-#include "harness/job.h"
+#include "tools/launcher/job.h"
+#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {
@@ -13,14 +13,15 @@ constexpr int kRanks = 8;
 
 // Runs the job, and returns all that its ranks printed.
 std::string run_ranks(const std::string& body, size_t survivors) {
-  Job job({.shape = {.nodes = kRanks},
-           .command = {"sh", "-c", "exec \"$0\" \"$@\" >>\"$HOLDFAST_DIR/output\" 2>&1",
-                       HOLDFAST_BINARY_DIR "/bin/ending_rank", "--gtest_filter=Rank." + body}});
+  tools::Job job(
+      {.shape = {.nodes = kRanks},
+       .command = {"sh", "-c", "exec \"$0\" \"$@\" >>\"$HOLDFAST_DIR/output\" 2>&1",
+                   HOLDFAST_BINARY_DIR "/bin/ending_rank", "--gtest_filter=Rank." + body}});
   size_t finished = 0;
   for (int waits = 0; job.running() > 0 && waits < 60; ++waits) {
-    for (const Exit& exit : job.reap(1s)) finished += exit.code == 0 && exit.signal == 0 ? 1 : 0;
+    for (const tools::Exit& exit : job.reap(1s)) finished += exit.ok() ? 1 : 0;
   }
-  std::string output = read_file(job.directory() / "output");
+  std::string output = tools::read_file(job.directory() / "output");
   EXPECT_EQ(finished, survivors) << output;
   return output;
 }

@@ -2,8 +2,8 @@
 // mishandle. Stalls are for bench/faults.py: these tests must also pass on a busy machine.
 #include <gtest/gtest.h>
 
-#include "harness/chaos/director.h"
 #include "harness/chaos/report.h"
+#include "harness/chaos/run.h"
 #include "tests/chaos/blocks.h"
 
 namespace holdfast::harness {
@@ -26,9 +26,9 @@ Plan small_plan(std::vector<std::string> faults, double seconds) {
 // Every run must keep the promises, and read every key in its audit.
 Report survive(const Plan& plan) {
   Evidence evidence =
-      direct(plan, {.worker = {HOLDFAST_BINARY_DIR "/bin/holdfast", "chaos", "--worker"},
-                    .environment = {{"HOLDFAST_LOG", "off"}},
-                    .progress = [](const std::string&) {}});
+      run_chaos(plan, {.worker = {HOLDFAST_BINARY_DIR "/bin/holdfast", "chaos", "--worker"},
+                       .environment = {{"HOLDFAST_LOG", "off"}},
+                       .progress = [](const std::string&) {}});
   Report report(evidence.history, std::move(evidence.timeline));
   EXPECT_TRUE(report.ok()) << to_text(report);
   EXPECT_EQ(report.verdict.audited, plan.audited_keys()) << to_text(report);
@@ -42,7 +42,7 @@ void expect_failover_and_repair(const Report& report) {
 
 class DroppedPackets : public testing::Test {
   void SetUp() override {
-    if (const auto obstacle = Job::why_no_own_network()) GTEST_SKIP() << *obstacle;
+    if (const auto obstacle = Network::why_unavailable()) GTEST_SKIP() << *obstacle;
   }
 };
 

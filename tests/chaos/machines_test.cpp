@@ -6,9 +6,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "harness/files.h"
-#include "harness/job.h"
 #include "tests/chaos/blocks.h"
+#include "tools/launcher/job.h"
+#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {
@@ -19,11 +19,12 @@ using testing::HasSubstr;
 constexpr const char* kHoldfast = HOLDFAST_BINARY_DIR "/bin/holdfast";
 
 uint16_t free_port() {
-  const Descriptor socket(checked(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
+  const tools::Descriptor socket(tools::checked(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
-  checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  tools::checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+  tools::checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size),
+                 "getsockname");
   return ntohs(address.sin_port);
 }
 
@@ -31,7 +32,7 @@ class Machines : public testing::Test {
  protected:
   // Runs `holdfast` on each machine, in the scratch directory. Returns the worst exit code.
   int holdfast(const std::string& arguments, uint32_t machines = 1) {
-    Job job(
+    tools::Job job(
         {.shape = {.nodes = machines},
          .command = {"sh", "-c", fmt::format("cd \"$0\" && exec \"$1\" {} >output 2>&1", arguments),
                      scratch_.path(), kHoldfast},
@@ -39,14 +40,15 @@ class Machines : public testing::Test {
                          {"HOLDFAST_SECRET", scratch_.path()}}});
     int worst = 0;
     while (job.running() > 0) {
-      for (const Exit& exit : job.reap(1s)) worst = std::max({worst, exit.code, exit.signal});
+      for (const tools::Exit& exit : job.reap(1s))
+        worst = std::max({worst, exit.code, exit.signal});
     }
     return worst;
   }
 
-  [[nodiscard]] std::string output() const { return read_file(scratch_.path() / "output"); }
+  [[nodiscard]] std::string output() const { return tools::read_file(scratch_.path() / "output"); }
 
-  ScratchDirectory scratch_;
+  tools::ScratchDirectory scratch_;
 };
 
 TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
@@ -63,7 +65,7 @@ TEST_F(Machines, EveryWriteOutsideTheSampleIsAuditedEvenIfItsWriterDied) {
   EXPECT_GT(report["unrecorded_writes"], 50);
   EXPECT_GE(report["unrecorded_writes_audited"], report["unrecorded_writes"]);
   EXPECT_LT(report["keys_checked"], 200);
-  EXPECT_THAT(read_file(scratch_.path() / "run.svg"), HasSubstr("kill:node=1,6@2"));
+  EXPECT_THAT(tools::read_file(scratch_.path() / "run.svg"), HasSubstr("kill:node=1,6@2"));
 
   EXPECT_EQ(holdfast("check ."), 1);
   EXPECT_THAT(output(), HasSubstr("--clock-uncertainty"));

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "client/boundary.h"
-#include "harness/files.h"
 #include "holdfast/store.h"
+#include "tools/system/files.h"
 
 namespace holdfast {
 
@@ -50,7 +50,7 @@ class Job : public testing::Test {
   Store& store() { return ranks[0]; }
   Store& other() { return ranks[1]; }
 
-  harness::ScratchDirectory scratch;
+  tools::ScratchDirectory scratch;
   std::vector<Store> ranks;
 };
 

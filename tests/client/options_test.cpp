@@ -7,8 +7,8 @@
 #include <map>
 
 #include "client/memory.h"
-#include "harness/files.h"
 #include "net/address.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -109,7 +109,7 @@ TEST(Options, ARefusalNamesTheSettingAndItsLimit) {
 }
 
 TEST(Options, TheDomainComesFromItsVariableThenAFileThenSlurm) {
-  const harness::ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   const std::string file = scratch.path() / "hosts";
   std::ofstream(file) << "nid[001-064] rack1\n";
   Variables variables{{"HOLDFAST_NODE", "nid042"}, {"SLURM_TOPOLOGY_ADDR", "core.leaf3.nid042"}};
@@ -158,7 +158,7 @@ TEST(Options, MpiexecWithOneRankANodeIsNotTakenForSrun) {
 }
 
 TEST(Options, AFileMayHaveSlurmsNameForTheNode) {
-  const harness::ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   const std::string file = scratch.path() / "topology";
   std::ofstream(file) << "SwitchName=a Nodes=work-0\nSwitchName=b Nodes=work-1\n";
   Variables variables{{"HOLDFAST_TOPOLOGY", file}, {"SLURMD_NODENAME", "work-0"}};
@@ -187,7 +187,7 @@ class Memory : public testing::Test {
   }
   static constexpr const char* kUnifiedMount =
       "35 24 0:30 / /sys/fs/cgroup rw,nosuid shared:9 - cgroup2 cgroup2 rw,nsdelegate";
-  harness::ScratchDirectory root;
+  tools::ScratchDirectory root;
 };
 
 TEST_F(Memory, TheTightestAncestorCounts) {

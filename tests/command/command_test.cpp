@@ -3,9 +3,9 @@
 
 #include <thread>
 
-#include "harness/files.h"
-#include "harness/job.h"
+#include "harness/faults/director.h"
 #include "shell.h"
+#include "tools/launcher/job.h"
 
 namespace holdfast::harness {
 namespace {
@@ -30,10 +30,10 @@ class Commands : public testing::Test {
     return false;
   }
 
-  ScratchDirectory scratch_;
-  Job job_{{.shape = {.nodes = 8, .nodes_per_domain = 2},
-            .command = {kPrograms + "/holdfast", "bench", "--in-job", "--mode=idle", "--keys=100",
-                        "--seconds=600"}}};
+  tools::ScratchDirectory scratch_;
+  tools::Job job_{{.shape = {.nodes = 8, .nodes_per_domain = 2},
+                   .command = {kPrograms + "/holdfast", "bench", "--in-job", "--mode=idle",
+                               "--keys=100", "--seconds=600"}}};
 };
 
 TEST_F(Commands, AValueOfAnyBytesComesBackUnchanged) {
@@ -83,16 +83,16 @@ TEST_F(Commands, LocateShowsARouteThatEndsAtThePrimary) {
 TEST_F(Commands, ASnapshotLoadsIntoAnotherJob) {
   ASSERT_EQ(run("holdfast put kept 42 && holdfast snapshot saved").code, 0);
   EXPECT_EQ(run("holdfast snapshot saved").code, 1);
-  const Job restored({.shape = {.nodes = 5},
-                      .command = {kPrograms + "/tidewater", "1", "1", "600"},
-                      .environment = {{"HOLDFAST_RESTORE", scratch_.path() / "saved"}}});
+  const tools::Job restored({.shape = {.nodes = 5},
+                             .command = {kPrograms + "/tidewater", "1", "1", "600"},
+                             .environment = {{"HOLDFAST_RESTORE", scratch_.path() / "saved"}}});
   EXPECT_TRUE(eventually("test \"$(holdfast get kept --dir " + restored.directory().string() +
                          " 2>&1)\" = 42"));
 }
 
 TEST_F(Commands, StatusFollowsTheLossOfRankZerosChassis) {
   EXPECT_TRUE(eventually("holdfast status --interval 0.1 | grep -q ^SAFE"));
-  job_.apply(FaultKind::kPowerLoss, std::vector<core::NodeId>{{0}, {1}});
+  harness::apply(job_, FaultKind::kPowerLoss, std::vector<core::NodeId>{{0}, {1}});
   ASSERT_TRUE(eventually("holdfast status --interval 0.1 | grep -q 'chassis0: 2 silent'"));
   const Ran status = run("holdfast status --interval 0.1 --json");
   EXPECT_EQ(status.code, 0);
@@ -102,8 +102,8 @@ TEST_F(Commands, StatusFollowsTheLossOfRankZerosChassis) {
   EXPECT_THAT(run("holdfast status --interval 0.1 --prometheus").output,
               HasSubstr("holdfast_domain_ranks_down{domain=\"chassis0\"} 2\n"));
 
-  job_.apply(FaultKind::kKill, std::vector<core::NodeId>{{0}, {1}});
-  job_.apply(FaultKind::kPause, std::vector<core::NodeId>{{2}, {3}, {4}, {5}});
+  harness::apply(job_, FaultKind::kKill, std::vector<core::NodeId>{{0}, {1}});
+  harness::apply(job_, FaultKind::kPause, std::vector<core::NodeId>{{2}, {3}, {4}, {5}});
   EXPECT_TRUE(eventually("holdfast status --interval 0.1; test $? = 2"));
 }
 

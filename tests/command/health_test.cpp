@@ -1,8 +1,8 @@
-#include "harness/health.h"
+#include "tools/status/health.h"
 
 #include <gmock/gmock.h>
 
-#include "harness/job.h"
+#include "tools/launcher/job.h"
 #include "wire/codec.h"
 
 namespace holdfast::harness {
@@ -48,18 +48,18 @@ class FakeJob : public core::Endpoint {
   uint64_t reads_;
 };
 
-HealthReport health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
+tools::HealthReport health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
   FakeJob before(first_answering, 100);
   FakeJob after(first_answering, 120);
-  const Reading earlier = read_job(before, view);
-  Reading now = read_job(after, view);
+  const tools::Reading earlier = tools::read_job(before, view);
+  tools::Reading now = tools::read_job(after, view);
   now.time = earlier.time + 2s;
-  return assess(earlier, now);
+  return tools::assess(earlier, now);
 }
 
 TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
-  const core::ViewPtr whole = launch(Shape{2000, 8, 64}.sites());
-  const HealthReport calm = health_of(whole);
+  const core::ViewPtr whole = launch(tools::Shape{2000, 8, 64}.sites());
+  const tools::HealthReport calm = health_of(whole);
   EXPECT_EQ(calm["verdict"], "safe");
   EXPECT_EQ(calm["survives"]["nodes"], 4);
   EXPECT_NEAR(calm["survives"]["five_percent_loss_chance"], 0.00011, 0.00001);
@@ -67,24 +67,24 @@ TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
   EXPECT_EQ(calm["calls"]["reads_per_second"], 160'000);
   EXPECT_EQ(calm["calls"]["p99_microseconds"], 128);
 
-  const HealthReport health = health_of(View::advance(whole, {.silent = first_ranks(512)}));
+  const tools::HealthReport health = health_of(View::advance(whole, {.silent = first_ranks(512)}));
   EXPECT_EQ(health["verdict"], "degraded");
   EXPECT_EQ(health["ranges"]["short_of_copies"], 512 * 5);
   EXPECT_EQ(health["survives"]["nodes"], 3);
-  const std::string text = health_text(health);
+  const std::string text = tools::health_text(health);
   EXPECT_THAT(text, HasSubstr("chassis0: 512 silent, 0 dead"));
   EXPECT_LE(std::ranges::count(text, '\n'), 24);
 }
 
 TEST(Health, DoesNotTrustAViewThatCannotChange) {
-  const HealthReport health = health_of(launch(Shape{4, 1, 1}.sites()), 2);
+  const tools::HealthReport health = health_of(launch(tools::Shape{4, 1, 1}.sites()), 2);
   EXPECT_EQ(health["verdict"], "unavailable");
   EXPECT_EQ(health["ranks"]["not_answering"], 2);
-  EXPECT_THAT(health_text(health), HasSubstr("holdfast recover"));
+  EXPECT_THAT(tools::health_text(health), HasSubstr("holdfast recover"));
 }
 
 TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
-  const core::ViewPtr whole = launch(Shape{16, 1, 4}.sites());
+  const core::ViewPtr whole = launch(tools::Shape{16, 1, 4}.sites());
   const auto& listed = whole->range({0}).holders;
   const std::vector<core::Member> holders(listed.begin(), listed.end());
   EXPECT_EQ(health_of(View::advance(whole, {.silent = holders}))["verdict"], "unavailable");
@@ -93,21 +93,22 @@ TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
 
 TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {
   EXPECT_EQ(health_of(launch(core::uniform_sites(8, 1, 2)))["survives"]["any_domain"], true);
-  const HealthReport unknown = health_of(launch(core::uniform_sites(8, 1, 0)));
+  const tools::HealthReport unknown = health_of(launch(core::uniform_sites(8, 1, 0)));
   EXPECT_EQ(unknown["survives"]["any_domain"], false);
-  EXPECT_THAT(health_text(unknown), HasSubstr("failure domains are not known"));
-  const HealthReport one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
+  EXPECT_THAT(tools::health_text(unknown), HasSubstr("failure domains are not known"));
+  const tools::HealthReport one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
   EXPECT_EQ(one_host["survives"]["any_domain"], false);
-  EXPECT_THAT(health_text(one_host), HasSubstr("ranks, but not the one host"));
+  EXPECT_THAT(tools::health_text(one_host), HasSubstr("ranks, but not the one host"));
 }
 
 TEST(Health, NamesStayText) {
-  std::vector<core::Site> sites = Shape{8, 1, 1}.sites();
+  std::vector<core::Site> sites = tools::Shape{8, 1, 1}.sites();
   sites[0] = {"no\x1b[2Jde", "a\"} 1\nforged 2"};
-  const HealthReport health = health_of(View::advance(launch(sites), {.dead = first_ranks(1)}));
-  EXPECT_THAT(health_text(health), HasSubstr(R"(no\x1b[2Jde)"));
-  EXPECT_THAT(health_metrics(health), Not(HasSubstr("\nforged")));
-  EXPECT_THAT(health_metrics(health), HasSubstr(R"({domain="\"a\\\"} 1\\nforged 2\""} 1)"));
+  const tools::HealthReport health =
+      health_of(View::advance(launch(sites), {.dead = first_ranks(1)}));
+  EXPECT_THAT(tools::health_text(health), HasSubstr(R"(no\x1b[2Jde)"));
+  EXPECT_THAT(tools::health_metrics(health), Not(HasSubstr("\nforged")));
+  EXPECT_THAT(tools::health_metrics(health), HasSubstr(R"({domain="\"a\\\"} 1\\nforged 2\""} 1)"));
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
-#include "harness/fault.h"
+#include "harness/faults/fault.h"
 
 #include <gmock/gmock.h>
 
-#include "harness/job.h"
+#include "tools/launcher/job.h"
 
 namespace holdfast::harness {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 using core::NodeId;
 
 std::vector<NodeId> struck(const std::string& victims, const std::vector<NodeId>& gone = {}) {
-  const core::Layout layout(Shape{32, 2, 4}.sites(), 4);
+  const core::Layout layout(tools::Shape{32, 2, 4}.sites(), 4);
   const std::vector<core::Member> council = {{{10}}, {{20}}};
   return choose(parse_fault("kill:" + victims + "@1").victims, layout, council, gone, 5);
 }

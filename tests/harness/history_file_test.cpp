@@ -1,12 +1,12 @@
-#include "harness/history_file.h"
+#include "harness/history/history_file.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <sstream>
 
-#include "harness/files.h"
 #include "tests/harness/story.h"
+#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {
@@ -43,7 +43,7 @@ History loaded(const fs::path& path) {
 }
 
 TEST(HistoryFile, BothFormatsKeepEverything) {
-  const ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   save(sample(), scratch.path() / "a.history");
   std::ofstream(scratch.path() / "b.jsonl") << json_lines(sample());
   for (const char* name : {"a.history", "b.jsonl"}) {
@@ -55,7 +55,7 @@ TEST(HistoryFile, BothFormatsKeepEverything) {
 }
 
 TEST(HistoryFile, OverlappingCallsGetTheirOwnAnswers) {
-  const ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   HistoryWriter writer(scratch.path() / "a.history");
   const uint64_t first = writer.begin("first", {.begin = Story::at(1)});
   writer.begin("second", {.begin = Story::at(2)});
@@ -67,7 +67,7 @@ TEST(HistoryFile, OverlappingCallsGetTheirOwnAnswers) {
 }
 
 TEST(HistoryFile, AFileCutAnywhereYieldsWhatCameBefore) {
-  const ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   const fs::path file = scratch.path() / "a.history";
   save(sample(), file);
   size_t records = sample().records.size();
@@ -81,7 +81,7 @@ TEST(HistoryFile, AFileCutAnywhereYieldsWhatCameBefore) {
 }
 
 TEST(HistoryFile, OtherFilesAreRefusedByName) {
-  const ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   std::ofstream(scratch.path() / "a.history") << "something else";
   std::ofstream(scratch.path() / "b.jsonl") << json_lines(sample()) << "{\"op\": 3}\n";
   const auto refusal = [](const char* text) {

@@ -1,4 +1,4 @@
-#include "harness/job.h"
+#include "tools/launcher/job.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <thread>
 
-#include "harness/files.h"
+#include "harness/faults/director.h"
 
 namespace holdfast::harness {
 namespace {
@@ -34,21 +34,22 @@ bool ends_soon(const std::string& process) {
 }
 
 // Starts `holdfast run` as the only rank of an outer job.
-Job launcher(const std::string& story) {
-  return Job({.command = {kHoldfast, "run", "--quiet", "--nodes", "3", "--", "sh", "-c", story}});
+tools::Job launcher(const std::string& story) {
+  return tools::Job(
+      {.command = {kHoldfast, "run", "--quiet", "--nodes", "3", "--", "sh", "-c", story}});
 }
 
 int exit_code_of(const std::string& story) { return launcher(story).reap(30s).at(0).code; }
 
 TEST(Job, TellsEachRankWhereItRunsAndRestartsIt) {
-  Job job({.shape = {4, 2, 2},
-           .command = {"sh", "-c",
-                       "echo $HOLDFAST_SIZE $HOLDFAST_NODE $HOLDFAST_DOMAIN "
-                       ">$HOLDFAST_DIR/$HOLDFAST_RANK.$HOLDFAST_RESTARTS; exec sleep 60"}});
+  tools::Job job({.shape = {4, 2, 2},
+                  .command = {"sh", "-c",
+                              "echo $HOLDFAST_SIZE $HOLDFAST_NODE $HOLDFAST_DOMAIN "
+                              ">$HOLDFAST_DIR/$HOLDFAST_RANK.$HOLDFAST_RESTARTS; exec sleep 60"}});
   EXPECT_EQ(line_of(job.directory() / "5.0"), "8 node2 chassis1");
   const std::vector<core::NodeId> victim = {{2}};
-  job.apply(FaultKind::kKill, victim);
-  job.undo(FaultKind::kKill, victim);
+  harness::apply(job, FaultKind::kKill, victim);
+  harness::undo(job, FaultKind::kKill, victim);
   EXPECT_EQ(line_of(job.directory() / "5.1"), "8 node2 chassis1");
   EXPECT_THAT(job.reap(0s), testing::ElementsAre(testing::FieldsAre(core::Rank{4}, 0, SIGKILL),
                                                  testing::FieldsAre(core::Rank{5}, 0, SIGKILL)));
@@ -56,14 +57,15 @@ TEST(Job, TellsEachRankWhereItRunsAndRestartsIt) {
 }
 
 TEST(Job, NamesAProgramThatCannotRun) {
-  EXPECT_THAT([] { Job({.command = {"/no/such/program"}}); },
+  EXPECT_THAT([] { tools::Job({.command = {"/no/such/program"}}); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("/no/such/program")));
 }
 
 TEST(Job, TakesItsRanksChildrenAlong) {
   std::string child;
   {
-    const Job job({.command = {"sh", "-c", "sleep 60 & echo $! >$HOLDFAST_DIR/child; wait"}});
+    const tools::Job job(
+        {.command = {"sh", "-c", "sleep 60 & echo $! >$HOLDFAST_DIR/child; wait"}});
     child = line_of(job.directory() / "child");
   }
   ASSERT_NE(child, "nothing");
@@ -78,7 +80,7 @@ TEST(Run, OutlivesAKilledRankButReportsAFailedOne) {
 
 TEST(Run, LeavesNoRankBehindWhenInterruptedOrKilled) {
   for (const int signal : {SIGTERM, SIGKILL}) {
-    Job outer = launcher("echo $$ >$HOLDFAST_DIR/$HOLDFAST_RANK; exec sleep 60");
+    tools::Job outer = launcher("echo $$ >$HOLDFAST_DIR/$HOLDFAST_RANK; exec sleep 60");
     const std::string rank = line_of(outer.directory() / "2");
     ASSERT_NE(rank, "nothing");
     outer.signal({0}, signal);

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <set>
 
-#include "harness/checker.h"
-#include "harness/workload.h"
+#include "harness/checker/checker.h"
+#include "harness/load/workload.h"
 
 namespace holdfast::harness {
 namespace {

@@ -1,4 +1,4 @@
-#include "harness/workload.h"
+#include "harness/load/workload.h"
 
 #include <gtest/gtest.h>
 

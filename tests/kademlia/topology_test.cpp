@@ -7,7 +7,7 @@
 
 #include "client/topology_address.h"
 #include "client/topology_hosts.h"
-#include "harness/files.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -112,7 +112,7 @@ TEST_F(TopologyFile, ReadsEachOfSlurmsForms) {
 }
 
 TEST_F(TopologyFile, FollowsSlurmsIncludes) {
-  const harness::ScratchDirectory folder;
+  const tools::ScratchDirectory folder;
   std::ofstream(folder.path() / "outer") << "Include inner\nSwitchName=b Nodes=n2\n";
   std::ofstream(folder.path() / "inner") << "SwitchName=a Nodes=n1\n";
   EXPECT_EQ(Topology(folder.path() / "outer").domain_of("n1"), "a");

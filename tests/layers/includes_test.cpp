@@ -25,7 +25,8 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"peer", {"replication"}},
     {"net", {"peer"}},
     {"client", {"net", "holdfast"}},
-    {"harness", {"client"}},
+    {"tools", {"client"}},
+    {"harness", {"tools"}},
     {"sim", {"harness"}},
 };
 
@@ -44,7 +45,7 @@ struct Include {
 std::vector<Include> includes_under(const fs::path& folder) {
   constexpr std::string_view kDirective = "#include ";
   std::vector<Include> found;
-  for (const fs::path& file : fs::directory_iterator(HOLDFAST_SOURCE_DIR / folder)) {
+  for (const fs::path& file : fs::recursive_directory_iterator(HOLDFAST_SOURCE_DIR / folder)) {
     std::ifstream text(file);
     for (std::string line; std::getline(text, line);) {
       if (!line.starts_with(kDirective)) continue;
@@ -58,17 +59,28 @@ std::vector<Include> includes_under(const fs::path& folder) {
 }
 
 TEST(Layers, NoIncludePointsUpward) {
-  std::vector<fs::path> folders{"include/holdfast", "harness", "harness/chaos", "sim"};
+  std::vector<fs::path> folders{"include/holdfast", "tools", "harness", "sim"};
   for (const fs::path& folder : fs::directory_iterator(HOLDFAST_SOURCE_DIR "/src")) {
     folders.push_back("src" / folder.filename());
   }
   for (const fs::path& folder : folders) {
-    const std::string layer = folder == "harness/chaos" ? "harness" : folder.filename();
+    const std::string layer = folder.filename();
     ASSERT_TRUE(kArrows.contains(layer)) << folder << " has no place among the layers";
     for (const auto& [file, header, is_ours] : includes_under(folder)) {
       EXPECT_TRUE(!is_ours || stands_on(layer, header.substr(0, header.find('/'))))
           << file << " includes " << header;
     }
+  }
+}
+
+// Only the commands that test or measure the store may use the code that does so.
+TEST(Layers, TheCommandsOfTheProductIncludeNoTestCode) {
+  for (const auto& [file, header, is_ours] : includes_under("cli")) {
+    const std::string name = file.stem();
+    const std::set<std::string> testers{"bench", "chaos", "check", "demo", "sim"};
+    if (testers.contains(name.substr(0, name.find('_')))) continue;
+    EXPECT_FALSE(header.starts_with("harness/") || header.starts_with("sim/"))
+        << file << " includes " << header;
   }
 }
 

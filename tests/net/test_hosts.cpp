@@ -7,9 +7,9 @@
 
 #include <thread>
 
-#include "harness/process.h"
 #include "net/address.h"
 #include "peer/peer.h"
+#include "tools/system/process.h"
 
 namespace holdfast::core {
 
@@ -38,14 +38,14 @@ void TestHosts::connect(const std::string& name, const std::string& subnet,
 }
 
 void TestHosts::on_host(uint32_t host, const std::string& command) {
-  harness::run_tool({.command = {"ip", "-batch", "-"}, .network = spaces_[host].get()},
-                    command + "\n");
+  tools::run_tool({.command = {"ip", "-batch", "-"}, .network = spaces_[host].get()},
+                  command + "\n");
 }
 
 void TestHosts::forward_on(uint32_t host) {
-  harness::run_tool({.command = {"sh", "-c", "cat >/proc/sys/net/ipv4/ip_forward"},
-                     .network = spaces_[host].get()},
-                    "1\n");
+  tools::run_tool({.command = {"sh", "-c", "cat >/proc/sys/net/ipv4/ip_forward"},
+                   .network = spaces_[host].get()},
+                  "1\n");
 }
 
 Opened TestHosts::start(const TestJob& job, uint32_t rank, uint32_t host, const Adjust& adjust) {
@@ -58,7 +58,7 @@ Opened TestHosts::start(const TestJob& job, uint32_t rank, uint32_t host, const 
   };
   if (adjust) adjust(config);
   return std::async(std::launch::async, [config, space = spaces_[host].get()] {
-    harness::checked(setns(space, CLONE_NEWNET), "setns");
+    tools::checked(setns(space, CLONE_NEWNET), "setns");
     return open_rank(config);
   });
 }

@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "harness/files.h"
 #include "test_job.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 
@@ -41,7 +41,7 @@ class TestHosts : public testing::Test {
     std::string text;
   };
 
-  std::vector<harness::Descriptor> spaces_;  // The hosts, and then the switches.
+  std::vector<tools::Descriptor> spaces_;  // The hosts, and then the switches.
   std::shared_ptr<Log> log_ = std::make_shared<Log>();
 };
 

@@ -83,7 +83,7 @@ void close_all(Ranks& ranks) {
 }
 
 Child::Child(const std::function<void()>& body) : pid_(fork()) {
-  harness::checked(pid_, "fork");
+  tools::checked(pid_, "fork");
   if (pid_ != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   try {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "harness/files.h"
 #include "net/clock.h"
 #include "net/rank.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 
@@ -43,7 +43,7 @@ class TestJob {
                            uint32_t first = 0) const;
 
  private:
-  harness::ScratchDirectory scratch_;
+  tools::ScratchDirectory scratch_;
   uint32_t size_;
 };
 

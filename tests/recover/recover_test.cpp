@@ -48,7 +48,7 @@ class Recover : public testing::Test {
     return found;
   }
 
-  ScratchDirectory scratch;
+  tools::ScratchDirectory scratch;
   std::vector<Store> ranks;
 };
 

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <thread>
 
-#include "harness/files.h"
 #include "net/directory.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 class Leased : public testing::Test {
  protected:
   void lease(const std::filesystem::path& path) {
-    harness::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    tools::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
     ASSERT_EQ(fcntl(file.get(), F_SETSIG, SIGURG), 0);  // Which is ignored, unlike SIGIO.
     if (fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "no leases here";
     holder = std::jthread([file = std::move(file)](const std::stop_token& stop) {
@@ -30,12 +30,12 @@ class Leased : public testing::Test {
     });
   }
 
-  harness::ScratchDirectory scratch;
+  tools::ScratchDirectory scratch;
   std::jthread holder;
 };
 
 TEST_F(Leased, ASnapshotsFileIsWaitedFor) {
-  harness::write_file(scratch.path() / "part", "abc");
+  tools::write_file(scratch.path() / "part", "abc");
   lease(scratch.path() / "part");
   std::string bytes(4, '.');
   EXPECT_EQ(File(scratch.path() / "part", File::Mode::kRead).read(bytes), 3);
@@ -49,7 +49,7 @@ TEST_F(Leased, AJobsRecordIsWaitedFor) {
 }
 
 TEST(NoFile, AFifoBlocksNobody) {
-  const harness::ScratchDirectory scratch;
+  const tools::ScratchDirectory scratch;
   const Directory directory(scratch.path());
   ASSERT_EQ(mkfifo(directory.job_path().c_str(), 0600), 0);
   std::string bytes(4, '.');

@@ -5,9 +5,9 @@
 
 #include "client/snapshot.h"
 #include "fake_job.h"
-#include "harness/files.h"
-#include "harness/job.h"
 #include "net/rank.h"
+#include "tools/launcher/job.h"
+#include "tools/system/files.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -101,8 +101,8 @@ class RealJob {
 
  private:
   uint32_t size_;
-  harness::ScratchDirectory reports_;
-  harness::Job processes_;
+  tools::ScratchDirectory reports_;
+  tools::Job processes_;
   std::unique_ptr<Endpoint> guest_;
 };
 

@@ -1,0 +1,164 @@
+#include "harness/chaos/run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "harness/chaos/gather.h"
+#include "harness/chaos/ledger_index.h"
+#include "harness/chaos/worker.h"
+
+namespace holdfast::harness {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kEndPatience = 15min;  // For the audit and close, which have their own limits.
+
+class ChaosRun {
+ public:
+  ChaosRun(const Plan& plan, const Machine& machine)
+      : plan_(plan), machine_(machine), script_(plan), workshop_{scratch_.path()} {
+    const uint32_t nodes = machine.nodes == 0 ? plan.shape.nodes : machine.nodes;
+    for (uint32_t node = 0; node < nodes; ++node)
+      timeline().nodes.push_back(machine.first_node + node);
+    timeline().plan = to_json_text(plan);
+    tools::write_all(tools::create_file(workshop_.plan()), timeline().plan);
+  }
+
+  Evidence run() {
+    launch();
+    await_start();
+    play_script();
+    await_end();
+    director_.reset();
+    machine_.progress("gathering the records");
+    gather(workshop_, script_, ranks_, evidence_);
+    return std::move(evidence_);
+  }
+
+ private:
+  Timeline& timeline() { return evidence_.timeline; }
+
+  bool decide_on_network() const {
+    std::optional<std::string> obstacle;
+    if (machine_.nodes != 0) {
+      obstacle = "the job spans machines, so pass it as --outside-fault and apply it yourself";
+    } else if (!machine_.own_network) {
+      obstacle = "--loopback was given";
+    } else {
+      obstacle = Network::why_unavailable();
+    }
+    for (const Strike& strike : script_.strikes) {
+      if (!obstacle || strike.outside) continue;
+      if (needs_own_network(strike.fault.kind)) {
+        throw std::runtime_error(fmt::format("{} drops packets, which cannot be done here: {}",
+                                             to_string(strike.fault), *obstacle));
+      }
+      if (strike.fault.kind == FaultKind::kPowerLoss) {
+        machine_.progress(
+            "packets cannot be dropped here, so a node that loses power is stopped "
+            "instead, and its kernel still acknowledges packets");
+      }
+    }
+    return !obstacle;
+  }
+
+  void launch() {
+    timeline().drops_packets = decide_on_network();
+    tools::JobOptions options{.shape = plan_.shape,
+                              .command = machine_.worker,
+                              .environment = machine_.environment,
+                              .first_node = machine_.first_node,
+                              .local_nodes = machine_.nodes};
+    write_ledger_index(plan_, workshop_.ledger());
+    options.command.push_back(workshop_.directory);
+    options.environment["HOLDFAST_COPIES"] = plan_.copies == 0 ? "" : std::to_string(plan_.copies);
+    options.environment["HOLDFAST_LINKS"] = plan_.links == 0 ? "" : std::to_string(plan_.links);
+    machine_.progress(fmt::format("starting {} of {} ranks",
+                                  timeline().nodes.size() * plan_.shape.ranks_per_node,
+                                  plan_.shape.ranks()));
+    launched_ = wall_time();
+    director_.emplace(std::move(options), timeline().drops_packets);
+    ranks_.assign(director_->living().begin(), director_->living().end());
+  }
+
+  void await_start() {
+    for (const core::Rank rank : ranks_) {
+      while (!workshop_.marked(rank, "start")) {
+        poll();
+        if (!timeline().troubles.empty()) {
+          throw std::runtime_error(timeline().troubles.front() + " before the load began");
+        }
+      }
+      timeline().opening =
+          std::max(timeline().opening, *workshop_.marked(rank, "opened") - launched_);
+      timeline().loading =
+          std::max(timeline().loading, *workshop_.marked(rank, "loaded") - launched_);
+    }
+    timeline().costs.last_launch = launched_.time_since_epoch();
+    timeline().costs.last_opening = (launched_ + timeline().opening).time_since_epoch();
+    start_ = *workshop_.marked(ranks_.front(), "start");
+    timeline().start = start_.time_since_epoch();
+    machine_.progress(
+        fmt::format("opened in {}, data stored by {}; the load starts at Unix time {:.3f}",
+                    to_text(timeline().opening), to_text(timeline().loading),
+                    milliseconds(timeline().start) / 1e3));
+    // Storing and auditing go as fast as they can, so their calls say nothing about stalls.
+    evidence_.history.incidents = {
+        {"storing", ranks_, false, {}, start_ - Limits{}.grace - 1us},
+        {"auditing", ranks_, false, start_ + plan_.length() + Limits{}.call}};
+  }
+
+  void play_script() {
+    director_->schedule(script_.strikes, start_, [this](const Strike& strike, bool is_over) {
+      std::vector<uint32_t> numbers;
+      for (const core::NodeId node : strike.nodes) numbers.push_back(node.value);
+      machine_.progress(fmt::format(
+          "{:6.2f} s  {} {}", elapsed(), to_string(strike.fault),
+          is_over ? "is over" : fmt::format("strikes node {}", fmt::join(numbers, ","))));
+    });
+    while (director_->faults_remain() || wall_time() < start_ + plan_.length()) poll();
+    director_->stop_computing();
+    std::ranges::copy(director_->incidents(), std::back_inserter(evidence_.history.incidents));
+  }
+
+  void await_end() {
+    machine_.progress(fmt::format("{:6.2f} s  auditing", elapsed()));
+    const Time give_up = wall_time() + kEndPatience;
+    while (!director_->living().empty() && wall_time() < give_up) poll();
+    for (const core::Rank rank : director_->living()) {
+      timeline().troubles.push_back(fmt::format("rank {} hung", rank.value));
+    }
+  }
+
+  void poll() {
+    for (const tools::Exit& exit : director_->poll(kPollInterval)) {
+      if (!exit.ok()) timeline().troubles.push_back(to_text(exit));
+    }
+  }
+
+  [[nodiscard]] double elapsed() const { return milliseconds(wall_time() - start_) / 1e3; }
+
+  const Plan& plan_;
+  const Machine& machine_;
+  const Script script_;
+  tools::Interrupts interrupts_;  // Outlasts the director, so that Ctrl-C leaves no files behind.
+  tools::ScratchDirectory scratch_;
+  Workshop workshop_;
+  std::vector<core::Rank> ranks_;
+  std::optional<Director> director_;
+  Time launched_;
+  Time start_;
+  Evidence evidence_;
+};
+
+}  // namespace
+
+Evidence run_chaos(const Plan& plan, const Machine& machine) {
+  plan.validate();
+  return ChaosRun(plan, machine).run();
+}
+
+}  // namespace holdfast::harness

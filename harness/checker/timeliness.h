@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "harness/checker/checker.h"
+
+namespace holdfast::harness {
+
+// Whom the incidents touched, and when.
+class Health {
+ public:
+  Health(std::span<const Incident> incidents, Duration grace);
+
+  [[nodiscard]] bool is_healthy(core::Rank rank, Time begin, Time end) const;
+  [[nodiscard]] Duration time_running(core::Rank rank, Time begin, Time end) const;
+
+ private:
+  [[nodiscard]] std::span<const Incident* const> incidents_of(core::Rank rank) const;
+
+  absl::flat_hash_map<core::Rank, std::vector<const Incident*>> incidents_;  // By start.
+  Duration grace_;
+};
+
+constexpr bool is_error(core::Status status) {
+  return status == core::Status::kUnavailable || status == core::Status::kUnknown;
+}
+
+// P4, over a whole history.
+void check_deadlines(const History& history, const Health& health, const Limits& limits,
+                     Verdict& verdict);
+// P5 and the stall, for one key's calls as they were recorded.
+void check_stalls(const std::string& key, std::span<const Record> calls, const Health& health,
+                  const Limits& limits, Verdict& verdict);
+
+}  // namespace holdfast::harness

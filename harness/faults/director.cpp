@@ -1,0 +1,122 @@
+#include "harness/faults/director.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "harness/history/history_file.h"
+#include "tools/system/cores.h"
+
+namespace holdfast::harness {
+
+void apply(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes, Network* network) {
+  if (kind == FaultKind::kSaturate || nodes.empty()) return;
+  const bool drops =
+      needs_own_network(kind) || (kind == FaultKind::kPowerLoss && network != nullptr);
+  if (drops && network == nullptr) {
+    throw std::runtime_error(fmt::format(
+        "the fault \"{}\" drops packets, which needs a job with its own network", name_of(kind)));
+  }
+  if (drops) network->drop(kind, nodes);
+  if (needs_own_network(kind)) return;
+  const int signal = kind == FaultKind::kKill || drops ? SIGKILL : SIGSTOP;
+  for (const core::Rank rank : job.shape().ranks_of(nodes)) job.signal(rank, signal);
+}
+
+void undo(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes, Network* network) {
+  if (kind == FaultKind::kSaturate || nodes.empty()) return;
+  if (network != nullptr && kind != FaultKind::kKill && kind != FaultKind::kPause) {
+    network->restore(kind, nodes);
+  }
+  for (const core::Rank rank : job.shape().ranks_of(nodes)) {
+    if (kind == FaultKind::kPause) job.signal(rank, SIGCONT);
+    if (kind == FaultKind::kKill || kind == FaultKind::kPowerLoss) job.restart(rank);
+  }
+}
+
+bool Strike::loses_memory() const {
+  return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPowerLoss;
+}
+
+Incident Strike::incident(Time start) const {
+  return {.label = to_string(fault),
+          // Computing is what a healthy rank does.
+          .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
+          .stopped = loses_memory() || fault.kind == FaultKind::kPause,
+          .begin = start + fault.at,
+          .end = is_for_good() ? core::kNever : start + fault.at + fault.length};
+}
+
+Director::Director(tools::JobOptions options, bool own_network) {
+  if (own_network) {
+    network_ = std::make_unique<Network>(options.shape.nodes);
+    options.adjust = [this](core::NodeId node, tools::Launch& launch) {
+      launch.network = network_->namespace_of(node);
+      launch.environment["HOLDFAST_ADDRESS"] = Network::address_of(node);
+    };
+  }
+  job_.emplace(std::move(options));
+  for (core::Rank rank; rank.value < job_->shape().ranks(); rank = rank.next()) {
+    if (job_->is_local(rank)) living_.insert(rank);
+  }
+}
+
+void Director::schedule(const std::vector<Strike>& strikes, Time start, const Announce& announce) {
+  for (const Strike& strike : strikes) {
+    Incident& incident = incidents_.emplace_back(strike.incident(start));
+    std::erase_if(incident.victims, [&](core::Rank rank) { return !living_.contains(rank); });
+    agenda_.emplace(incident.begin, [=, this, &incident] {
+      begin(strike, incident);
+      announce(strike, false);
+    });
+    if (strike.is_for_good() || strike.outside) continue;
+    agenda_.emplace(incident.end, [=, this, &incident] {
+      end(strike, incident);
+      announce(strike, true);
+    });
+  }
+}
+
+std::vector<tools::Exit> Director::poll(Duration timeout) {
+  reap(agenda_.empty() ? timeout : std::min(timeout, agenda_.begin()->first - wall_time()));
+  while (!agenda_.empty() && agenda_.begin()->first <= wall_time()) {
+    agenda_.extract(agenda_.begin()).mapped()();
+  }
+  return std::exchange(exits_, {});
+}
+
+void Director::begin(const Strike& strike, Incident& incident) {
+  if (strike.loses_memory() || strike.is_for_good()) {
+    for (const core::Rank rank : incident.victims) living_.erase(rank);
+  }
+  if (strike.outside) return;
+  incident.begin = wall_time();
+  apply(*job_, strike.fault.kind, strike.nodes, network_.get());
+  const auto is_here = [&](core::Rank rank) { return job_->is_local(rank); };
+  if (strike.fault.kind != FaultKind::kSaturate || std::ranges::none_of(strike.ranks, is_here))
+    return;
+  for (const size_t cores = tools::allowed_cores().size(); computing_.size() < cores;) {
+    computing_.emplace_back([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+      }
+    });
+  }
+}
+
+void Director::end(const Strike& strike, Incident& incident) {
+  undo(*job_, strike.fault.kind, strike.nodes, network_.get());
+  if (strike.fault.kind == FaultKind::kSaturate) stop_computing();
+  incident.end = wall_time();
+  if (!strike.loses_memory()) return;
+  reap({});  // The deaths that we caused.
+  living_.insert(incident.victims.begin(), incident.victims.end());
+}
+
+void Director::reap(Duration timeout) {
+  if (interrupts_.take() != 0) throw std::runtime_error("interrupted");
+  for (const tools::Exit& exit : job_->reap(timeout)) {
+    if (living_.erase(exit.rank) > 0) exits_.push_back(exit);
+  }
+}
+
+}  // namespace holdfast::harness

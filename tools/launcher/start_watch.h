@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+
+#include "net/directory.h"
+#include "tools/launcher/job.h"
+
+namespace holdfast::tools {
+
+// A job starts only with all its ranks. Once one has ended, this tells those that wait in `open`,
+// which cannot tell it from a slow one. Programs that open no store in the directory see nothing.
+class StartWatch {
+ public:
+  // Make it before the ranks start. With no directory yet, no earlier job is on record.
+  explicit StartWatch(const std::filesystem::path& directory);
+
+  void note(const Exit& exit);
+  void review(const std::filesystem::path& directory);  // Call it often.
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::optional<core::JobRecord> earlier_;
+  std::string failure_;
+  Clock::time_point tell_at_ = Clock::time_point::max();
+};
+
+}  // namespace holdfast::tools

@@ -1,0 +1,214 @@
+#include "tools/status/health.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "kademlia/odds.h"
+#include "wire/codec.h"
+
+namespace holdfast::tools {
+namespace {
+
+using core::Stats;
+using core::View;
+
+// Bounds what the rank that we are attached to has to carry at once.
+constexpr size_t kQuestionsAtOnce = 2048;
+
+HealthReport assess_ranks(const Reading& now) {
+  const core::Layout& layout = now.view->layout();
+  std::map<core::DomainId, std::vector<core::Rank>> down;
+  for (const core::Rank rank : now.view->suspended()) down[layout.domain_of(rank)].push_back(rank);
+  HealthReport domains = HealthReport::array();
+  for (const auto& [domain, ranks] : down) {
+    std::vector<uint32_t> silent;
+    std::vector<uint32_t> dead;
+    std::set<core::NodeId> node_ids;
+    for (const core::Rank rank : ranks) {
+      (now.view->state(rank).standing == core::Standing::kDead ? dead : silent)
+          .push_back(rank.value);
+      node_ids.insert(layout.node_of(rank));
+    }
+    std::vector<std::string> nodes;
+    for (const core::NodeId node : node_ids) nodes.push_back(layout.name_of(node));
+    domains.push_back(
+        {{"domain", layout.name_of(domain)}, {"nodes", nodes}, {"silent", silent}, {"dead", dead}});
+  }
+  const size_t up = layout.size() - now.view->suspended().size();
+  const auto answered = static_cast<size_t>(
+      std::ranges::count_if(now.ranks, [](const auto& stats) { return stats.has_value(); }));
+  return {{"up", up},
+          {"down", layout.size() - up},
+          {"not_answering", up - answered},
+          {"down_by_domain", domains}};
+}
+
+// The chance that a random `dead` of `nodes` nodes include `wanted` given ones.
+double chance_of_all(size_t wanted, double dead, double nodes) {
+  double chance = 1;
+  for (size_t i = 0; i < wanted && chance > 0; ++i) chance *= dead-- / nodes--;
+  return chance;
+}
+
+// A node with no domain counts as its own, which says nothing about the hardware that it shares.
+bool domains_known(const core::Layout& layout) {
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (layout.site_of(rank).domain.empty()) return false;
+  }
+  return !layout.on_one_host();
+}
+
+void assess_ranges(const Reading& now, HealthReport& health) {
+  const View& view = *now.view;
+  const core::Layout& layout = view.layout();
+  std::set<core::NodeId> nodes_up;
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (now.ranks[rank.value]) nodes_up.insert(layout.node_of(rank));
+  }
+  uint32_t short_of_copies = 0;
+  uint32_t unavailable = 0;
+  uint32_t lost = 0;
+  size_t missing = 0;
+  size_t fewest_copies = layout.copies();
+  size_t fewest_domains = layout.copies();
+  std::set<std::set<core::NodeId>> replica_sets;
+  for (core::RangeId range; range.value < layout.size(); range = range.next()) {
+    // Only holders that have just answered count: a job with no majority cannot update its view.
+    std::set<core::NodeId> nodes;
+    std::set<core::DomainId> domains;
+    bool serves = view.serves(range);
+    for (const core::Member holder : view.range(range).holders) {
+      if (view.is_up(holder) && now.ranks[holder.rank.value]) {
+        nodes.insert(layout.node_of(holder.rank));
+        domains.insert(layout.domain_of(holder.rank));
+      } else {
+        serves = false;
+      }
+    }
+    lost += view.is_lost(range) ? 1 : 0;
+    unavailable += serves ? 0 : 1;
+    short_of_copies += nodes.size() < layout.copies() ? 1 : 0;
+    missing += layout.copies() - std::min<size_t>(nodes.size(), layout.copies());
+    fewest_copies = std::min(fewest_copies, nodes.size());
+    fewest_domains = std::min(fewest_domains, domains.size());
+    replica_sets.insert(std::move(nodes));
+  }
+  const auto node_count = static_cast<uint32_t>(nodes_up.size());
+  const uint32_t five_percent = core::five_percent_of(node_count);
+  double chance = 0;
+  for (const auto& set : replica_sets)
+    chance += chance_of_all(set.size(), five_percent, node_count);
+
+  health["verdict"] = lost > 0              ? "lost"
+                      : unavailable > 0     ? "unavailable"
+                      : short_of_copies > 0 ? "degraded"
+                                            : "safe";
+  health["ranges"] = {{"short_of_copies", short_of_copies},
+                      {"unavailable", unavailable},
+                      {"lost", lost},
+                      {"fewest_copies", fewest_copies},
+                      {"missing_copies", missing}};
+  health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
+                        {"any_domain", domains_known(layout) && fewest_domains >= 2},
+                        {"five_percent_nodes", five_percent},
+                        {"five_percent_loss_chance", std::min(chance, 1.0)}};
+}
+
+// The upper end of the bucket that holds the quantile, in microseconds; 0 if there were no calls.
+uint64_t quantile_us(const decltype(Stats::latency)& counts, double share) {
+  const auto calls = static_cast<double>(std::accumulate(counts.begin(), counts.end(), 0UL));
+  double seen = 0;
+  for (size_t bucket = 0; bucket < counts.size() && calls > 0; ++bucket) {
+    seen += static_cast<double>(counts[bucket]);
+    if (seen >= share * calls) return uint64_t{1} << bucket;
+  }
+  return 0;
+}
+
+void assess_figures(const Reading& earlier, const Reading& now, HealthReport& health) {
+  Stats total;
+  Stats lately;
+  double fullest = 0;
+  for (core::Rank rank; rank.value < now.ranks.size(); rank = rank.next()) {
+    const auto& stats = now.ranks[rank.value];
+    if (!stats) continue;
+    for (const auto field : {&Stats::primary_keys, &Stats::primary_bytes, &Stats::memory_bytes,
+                             &Stats::memory_budget}) {
+      total.*field += (*stats).*field;
+    }
+    total.learners += stats->learners;
+    fullest = std::max(fullest, static_cast<double>(stats->memory_bytes) /
+                                    static_cast<double>(std::max(stats->memory_budget, 1UL)));
+    const auto& before = earlier.ranks[rank.value];
+    // A restarted rank counts from 0 again.
+    if (!before || earlier.view->member(rank) != now.view->member(rank)) continue;
+    const auto growth = [](uint64_t from, uint64_t to) { return to - std::min(from, to); };
+    for (const auto field :
+         {&Stats::reads, &Stats::writes, &Stats::errors, &Stats::repair_bytes_sent}) {
+      lately.*field += growth((*before).*field, (*stats).*field);
+    }
+    for (size_t bucket = 0; bucket < lately.latency.size(); ++bucket) {
+      lately.latency[bucket] += growth(before->latency[bucket], stats->latency[bucket]);
+    }
+  }
+  const double seconds = std::chrono::duration<double>(now.time - earlier.time).count();
+  const auto rate = [&](uint64_t count) { return static_cast<double>(count) / seconds; };
+  health["repair"] = {{"copies_under_way", total.learners},
+                      {"bytes_per_second", rate(lately.repair_bytes_sent)}};
+  health["data"] = {{"keys", total.primary_keys}, {"bytes", total.primary_bytes}};
+  health["memory"] = {{"used_bytes", total.memory_bytes},
+                      {"budget_bytes", total.memory_budget},
+                      {"fullest_rank_ratio", fullest}};
+  health["calls"] = {{"reads_per_second", rate(lately.reads)},
+                     {"writes_per_second", rate(lately.writes)},
+                     {"errors_per_second", rate(lately.errors)},
+                     {"p50_microseconds", quantile_us(lately.latency, 0.5)},
+                     {"p99_microseconds", quantile_us(lately.latency, 0.99)}};
+}
+
+}  // namespace
+
+Reading read_job(core::Endpoint& job, core::ViewPtr view) {
+  Reading reading{.view = std::move(view), .time = std::chrono::steady_clock::now()};
+  const uint32_t size = reading.view->layout().size();
+  reading.ranks.resize(size);
+  for (uint32_t next = 0; next < size;) {
+    std::vector<uint32_t> asked;
+    std::vector<core::Call> calls;
+    for (; next < size && calls.size() < kQuestionsAtOnce; ++next) {
+      if (!reading.view->is_up(core::Rank{next})) continue;
+      asked.push_back(next);
+      calls.push_back({.op = core::Op::kStats, .target = next});
+    }
+    std::vector<core::Outcome> outcomes(calls.size());
+    job.run(calls, outcomes);
+    for (size_t i = 0; i < asked.size(); ++i) {
+      if (outcomes[i].status != core::Status::kOk) continue;
+      reading.ranks[asked[i]] = core::decode_value<Stats>(outcomes[i].value);
+    }
+  }
+  return reading;
+}
+
+HealthReport assess(const Reading& earlier, const Reading& now) {
+  const core::Layout& layout = now.view->layout();
+  const auto& council = now.view->council();
+  HealthReport health{{"verdict", ""}};
+  health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
+                   {"domains", layout.domain_count()}, {"copies", layout.copies()},
+                   {"view", now.view->epoch().value},  {"closing", now.view->closing()}};
+  health["job"]["domains_known"] = domains_known(layout);
+  health["job"]["on_one_host"] = layout.on_one_host();
+  health["ranks"] = assess_ranks(now);
+  health["council"] = {{"seats", council.size()},
+                       {"up", std::ranges::count_if(council, [&](core::Member member) {
+                          return now.view->is_up(member) && now.ranks[member.rank.value];
+                        })}};
+  assess_ranges(now, health);
+  assess_figures(earlier, now, health);
+  return health;
+}
+
+}  // namespace holdfast::tools

@@ -1,0 +1,172 @@
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "kademlia/odds.h"
+#include "tools/status/health.h"
+#include "tools/system/shown.h"
+
+namespace holdfast::tools {
+namespace {
+
+// More would push the verdict off the screen.
+constexpr size_t kDomainsListed = 12;
+constexpr size_t kNodesListed = 4;
+
+uint64_t count(const HealthReport& health, const char* section, const char* name) {
+  return static_cast<uint64_t>(std::llround(health[section][name].get<double>()));
+}
+
+std::string in_bytes(uint64_t bytes) {
+  auto amount = static_cast<double>(bytes);
+  size_t unit = 0;
+  for (; amount >= 1024 && unit < 5; ++unit) amount /= 1024;
+  return unit == 0 ? fmt::format("{} B", bytes)
+                   : fmt::format("{:.1f} {}iB", amount, std::string_view(" KMGTP")[unit]);
+}
+
+std::string headline(const HealthReport& health) {
+  const auto ranges = [&](const char* name) {
+    return fmt::format("{} of {} ranges", count(health, "ranges", name),
+                       count(health, "job", "ranks"));
+  };
+  if (health["verdict"] == "lost") {
+    return fmt::format(
+        "LOST: every copy of {} is gone. Restart from a snapshot, or let them start again empty "
+        "with `holdfast recover`.",
+        ranges("lost"));
+  }
+  if (health["verdict"] == "unavailable") {
+    const bool majority = 2 * count(health, "council", "up") > count(health, "council", "seats");
+    return fmt::format(
+        "UNAVAILABLE: {} cannot answer until their holders return or are replaced.{}",
+        ranges("unavailable"),
+        majority ? " If no copy is being made and the missing nodes are gone for good, say so "
+                   "with `holdfast recover`."
+                 : " The council has no majority: if the missing nodes are dead, say so with "
+                   "`holdfast recover`.");
+  }
+  if (health["verdict"] == "degraded") {
+    return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
+                       ranges("short_of_copies"));
+  }
+  return fmt::format("SAFE: every key is usable and has all its {} copies.",
+                     count(health, "job", "copies"));
+}
+
+std::string survival(const HealthReport& health) {
+  if (count(health, "ranges", "fewest_copies") == 0) return "some ranges have no copy that is up";
+  const uint64_t nodes = count(health, "survives", "nodes");
+  const bool on_one_host = health["job"]["on_one_host"];
+  const char* unit = on_one_host ? "rank" : "node";
+  const char* beyond = on_one_host ? ", but not the one host that they share"
+                       : health["job"]["domains_known"] == false
+                           ? "; its failure domains are not known"
+                       : health["survives"]["any_domain"] == true ? ", or any one domain"
+                                                                  : ", but not any one domain";
+  return nodes == 0 ? fmt::format("no further loss of a {}{}", unit, beyond)
+                    : fmt::format("any {} more of its {}s{}", nodes, unit, beyond);
+}
+
+std::string odds(const HealthReport& health) {
+  const double chance = health["survives"]["five_percent_loss_chance"];
+  return fmt::format("if a random 5% of nodes ({}) die at once, {}",
+                     count(health, "survives", "five_percent_nodes"),
+                     chance == 0
+                         ? "nothing is lost"
+                         : "the chance of a loss is at most " + core::describe_chance(chance));
+}
+
+std::string down_list(const HealthReport& domains) {
+  std::string text;
+  for (size_t i = 0; i < std::min(domains.size(), kDomainsListed); ++i) {
+    const HealthReport& nodes = domains[i]["nodes"];
+    std::vector<std::string> names;
+    for (size_t n = 0; n < std::min(nodes.size(), kNodesListed); ++n) {
+      names.push_back(shown(nodes[n].get<std::string>()));
+    }
+    if (nodes.size() > kNodesListed) {
+      names.push_back(fmt::format("and {} more", nodes.size() - kNodesListed));
+    }
+    text += fmt::format("            {}: {} silent, {} dead, on {}\n",
+                        shown(domains[i]["domain"].get<std::string>()), domains[i]["silent"].size(),
+                        domains[i]["dead"].size(), fmt::join(names, ", "));
+  }
+  if (domains.size() > kDomainsListed) {
+    text += fmt::format("            and {} more domains; --json lists them\n",
+                        domains.size() - kDomainsListed);
+  }
+  return text;
+}
+
+std::string repair(const HealthReport& health) {
+  const uint64_t missing = count(health, "ranges", "missing_copies");
+  const uint64_t under_way = count(health, "repair", "copies_under_way");
+  if (missing == 0 && under_way == 0) return "nothing to do";
+  return fmt::format("{} copies missing, {} being made, {}/s{}", missing, under_way,
+                     in_bytes(count(health, "repair", "bytes_per_second")),
+                     under_way == 0 ? "; waiting for ranks to return, or for room" : "");
+}
+
+}  // namespace
+
+std::string health_text(const HealthReport& health) {
+  const auto of = [&](const char* section, const char* name) {
+    return count(health, section, name);
+  };
+  std::string text = headline(health) + "\n\n";
+  const auto line = [&](const char* label, const std::string& figures) {
+    text += fmt::format("{:<10}{}\n", label, figures);
+  };
+  line("job",
+       fmt::format("{} ranks on {} nodes in {} domains, {} copies, view {}{}", of("job", "ranks"),
+                   of("job", "nodes"), of("job", "domains"), of("job", "copies"), of("job", "view"),
+                   health["job"]["closing"] == true ? ", closing" : ""));
+  line("ranks", fmt::format("{} answering, {} not answering, {} down",
+                            of("ranks", "up") - of("ranks", "not_answering"),
+                            of("ranks", "not_answering"), of("ranks", "down")));
+  text += down_list(health["ranks"]["down_by_domain"]);
+  line("council", fmt::format("{} of {} answering", of("council", "up"), of("council", "seats")));
+  line("ranges", fmt::format("{} short of copies, {} unavailable, {} lost; the weakest has {} up",
+                             of("ranges", "short_of_copies"), of("ranges", "unavailable"),
+                             of("ranges", "lost"), of("ranges", "fewest_copies")));
+  line("repair", repair(health));
+  line("survives", survival(health));
+  line("odds", odds(health));
+  line("data", fmt::format("{} keys, {}", of("data", "keys"), in_bytes(of("data", "bytes"))));
+  line("memory",
+       fmt::format("{} of {}; the fullest rank uses {:.0f}% of its budget",
+                   in_bytes(of("memory", "used_bytes")), in_bytes(of("memory", "budget_bytes")),
+                   100 * health["memory"]["fullest_rank_ratio"].get<double>()));
+  line("calls", fmt::format("{} reads/s, {} writes/s, {} errors/s", of("calls", "reads_per_second"),
+                            of("calls", "writes_per_second"), of("calls", "errors_per_second")));
+  if (of("calls", "p50_microseconds") > 0) {
+    line("latency", fmt::format("half under {} us, 99% under {} us",
+                                of("calls", "p50_microseconds"), of("calls", "p99_microseconds")));
+  }
+  return text;
+}
+
+std::string health_metrics(const HealthReport& health) {
+  std::string text = "# TYPE holdfast_verdict gauge\n";
+  for (const char* verdict : {"safe", "degraded", "unavailable", "lost"}) {
+    text += fmt::format("holdfast_verdict{{verdict=\"{}\"}} {:d}\n", verdict,
+                        health["verdict"] == verdict);
+  }
+  for (const auto& [section, figures] : health.items()) {
+    for (const auto& [name, figure] : figures.items()) {
+      if (!figure.is_number() && !figure.is_boolean()) continue;
+      text += fmt::format("# TYPE holdfast_{0}_{1} gauge\nholdfast_{0}_{1} {2}\n", section, name,
+                          figure.is_boolean() ? std::to_string(figure == true) : figure.dump());
+    }
+  }
+  text += "# TYPE holdfast_domain_ranks_down gauge\n";
+  for (const HealthReport& domain : health["ranks"]["down_by_domain"]) {
+    const std::string label = absl::StrReplaceAll(shown(domain["domain"].get<std::string>()),
+                                                  {{"\\", "\\\\"}, {"\"", "\\\""}});
+    text += fmt::format("holdfast_domain_ranks_down{{domain=\"{}\"}} {}\n", label,
+                        domain["silent"].size() + domain["dead"].size());
+  }
+  return text;
+}
+
+}  // namespace holdfast::tools

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <csignal>
+
+namespace holdfast::tools {
+
+// While one exists, Ctrl-C and its kin wait to be taken, so that a launcher can clean up.
+class Interrupts {
+ public:
+  Interrupts() {
+    sigemptyset(&signals_);
+    for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, number);
+    pthread_sigmask(SIG_BLOCK, &signals_, &previous_);
+  }
+  Interrupts(const Interrupts&) = delete;
+  Interrupts& operator=(const Interrupts&) = delete;
+  ~Interrupts() { pthread_sigmask(SIG_SETMASK, &previous_, nullptr); }
+
+  // The number of a signal that has arrived, or 0.
+  int take() {
+    const timespec now{};
+    const int number = sigtimedwait(&signals_, nullptr, &now);
+    return number > 0 ? number : 0;
+  }
+
+ private:
+  sigset_t signals_{};
+  sigset_t previous_{};
+};
+
+}  // namespace holdfast::tools

@@ -1,0 +1,125 @@
+#include "tools/system/process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <system_error>
+
+#include "tools/system/files.h"
+
+namespace holdfast::tools {
+namespace {
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> environment_with(const std::map<std::string, std::string>& changes) {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string text = *entry;
+    if (!changes.contains(text.substr(0, text.find('=')))) entries.push_back(text);
+  }
+  for (const auto& [name, value] : changes) entries.push_back(fmt::format("{}={}", name, value));
+  return entries;
+}
+
+// Runs in the child. The parent may have died before the request to follow it took effect.
+bool lead_group_under(pid_t parent) {
+  return setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent;
+}
+
+// Runs between fork and exec, so it may not allocate. Returns only on failure.
+void become(const Launch& launch, pid_t parent, char** arguments, char** environment) {
+  sigset_t none;
+  sigemptyset(&none);
+  if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 || !lead_group_under(parent)) return;
+  if (launch.network >= 0 && setns(launch.network, CLONE_NEWNET) != 0) return;
+  const int input = launch.input >= 0 ? launch.input : open("/dev/null", O_RDONLY | O_CLOEXEC);
+  if (dup2(input, STDIN_FILENO) < 0) return;
+  execvpe(arguments[0], arguments, environment);
+}
+
+}  // namespace
+
+Process::Process(const Launch& launch) {
+  std::vector<std::string> command = launch.command;
+  std::vector<std::string> environment = environment_with(launch.environment);
+  std::vector<char*> arguments = pointers_to(command);
+  std::vector<char*> variables = pointers_to(environment);
+
+  // A successful exec closes the pipe; a failed one sends its errno first.
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+  const Descriptor reader(ends[0]);
+  Descriptor writer(ends[1]);
+  const pid_t parent = getpid();
+  id_ = static_cast<pid_t>(checked(fork(), "cannot start another process"));
+  if (id_ == 0) {
+    become(launch, parent, arguments.data(), variables.data());
+    const int error = errno;
+    _exit(write(writer.get(), &error, sizeof error) < 0 ? 126 : 127);
+  }
+  writer = Descriptor();
+  int error = 0;
+  if (TEMP_FAILURE_RETRY(read(reader.get(), &error, sizeof error)) > 0) {
+    wait();
+    throw std::system_error(error, std::generic_category(),
+                            fmt::format("cannot run {:?}", command.front()));
+  }
+}
+
+Process::Process(const std::function<void()>& body) {
+  const pid_t parent = getpid();
+  id_ = static_cast<pid_t>(checked(fork(), "cannot start another process"));
+  if (id_ != 0) {
+    setpgid(id_, id_);  // Here too, so that a signal finds the group before the child has run.
+    return;
+  }
+  try {
+    if (lead_group_under(parent)) body();
+    _exit(0);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    _exit(1);
+  }
+}
+
+void Process::signal(int number) const {
+  if (id_ != 0) kill(-id_, number);
+}
+
+int Process::wait() {
+  int status = 0;
+  if (id_ != 0) TEMP_FAILURE_RETRY(waitpid(id_, &status, 0));
+  id_ = 0;
+  return status;
+}
+
+// Until the leader is waited for its number cannot be reused, so the group is killed first.
+int Process::finish() {
+  signal(SIGKILL);
+  return wait();
+}
+
+void run_tool(Launch launch, const std::string& input) {
+  const Descriptor file(checked(memfd_create("input", MFD_CLOEXEC), "cannot make a memory file"));
+  checked(pwrite(file.get(), input.data(), input.size(), 0), "cannot fill a memory file");
+  launch.input = file.get();
+  if (Process(launch).wait() != 0) {
+    throw std::runtime_error(fmt::format("`{}` failed", fmt::join(launch.command, " ")));
+  }
+}
+
+}  // namespace holdfast::tools

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace holdfast::tools {
+
+struct Launch {
+  std::vector<std::string> command;
+  std::map<std::string, std::string> environment;  // On top of our own.
+  int network = -1;                                // A namespace to enter.
+  int input = -1;                                  // /dev/null if none.
+};
+
+// The leader of a new process group, so that a wrapper script's children share its fate. It is
+// killed with this object, or when the thread that started it ends.
+class Process {
+ public:
+  explicit Process(const Launch& launch);  // Throws std::system_error if the program cannot run.
+  // Runs `body` in a fork, which exits with 1 if that throws. Start no thread before it.
+  explicit Process(const std::function<void()>& body);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process() { finish(); }
+
+  [[nodiscard]] pid_t id() const { return id_; }
+  void signal(int number) const;
+  // These return the status that waitpid gives. `finish` first kills whatever is left of the group.
+  int wait();
+  int finish();
+
+ private:
+  pid_t id_ = 0;  // 0 once it has been waited for.
+};
+
+// Feeds `input` to a program and waits for it. Throws std::runtime_error if it fails.
+void run_tool(Launch launch, const std::string& input);
+
+}  // namespace holdfast::tools
