@@ -47,7 +47,7 @@ void Copy::on(CopyAsk&& ask) {
   if (ask.step == CopyStep::kDone) {
     done_ = true;
     ask_.reset();
-  } else if (!done_ && ask.from >= reached_) {
+  } else if (!done_ && Cursor::at(ask.from) >= Cursor::at(reached_)) {
     reached_ = ask.from;
     ask_ = std::move(ask);
   }
@@ -83,8 +83,7 @@ Time Copy::tick(Pipeline& pipeline) {
 
   CopyPage page = page_for(*ask_, paced ? kPacedPageBytes : kUrgentPageBytes);
   ask_.reset();
-  if (page.to == kLastPosition &&
-      make_version(term_.generation, replica_.committed()) > began_at_) {
+  if (page.to.empty() && make_version(term_.generation, replica_.committed()) > began_at_) {
     last_round_ = pipeline.want_round();
   }
   const uint64_t bytes = repair_bytes(page);
@@ -99,32 +98,36 @@ Time Copy::tick(Pipeline& pipeline) {
 
 CopyPage Copy::page_for(const CopyAsk& ask, size_t byte_limit) const {
   CopyPage page{term_, number_, ask.from, ask.to};
-  std::vector<bool> current(ask.manifest.size());
+  auto known = ask.manifest.begin();
+  // What the learner has before `key`, or before the end, and has not been matched, is gone.
+  const auto drop_before = [&](std::string_view key) {
+    for (; known != ask.manifest.end() && known->key != key; ++known) {
+      if (!key.empty() && Cursor::at(known->key) > Cursor::at(key)) return;
+      page.drop.push_back(*known);
+    }
+  };
+  const Cursor end = Cursor::at(ask.to);
   size_t rows = 0;
   size_t bytes = 0;
-  uint64_t previous = 0;
-  replica_.table.walk(ask.from, [&](uint64_t position, const Row& row) {
-    if (position > ask.to) return false;
-    if ((rows >= kPageRows || bytes >= byte_limit) && position != previous) {
-      page.to = position - 1;
+  replica_.table.walk(Cursor::at(ask.from), [&](uint64_t position, const Row& row) {
+    if (!ask.to.empty() && Cursor{position, row.key()} >= end) return false;
+    if (rows++ >= kPageRows || bytes >= byte_limit) {
+      page.to = row.key();
       return false;
     }
-    previous = position;
-    ++rows;
-    const Fingerprint fingerprint{position, row.version()};
-    const auto match = std::ranges::lower_bound(ask.manifest, fingerprint);
-    if (match != ask.manifest.end() && *match == fingerprint) {
-      current[match - ask.manifest.begin()] = true;
-    } else if (row.version() <= began_at_) {
+    drop_before(row.key());
+    if (known != ask.manifest.end() && known->key == row.key()) {
+      const Fingerprint& same_key = *known++;
+      if (same_key.version == row.version()) return true;
+      page.drop.push_back(same_key);
+    }
+    if (row.version() <= began_at_) {
       bytes += row.key().size() + row.value_size();
       page.items.push_back({std::string(row.key()), row.version(), row.value()});
     }
     return true;
   });
-  for (size_t index = 0; index < current.size(); ++index) {
-    const Fingerprint& fingerprint = ask.manifest[index];
-    if (!current[index] && fingerprint.position <= page.to) page.drop.push_back(fingerprint);
-  }
+  drop_before(page.to);
   return page;
 }
 

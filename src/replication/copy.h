@@ -35,7 +35,7 @@ class Copy {
   Version began_at_;  // The learner gets every later write from the log.
   Time start_again_at_;
   std::optional<CopyAsk> ask_;
-  uint64_t reached_ = 0;
+  std::string reached_;
   uint64_t last_round_ = 0;
   bool asked_ = false;
   bool done_ = false;

@@ -7,17 +7,24 @@ using std::chrono::milliseconds;
 
 constexpr uint64_t kOverdraft = 2;
 constexpr size_t kManifestRows = 2048;
+constexpr size_t kManifestKeyBytes = size_t{256} << 10;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
 constexpr size_t kManifestCoversBytes = size_t{64} << 20;
 constexpr Duration kReportAgain = milliseconds(250);
 constexpr Duration kAskAfterLinkLoss = milliseconds(100);
 
+uint64_t bytes_in(const std::vector<Fingerprint>& fingerprints) {
+  uint64_t bytes = 0;
+  for (const Fingerprint& each : fingerprints) bytes += each.key.size() + sizeof each.version;
+  return bytes;
+}
+
 }  // namespace
 
-uint64_t repair_bytes(const CopyAsk& ask) { return ask.manifest.size() * sizeof(Fingerprint); }
+uint64_t repair_bytes(const CopyAsk& ask) { return bytes_in(ask.manifest); }
 
 uint64_t repair_bytes(const CopyPage& page) {
-  uint64_t bytes = page.drop.size() * sizeof(Fingerprint);
+  uint64_t bytes = bytes_in(page.drop);
   for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
   return bytes;
 }
@@ -28,29 +35,30 @@ Learner::Learner(Services& services, Replica& replica, Member primary, const Cop
       primary_(primary),
       ask_{start.term, start.copy},
       ask_at_(services.context.now) {
-  prepare_ask(0);
+  prepare_ask({});
   give_up_if_over(start.memory_bytes - std::min(start.memory_bytes, replica.memory_bytes()));
 }
 
-void Learner::prepare_ask(uint64_t from) {
+void Learner::prepare_ask(std::string from) {
   written_.clear();
   asks_ = 0;
-  ask_.from = from;
-  ask_.to = kLastPosition;
+  ask_.from = std::move(from);
+  ask_.to.clear();
   auto& manifest = ask_.manifest;
   manifest.clear();
+  size_t key_bytes = 0;
   size_t covered = 0;
-  replica_.table.walk(from, [&](uint64_t position, const Row& row) {
-    const bool enough = manifest.size() >= kManifestRows || covered >= kManifestCoversBytes;
-    if (enough && position != manifest.back().position) {
-      ask_.to = position - 1;
+  replica_.table.walk(Cursor::at(ask_.from), [&](uint64_t /*position*/, const Row& row) {
+    if (manifest.size() >= kManifestRows || key_bytes >= kManifestKeyBytes ||
+        covered >= kManifestCoversBytes) {
+      ask_.to = row.key();
       return false;
     }
-    manifest.push_back({position, row.version()});
+    manifest.push_back({std::string(row.key()), row.version()});
+    key_bytes += row.key().size();
     covered += row.value_size();
     return true;
   });
-  std::ranges::sort(manifest);
 }
 
 void Learner::give_up_if_over(uint64_t bytes_to_come) {
@@ -80,7 +88,7 @@ void Learner::on(CopyPage&& page) {
   const uint64_t bytes = repair_bytes(page);
   context.stats.repair_bytes_received += bytes;
   ask_at_ = context.now;
-  if (page.to == kLastPosition) {
+  if (page.to.empty()) {
     ask_ = {ask_.term, ask_.copy, CopyStep::kDone};
     written_.clear();
     return;
@@ -89,20 +97,14 @@ void Learner::on(CopyPage&& page) {
     services_.repair_in.spend(context.now, bytes, context.settings.repair_rate);
     ask_at_ = services_.repair_in.free_at();
   }
-  prepare_ask(page.to + 1);
+  prepare_ask(std::move(page.to));
   give_up_if_over(0);
 }
 
 void Learner::drop(const Fingerprint& fingerprint) {
-  std::vector<std::string> keys;
-  replica_.table.walk(fingerprint.position, [&](uint64_t position, const Row& row) {
-    if (position != fingerprint.position) return false;
-    if (row.version() == fingerprint.version) keys.emplace_back(row.key());
-    return true;
-  });
-  for (const std::string& key : keys) {
-    if (!written_.contains(key)) replica_.table.erase(key);
-  }
+  const auto& [key, version] = fingerprint;
+  const std::optional<Row> row = replica_.table.find(key);
+  if (row && row->version() == version && !written_.contains(key)) replica_.table.erase(key);
 }
 
 void Learner::on_commit(const Entry& entry) {

@@ -1,16 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 
-#include <limits>
 #include <string>
 
 #include "replication/replica.h"
 #include "replication/services.h"
 
 namespace holdfast::core {
-
-inline constexpr uint64_t kLastPosition = std::numeric_limits<uint64_t>::max();
 
 // The receiving end of a copy. It walks the table in order, tells the primary what it has, and is
 // sent only what differs. An empty rank and one back from a pause take the same path.
@@ -26,7 +23,7 @@ class Learner {
   [[nodiscard]] uint32_t copy() const { return ask_.copy; }
 
  private:
-  void prepare_ask(uint64_t from);
+  void prepare_ask(std::string from);
   void drop(const Fingerprint& fingerprint);
   void give_up_if_over(uint64_t bytes_to_come);
 
@@ -38,7 +35,7 @@ class Learner {
   uint32_t asks_ = 0;  // For this page.
   // Keys that the log has written since the manifest was made. The page may be older than that
   // write, so for these keys the log decides.
-  absl::flat_hash_set<std::string> written_;
+  absl::btree_set<std::string> written_;
 };
 
 uint64_t repair_bytes(const CopyAsk& ask);

@@ -83,13 +83,12 @@ bool Leaf::erase(uint64_t position, std::string_view key) {
   return true;
 }
 
-bool Leaf::walk(uint64_t from, RowVisitor visit) const {
-  for (size_t index = first_with(tag_of(from)); index < size(); ++index) {
+bool Leaf::walk(Cursor from, RowVisitor visit) const {
+  for (size_t index = locate(from.position, from.key).index; index < size(); ++index) {
     // Records lie in the order they were written, which the processor cannot foresee.
     __builtin_prefetch(arena_.data() + (index_[std::min(index + 8, size() - 1)] & kOffsetMask));
     const Row row = row_at(index);
-    const uint64_t position = position_of(row.key());
-    if (position >= from && !visit(position, row)) return false;
+    if (!visit(position_of(row.key()), row)) return false;
   }
   return true;
 }
@@ -141,12 +140,22 @@ size_t Leaf::first_with(Slot tag) const {
 Leaf::Place Leaf::locate(uint64_t position, std::string_view key) const {
   const Slot tag = tag_of(position);
   size_t index = first_with(tag);
+  const size_t crowd = index + 4;  // By chance, hardly ever do more rows than this share a tag.
   for (; index < size() && (index_[index] & ~kOffsetMask) == tag; ++index) {
+    if (index == crowd) return bisect(index, {position, key});
     const std::string_view other = row_at(index).key();
     if (other == key) return {index, true};
-    if (std::pair(position_of(other), other) > std::pair(position, key)) break;
+    if (Cursor{position_of(other), other} > Cursor{position, key}) break;
   }
   return {index, false};
+}
+
+Leaf::Place Leaf::bisect(size_t first, Cursor wanted) const {
+  const auto found = std::partition_point(
+      index_.begin() + static_cast<ptrdiff_t>(first), index_.end(),
+      [&](const Slot& slot) { return Cursor::at(row_at(&slot - index_.data()).key()) < wanted; });
+  const size_t index = found - index_.begin();
+  return {index, index < size() && row_at(index).key() == wanted.key};
 }
 
 uint32_t Leaf::make_room(size_t size) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "storage/arena.h"
@@ -12,22 +13,25 @@ namespace holdfast::core {
 
 using RowVisitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;
 
-// The rows whose positions share their first `depth` bits.
+// The rows whose positions share their first `depth` bits, or a run of those rows.
 class Leaf {
  public:
-  explicit Leaf(int depth) : depth_(depth) {}
+  // `first_key` is empty, unless an earlier leaf has the same first bits.
+  Leaf(int depth, std::string_view first_key) : depth_(depth), first_key_(first_key) {}
 
   [[nodiscard]] std::optional<Row> find(uint64_t position, std::string_view key) const;
   // Returns false, with no row changed, if the leaf is too full.
   bool store(uint64_t position, std::string_view key, Version version, const Value& value);
   bool erase(uint64_t position, std::string_view key);
-  // Returns false if `visit` did. `from` is one of this leaf's positions.
-  bool walk(uint64_t from, RowVisitor visit) const;
+  // Returns false if `visit` did. `from` has one of this leaf's positions.
+  bool walk(Cursor from, RowVisitor visit) const;
+  [[nodiscard]] Cursor middle() const { return Cursor::at(row_at(size() / 2).key()); }
 
   // For splits and merges: copies another leaf's row, which sorts after all rows here.
   void append(uint64_t position, const Row& row);
   void reserve(size_t rows, size_t record_bytes);
 
+  [[nodiscard]] std::string_view first_key() const { return first_key_; }
   [[nodiscard]] int depth() const { return depth_; }
   [[nodiscard]] size_t size() const { return index_.size(); }
   [[nodiscard]] size_t record_bytes() const { return arena_.size() - hole_bytes_; }
@@ -54,6 +58,7 @@ class Leaf {
   [[nodiscard]] Row row_at(size_t index) const;
   [[nodiscard]] size_t first_with(Slot tag) const;
   [[nodiscard]] Place locate(uint64_t position, std::string_view key) const;
+  [[nodiscard]] Place bisect(size_t first, Cursor wanted) const;
   uint32_t make_room(size_t size);
   void write(uint32_t offset, std::string_view record, const Value& value);
   void forget(const Row& row);
@@ -71,6 +76,7 @@ class Leaf {
   std::vector<Hole> holes_;
   size_t data_bytes_ = 0;
   size_t shared_memory_bytes_ = 0;
+  std::string first_key_;
 };
 
 }  // namespace holdfast::core

@@ -13,6 +13,17 @@ namespace holdfast::core {
 // A key's place in every table's order. It is the same on all ranks.
 uint64_t position_of(std::string_view key);
 
+// A point in that order. Any number of keys may share a position, and are then ordered by their
+// bytes.
+struct Cursor {
+  uint64_t position = 0;
+  std::string_view key;
+
+  // The start, for no key.
+  static Cursor at(std::string_view key) { return {key.empty() ? 0 : position_of(key), key}; }
+  auto operator<=>(const Cursor&) const = default;
+};
+
 // One stored key. It is valid until the table next changes.
 class Row {
  public:

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 
-#include <stdexcept>
 #include <string>
 
 #include "storage/leaf.h"
@@ -11,8 +10,8 @@
 namespace holdfast::core {
 namespace {
 
-// Only keys made to collide get this deep.
-constexpr int kMaxDepth = 63;
+// Only keys that collide get this deep. Such a leaf is cut at its middle row, not by another bit.
+constexpr int kMaxDepth = 32;
 // Well under full, so that a leaf does not split and merge in turn.
 constexpr size_t kMergePercent = 60;
 
@@ -22,17 +21,18 @@ constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); 
 }  // namespace
 
 struct Table::State {
-  // By their first position. A tree, because a flat directory would stop the rank to double.
-  using Leaves = absl::btree_map<uint64_t, std::unique_ptr<Leaf>>;
+  // By where they begin. A tree, because a flat directory would stop the rank to double.
+  // A cursor's key points into its leaf.
+  using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>>;
 
   Leaves leaves;
   size_t size = 0;
   size_t data_bytes = 0;
   size_t memory_bytes = sizeof(State);
 
-  State() { adopt(0, std::make_unique<Leaf>(0)); }
+  State() { adopt(0, std::make_unique<Leaf>(0, "")); }
 
-  Leaves::iterator leaf_of(uint64_t position) { return std::prev(leaves.upper_bound(position)); }
+  Leaves::iterator leaf_of(Cursor cursor) { return std::prev(leaves.upper_bound(cursor)); }
 
   void count(const Leaf& leaf) {
     size += leaf.size();
@@ -53,50 +53,76 @@ struct Table::State {
     return apply();
   }
 
-  void adopt(uint64_t first, std::unique_ptr<Leaf> leaf) {
-    std::unique_ptr<Leaf>& place = leaves[first];
-    if (place) discount(*place);
+  Leaves::iterator adopt(uint64_t position, std::unique_ptr<Leaf> leaf) {
     count(*leaf);
-    place = std::move(leaf);
+    const Cursor first{position, leaf->first_key()};
+    return leaves.emplace(first, std::move(leaf)).first;
   }
 
-  void split(uint64_t first, const Leaf& leaf) {
-    if (leaf.depth() == kMaxDepth) throw std::length_error("too many keys have the same hash");
-    const int depth = leaf.depth() + 1;
-    std::array halves{std::make_unique<Leaf>(depth), std::make_unique<Leaf>(depth)};
-    for (const auto& half : halves) half->reserve(leaf.size() / 2, leaf.record_bytes() / 3);
+  Leaves::iterator remove(Leaves::iterator leaf) {
+    discount(*leaf->second);
+    return leaves.erase(leaf);
+  }
+
+  void split(Leaves::iterator found) {
+    const Cursor first = found->first;
+    const Leaf& leaf = *found->second;
+    const int depth = std::min(leaf.depth() + 1, kMaxDepth);
+    const Cursor middle =
+        leaf.depth() == kMaxDepth ? leaf.middle() : Cursor{first.position | sibling_bit(depth)};
+    auto low = std::make_unique<Leaf>(depth, first.key);
+    auto high = std::make_unique<Leaf>(depth, middle.key);
     leaf.walk(first, [&](uint64_t position, const Row& row) {
-      halves[(position & sibling_bit(depth)) == 0 ? 0 : 1]->append(position, row);
+      Leaf& half = Cursor{position, row.key()} < middle ? *low : *high;
+      if (half.size() == 0) half.reserve(leaf.size() / 2, leaf.record_bytes() / 3);
+      half.append(position, row);
       return true;
     });
-    adopt(first | sibling_bit(depth), std::move(halves[1]));
-    adopt(first, std::move(halves[0]));
+    remove(found);
+    adopt(first.position, std::move(low));
+    adopt(middle.position, std::move(high));
   }
 
-  // Joins the leaf at `position` with its sibling, if together they are small.
-  bool merge(uint64_t position) {
-    const auto& [first, leaf] = *leaf_of(position);
-    const int depth = leaf->depth();
-    if (depth == 0) return false;
-    const uint64_t low_first = first & ~sibling_bit(depth);
-    const uint64_t high_first = first | sibling_bit(depth);
-    const Leaf& low = *leaves.at(low_first);
-    const Leaf& high = *leaves.at(high_first);
-    if (low.depth() != high.depth()) return false;
-    if (low.fill_percent() + high.fill_percent() > kMergePercent) return false;
+  // Whether the leaf has the same first bits as the one before it.
+  [[nodiscard]] bool is_cut(Leaves::const_iterator leaf) const {
+    return leaf != leaves.end() && !leaf->first.key.empty();
+  }
 
-    auto merged = std::make_unique<Leaf>(depth - 1);
-    merged->reserve(low.size() + high.size(), low.record_bytes() + high.record_bytes());
-    const auto append = [&](uint64_t row_position, const Row& row) {
-      merged->append(row_position, row);
+  // Joins a leaf with its sibling or another part of the same, if together they are small.
+  // Like join, it returns the new leaf, or else the end.
+  Leaves::iterator merge(Leaves::iterator leaf) {
+    const int depth = leaf->second->depth();
+    if (depth == 0) return leaves.end();
+    if (is_cut(leaf)) {
+      const auto joined = join(std::prev(leaf), depth);
+      if (joined != leaves.end() || !is_cut(std::next(leaf))) return joined;
+    }
+    if (is_cut(std::next(leaf))) return join(leaf, depth);
+
+    const auto low = (leaf->first.position & sibling_bit(depth)) == 0 ? leaf : std::prev(leaf);
+    const auto high = std::next(low);
+    const bool are_whole =
+        low->second->depth() == high->second->depth() && !is_cut(low) && !is_cut(std::next(high));
+    return are_whole ? join(low, depth - 1) : leaves.end();
+  }
+
+  Leaves::iterator join(Leaves::iterator first, int depth) {
+    const auto second = std::next(first);
+    const Leaf& low = *first->second;
+    const Leaf& high = *second->second;
+    if (low.fill_percent() + high.fill_percent() > kMergePercent) return leaves.end();
+
+    auto joined = std::make_unique<Leaf>(depth, low.first_key());
+    joined->reserve(low.size() + high.size(), low.record_bytes() + high.record_bytes());
+    const auto append = [&](uint64_t position, const Row& row) {
+      joined->append(position, row);
       return true;
     };
-    low.walk(low_first, append);
-    high.walk(high_first, append);
-    discount(high);
-    leaves.erase(high_first);
-    adopt(low_first, std::move(merged));
-    return true;
+    low.walk(first->first, append);
+    high.walk(second->first, append);
+    const uint64_t position = first->first.position;
+    remove(remove(first));
+    return adopt(position, std::move(joined));
   }
 };
 
@@ -108,7 +134,7 @@ Table::~Table() = default;
 std::optional<Row> Table::find(std::string_view key) const {
   if (!state_) return std::nullopt;
   const uint64_t position = position_of(key);
-  return state_->leaf_of(position)->second->find(position, key);
+  return state_->leaf_of({position, key})->second->find(position, key);
 }
 
 void Table::store(std::string_view key, Version version, const Value& value) {
@@ -116,29 +142,29 @@ void Table::store(std::string_view key, Version version, const Value& value) {
   const uint64_t position = position_of(key);
   std::string key_copy;
   while (true) {
-    const auto found = state_->leaf_of(position);
+    const auto found = state_->leaf_of({position, key});
     Leaf& leaf = *found->second;
     if (state_->change(leaf, [&] { return leaf.store(position, key, version, value); })) return;
     key = key_copy = std::string(key);  // It may point into the leaf.
-    state_->split(found->first, leaf);
+    state_->split(found);
   }
 }
 
 bool Table::erase(std::string_view key) {
   if (!state_) return false;
   const uint64_t position = position_of(key);
-  Leaf& leaf = *state_->leaf_of(position)->second;
+  auto found = state_->leaf_of({position, key});
+  Leaf& leaf = *found->second;
   if (!state_->change(leaf, [&] { return leaf.erase(position, key); })) return false;
   if (state_->size == 0) {
     state_.reset();
   } else if (leaf.fill_percent() <= kMergePercent / 2) {
-    while (state_->merge(position)) {
-    }
+    while (found != state_->leaves.end()) found = state_->merge(found);
   }
   return true;
 }
 
-void Table::walk(uint64_t from, RowVisitor visit) const {
+void Table::walk(Cursor from, Visitor visit) const {
   if (!state_) return;
   for (auto next = state_->leaf_of(from); next != state_->leaves.end(); ++next) {
     if (!next->second->walk(std::max(from, next->first), visit)) return;

@@ -24,8 +24,10 @@ class Table {
   void store(std::string_view key, Version version, const Value& value);
   bool erase(std::string_view key);
 
-  // Visits the rows at positions from `from` on, in rising order, until `visit` returns false.
-  void walk(uint64_t from, absl::FunctionRef<bool(uint64_t position, const Row&)> visit) const;
+  // Visits the rows from `from` on, in rising order, until `visit` returns false.
+  using Visitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;
+  void walk(Cursor from, Visitor visit) const;
+  void walk(uint64_t position, Visitor visit) const { walk(Cursor{position}, visit); }
 
   [[nodiscard]] size_t size() const;
   [[nodiscard]] size_t data_bytes() const;    // Keys and values.

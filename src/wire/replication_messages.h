@@ -98,34 +98,33 @@ struct CopyStop {
   HOLDFAST_FIELDS(term, copy)
 };
 
-// Stands for one version of one key.
+// One version of one key. A hash would not do, as restored keys may share a version too.
 struct Fingerprint {
-  uint64_t position = 0;
+  std::string key;
   Version version = 0;
-
-  auto operator<=>(const Fingerprint&) const = default;
-  HOLDFAST_FIELDS(position, version)
+  HOLDFAST_FIELDS(key, version)
 };
 
 enum class CopyStep : uint8_t { kPage, kDone, kFull, kLast = kFull };
 
-// Learner to primary: the manifest of what it has at positions `from` to `to`.
+// Learner to primary: the manifest of what it has from the key `from` until before `to`, in the
+// table's order. No key stands for the table's start or end.
 struct CopyAsk {
   Term term;
   uint32_t copy = 0;
   CopyStep step = CopyStep::kPage;
-  uint64_t from = 0;
-  uint64_t to = 0;
-  std::vector<Fingerprint> manifest;  // Sorted.
+  std::string from;
+  std::string to;
+  std::vector<Fingerprint> manifest;  // In that order.
   HOLDFAST_FIELDS(term, copy, step, from, to, manifest)
 };
 
-// What differs from the manifest at positions `from` to `to`.
+// What differs from the manifest from the key `from` until before `to`.
 struct CopyPage {
   Term term;
   uint32_t copy = 0;
-  uint64_t from = 0;
-  uint64_t to = 0;
+  std::string from;
+  std::string to;
   std::vector<Fingerprint> drop;
   std::vector<Item> items;
   HOLDFAST_FIELDS(term, copy, from, to, drop, items)

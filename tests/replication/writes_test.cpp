@@ -84,10 +84,10 @@ TEST_F(OneRank, AnInheritedParcelCountsBeforeItCommitsAndOnlyThen) {
 // The learner was the last primary, and has committed a parcel that the new one had yet to.
 TEST_F(OneRank, APageThatIsOlderThanAParcelDropsNoneOfItsKeys) {
   const std::vector<Item> parcel{{"a", 7, Value::copy_of("one")}, {"b", 8, Value::copy_of("two")}};
-  CopyPage page{kTerm, 1, 0, kLastPosition};
+  CopyPage page{kTerm, 1};
   for (const Item& item : parcel) {
     replica.table.store(item.key, item.version, item.value);
-    page.drop.push_back({position_of(item.key), item.version});
+    page.drop.push_back({item.key, item.version});
   }
   Learner learner(services, replica, kOther, CopyStart{kTerm, 1});
   learner.on_commit({.effect = Effect::kStoreAll, .key = "a", .value = encode_value(parcel)});
