@@ -7,6 +7,8 @@
 #include <random>
 #include <string>
 
+#include "tests/storage/colliding_keys.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -105,6 +107,48 @@ TEST(Table, AgreesWithAMapAsItGrowsAndShrinks) {
       twin.check_all();
     }
   }));
+}
+
+TEST(Table, AgreesWithAMapWhenKeysShareTheirPositions) {
+  ASSERT_EQ(position_of(colliding_key(1)), position_of(colliding_key(2)));
+  std::mt19937_64 random(1);
+  for (const size_t longest : {8, 2100, 5000}) {
+    Twin twin;
+    for (const unsigned store_percent : {95U, 50U, 2U, 2U, 90U}) {
+      for (size_t step = 0; step < 30'000; ++step) {
+        const uint64_t number = random() % 15'000;
+        const std::string key =
+            number % 5 == 0 ? key_of(number) : colliding_key(number, number % 2);
+        if (random() % 100 < store_percent) {
+          twin.store(key, step, std::string(random() % longest, static_cast<char>(step)));
+        } else {
+          twin.erase(key);
+        }
+        twin.check_key(key);
+      }
+      twin.check_all();
+    }
+  }
+}
+
+TEST(Table, KeysOfOnePositionAreWalkedFromAnyOfThemAndGiveTheirMemoryBack) {
+  Table table;
+  std::vector<std::string> keys;
+  for (uint64_t number = 0; number < 100'000; ++number) {
+    table.store(keys.emplace_back(colliding_key(number)), 1, {});
+  }
+  EXPECT_LE(table.memory_bytes(), table.data_bytes() + 21 * keys.size());
+  std::ranges::sort(keys);
+  for (size_t index = 0; index < keys.size(); index += 97) {
+    size_t next = index;
+    table.walk(Cursor::at(keys[index]), [&](uint64_t, const Row& row) {
+      EXPECT_EQ(row.key(), keys[next]);
+      return ++next < index + 100;
+    });
+    ASSERT_EQ(next, std::min(index + 100, keys.size()));
+  }
+  for (size_t index = 100; index < keys.size(); ++index) ASSERT_TRUE(table.erase(keys[index]));
+  EXPECT_LE(table.memory_bytes(), 2 * table.data_bytes());
 }
 
 TEST(Table, LedgerRowsCostAtMost21BytesBeyondKeyAndValue) {
