@@ -8,6 +8,7 @@
 #include "client/queue.h"
 #include "client/translate.h"
 #include "wire/deadlines.h"
+#include "wire/memory_reserve.h"
 
 namespace holdfast::core {
 namespace {
@@ -94,12 +95,15 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_
     run_batch(session, {&call, 1}, {&result, 1});
     return result;
   }
+  const ReserveAccess access(Need::kVital);
   const Session::Work work(*session);
   return translate(Shape(call), session->endpoint().run(translate(call)));
 }
 
 void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,
                std::span<holdfast_result> results) noexcept {
+  // A write that has started must get its own result, and the window bounds what that takes.
+  const ReserveAccess access(Need::kVital);
   std::ranges::fill(results, holdfast_result{});
   holdfast_result rest = result_of(
       HOLDFAST_UNAVAILABLE,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -87,8 +88,13 @@ uint64_t memory_limit(const fs::path& root) {
 }
 
 uint64_t default_memory_budget(uint64_t limit, uint32_t ranks_on_host) {
+  uint64_t share = limit / std::max(ranks_on_host, 1U);
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit own{}; getrlimit(resource, &own) == 0)
+      share = std::min<uint64_t>(share, own.rlim_cur);
+  }
   // The least budget still takes the largest value, an overwrite of it, and repair.
-  return std::max<uint64_t>(limit / 4 / std::max(ranks_on_host, 1U), 4 * kMaxValueBytes);
+  return std::max<uint64_t>(share / 4, 4 * kMaxValueBytes);
 }
 
 }  // namespace holdfast::core

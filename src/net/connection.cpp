@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "wire/memory_reserve.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -123,7 +125,17 @@ size_t Connection::read_some() {
 
 void Connection::deliver(Packet&& packet) {
   if (!is_open()) return;
-  if (std::holds_alternative<Goodbye>(packet)) {
+  // A guest's caller may keep its values for ever, so they must not use up the reserve.
+  if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
+    const Value& value = answer->outcome.value;
+    if (value.is_refused() || (value.size() > 0 && reserve::is_critical())) {
+      answer->outcome = {Status::kUnavailable};
+    }
+  }
+  if (const auto* roster = std::get_if<EncodedRoster>(&packet);
+      roster != nullptr && roster->bytes.is_refused()) {
+    end(Ending::kBroken);
+  } else if (std::holds_alternative<Goodbye>(packet)) {
     heard_goodbye_ = true;
     say_goodbye();
     if (has_parted()) shutdown(socket_.get(), SHUT_WR);

@@ -66,7 +66,8 @@ void Links::send(Member to, const Address& address, Envelope&& envelope) {
   const bool direct = link.current && !link.current->is_leaving();
   const size_t queued = direct ? link.current->queued_bytes() : link.waiting.queued_bytes();
   const Packet packet(std::move(envelope));
-  if (queued >= (lane == Lane::kBulk ? kBulkQueueBytes : kSmallQueueBytes) ||
+  const size_t small_bytes = reserve::is_critical() ? kCriticalQueueBytes : kSmallQueueBytes;
+  if (queued >= (lane == Lane::kBulk ? kBulkQueueBytes : small_bytes) ||
       !(direct ? link.current->send(packet) : link.waiting.push(packet))) {
     link.overflowed = true;
     link.timer.set(reactor_.now());

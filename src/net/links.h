@@ -21,6 +21,7 @@ class Links {
   };
 
   static constexpr size_t kSmallQueueBytes = size_t{32} << 20;
+  static constexpr size_t kCriticalQueueBytes = size_t{256} << 10;  // See SpareMemory.
   static constexpr size_t kBulkQueueBytes = size_t{1} << 30;  // Its values are shared, not copied.
 
   // The most links that the descriptor limit allows for.

@@ -1,5 +1,6 @@
 #include "net/loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "net/errands.h"
@@ -15,6 +16,15 @@ constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
 // A long batch lets the rank serve the job after each so many calls.
 constexpr size_t kCallsPerTurn = 512;
+constexpr Duration kLongestWaitForMemory = 1500ms;
+
+// Small values are copied again when they are sent, perhaps all of a batch's in one step.
+bool lacks_memory_for(const Call& call, uint64_t batch_bytes, SpareMemory spare) {
+  constexpr uint64_t kFromReserve = reserve::kBytes / 8;
+  if (!is_write(call.op) || call.value.size() == 0) return false;
+  return call.value.is_refused() || spare.critical ||
+         batch_bytes - std::min(batch_bytes, kFromReserve) > spare.bytes;
+}
 
 // A thread's first exception allocates the runtime's record of it, and aborts if that fails.
 void prepare_to_throw() {
@@ -43,8 +53,8 @@ class Loop::Visit {
 
  private:
   Time began_ = read_clock();
-  ReserveAccess reserve_{Need::kVital};
   Loop& loop_;
+  ReserveAccess reserve_{Need::kVital, &loop_.wait_for_memory_};
 };
 
 Loop::Loop(Reactor& reactor, Machine& machine)
@@ -95,6 +105,8 @@ bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
 }
 
 void Loop::locked(absl::FunctionRef<void()> action) {
+  ++lockers_;
+  const absl::Cleanup leave = [this] { --lockers_; };
   const ReserveAccess access(Need::kVital);
   const std::lock_guard lock(mutex_);
   action();
@@ -109,12 +121,19 @@ void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCall
                   Time began) {
   const Time give_up = began + kLongestSubmit;
   size_t next = 0;
+  uint64_t inline_bytes = 0;
   while (next < calls.size() && !stopped_ && (next == 0 || reactor_.now() < give_up)) {
     guarded([&] {
       poll_if_behind();
       for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
         const CallId id = machine_.calls.add(calls[next].op, done, next);
-        machine_.submit(id, std::move(calls[next++]), reactor_.now() - began);
+        Call& call = calls[next++];
+        inline_bytes += inline_size(call.value);
+        if (lacks_memory_for(call, inline_bytes, machine_.memory.spare())) {
+          machine_.calls.complete(id, {Status::kFull});
+        } else {
+          machine_.submit(id, std::move(call), reactor_.now() - began);
+        }
       }
       settle();
     });
@@ -140,7 +159,7 @@ bool Loop::await(Waiter waiter) {
     } else if (expired) {
       guarded([&] { catch_up(); });
     } else {
-      follow(waiter);
+      guarded([&] { follow(waiter); });
     }
     if (expired) return waiter.ready();
   }
@@ -178,7 +197,7 @@ void Loop::hand_over() {
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
   prepare_to_throw();
-  const ReserveAccess access(Need::kVital);
+  const ReserveAccess access(Need::kVital, &wait_for_memory_);
   const std::lock_guard lock(mutex_);
   while (!stopped_) {
     if (callers_ > 0) {
@@ -194,6 +213,7 @@ void Loop::serve_in_background() {
     mutex_.lock();
   }
   try {
+    const ReserveAccess without_waiting(Need::kVital);
     machine_.stop(failure_);
   } catch (const std::exception&) {
     // The sockets then close with the machine, unflushed.
@@ -298,6 +318,7 @@ void Loop::wake_waiters() {
 template <class Step>
 void Loop::guarded(Step step) {
   if (stopped_) return;
+  missed_since_ = kNever;
   try {
     step();
   } catch (const std::exception& error) {
@@ -305,13 +326,27 @@ void Loop::guarded(Step step) {
   }
 }
 
+// With even the reserve gone, the machine stands still in mid-step. To the job that is a pause,
+// which loses nothing. But a caller must return, and may be the very thread that could free memory.
+bool Loop::wait_for_memory() {
+  const Time now = read_clock();
+  if (callers_ + lockers_ > 0) missed_since_ = std::min(missed_since_, now);
+  if (now - kLongestWaitForMemory > missed_since_) return false;
+  std::this_thread::sleep_for(1ms);
+  return true;
+}
+
 void Loop::stop(std::string_view failure) {
   if (stopped_.exchange(true)) return;
-  machine_.calls.give_up(nullptr, Status::kClosed);
+  try {
+    machine_.calls.give_up(nullptr, Status::kClosed);
+    failure_ = failure;
+  } catch (const std::bad_alloc&) {
+    failure_ = "out of memory";  // Short enough to need none.
+  }
   set_alarm(watchdog_, {});
   wake_waiters();
   reactor_.wake();
-  failure_ = failure;
 }
 
 }  // namespace holdfast::core

@@ -84,11 +84,15 @@ class Loop {
   template <class Step>
   void guarded(Step step);
   void stop(std::string_view failure);
+  bool wait_for_memory();
 
   Reactor& reactor_;
   Machine& machine_;
   FairMutex mutex_;
   std::atomic<int> callers_ = 0;  // Inside, or waiting for the lock.
+  std::atomic<int> lockers_ = 0;  // Likewise, in locked().
+  std::function<bool()> wait_for_memory_ = [this] { return wait_for_memory(); };
+  Time missed_since_ = kNever;  // By a caller, while the machine waits for memory.
   std::atomic<bool> stopped_ = false;
   std::string failure_;
   Time due_;

@@ -1,6 +1,7 @@
 #include "net/memory_gauge.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -51,6 +52,17 @@ uint64_t left_of(uint64_t limit, uint64_t used) {
   return limit == RLIM_INFINITY ? limit : limit - std::min(limit, used);
 }
 
+// glibc gives each new thread a heap of its own, which takes 128 MiB of addresses to set up. If
+// they are not there, it maps a whole page for each allocation, and a step of the rank on that
+// thread would use up any reserve. Told to make no more heaps, it shares those that it has.
+void share_heaps_if_short([[maybe_unused]] uint64_t addresses_left) {
+#ifdef M_ARENA_MAX
+  if (addresses_left >= uint64_t{128} << 20) return;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): it takes malloc's lock.
+  [[maybe_unused]] static const int once = mallopt(M_ARENA_MAX, 1);
+#endif
+}
+
 }  // namespace
 
 MemoryGauge::MemoryGauge(const std::filesystem::path& root)
@@ -69,9 +81,9 @@ void MemoryGauge::review(Time now) {
                          &BlockPool::shared(BlockPool::Use::kSparse)};
   if (!reserve::is_whole()) {
     for (BlockPool* pool : pools) pool->release_spare();
-    reserve::refill(mappable_bytes());
+    reserve::refill(left_of(mappable_bytes(), reserve::is_critical() ? 0 : kApplicationBytes));
   }
-  spare_bytes_ = mappable_bytes();
+  spare_bytes_ = left_of(mappable_bytes(), kApplicationBytes);
   for (BlockPool* pool : pools) pool->set_frugal(spare_bytes_ != UINT64_MAX);
   if (spare_bytes_ == UINT64_MAX) return;
   for (const BlockPool* pool : pools) spare_bytes_ += pool->free_bytes();
@@ -88,15 +100,16 @@ uint64_t MemoryGauge::mappable_bytes() const {
     std::string_view usage = read_afresh(usage_, text);
     std::array<uint64_t, 6> bytes{};  // The first is all that is mapped, and the last is data.
     for (uint64_t& field : bytes) field = take_number(usage) * BlockPool::page_bytes();
-    left =
-        std::min(left_of(addresses.rlim_cur, bytes.front()), left_of(data.rlim_cur, bytes.back()));
+    left = left_of(addresses.rlim_cur, bytes.front());
+    share_heaps_if_short(left);
+    left = std::min(left, left_of(data.rlim_cur, bytes.back()));
   }
   if (commitment_) {
     const std::string_view info = read_afresh(commitment_, text);
     left =
         std::min(left, left_of(kib_after("CommitLimit:", info), kib_after("Committed_AS:", info)));
   }
-  return left_of(left, kApplicationBytes);
+  return left;
 }
 
 }  // namespace holdfast::core

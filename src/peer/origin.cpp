@@ -8,6 +8,9 @@ namespace {
 // More than this could not be done within one deadline, and expiring it would hold up the rank.
 constexpr size_t kMaxPending = size_t{1} << 17;
 constexpr size_t kMaxPendingBytes = size_t{2} << 30;
+// So many calls fit in the reserve, or in what is left of it. More need memory to spare.
+constexpr size_t kPendingOnReserve = 4096;
+constexpr size_t kPendingIfCritical = 256;
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
 }  // namespace
@@ -23,6 +26,11 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   }
   if (pending_.size() >= kMaxPending || pending_bytes_ + call.value.size() > kMaxPendingBytes) {
     return context_.host.complete(id, {Status::kUnavailable});
+  }
+  if (lacks_memory_for(call)) {
+    context_.count("call_without_memory");
+    const bool stores = is_write(op) && (op == Op::kAdd || call.value.size() > 0);
+    return context_.host.complete(id, {stores ? Status::kFull : Status::kUnavailable});
   }
   pending_bytes_ += call.value.size();
   if (is_user_call(op)) ++(is_write(op) ? context_.stats.writes : context_.stats.reads);
@@ -45,6 +53,15 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   pending.queued =
       takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
   if (!pending.queued && context_.now < give_up_at(pending)) send(number, pending);
+}
+
+bool Origin::lacks_memory_for(const Call& call) const {
+  if (call.value.is_refused()) return true;
+  const SpareMemory spare = context_.host.spare_memory();
+  if (spare.critical) return call.value.size() > 0 || pending_.size() >= kPendingIfCritical;
+  // The map doubles, and needs both tables while it does.
+  return pending_.size() >= kPendingOnReserve &&
+         spare.bytes < 4 * sizeof(Pending) * pending_.size();
 }
 
 void Origin::send(uint64_t number, Pending& pending) {
@@ -106,6 +123,10 @@ void Origin::on(Reply&& reply) {
     retry_by(pending, context_.now + context_.settings.call_deadline);
   } else if (pending.call.op == Op::kWait && reply.outcome.status == Status::kTimeout) {
     renew_wait(found->first, pending);
+  } else if (is_user_call(pending.call.op) && reply.outcome.value.size() > 0 &&
+             context_.host.spare_memory().critical) {
+    // The caller may keep its values for ever, and the reserve is for what cannot be refused.
+    finish(found->first, {Status::kUnavailable});
   } else {
     finish(found->first, std::move(reply.outcome));
   }

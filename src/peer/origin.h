@@ -73,6 +73,7 @@ class Origin {
     return {pending.range, is_write(pending.call.op)};
   }
 
+  [[nodiscard]] bool lacks_memory_for(const Call& call) const;
   void send(uint64_t number, Pending& pending);
   [[nodiscard]] Duration patience(const Pending& pending) const;
   [[nodiscard]] Time give_up_at(const Pending& pending) const;

@@ -35,11 +35,14 @@ Rank Relay::send_on(Request request) {
 }
 
 void Relay::forward(Request&& request, Epoch epoch) {
+  // Its origin tries another hop.
+  if (request.value.is_refused()) return replier_.pass_back({request.path, Verdict::kRefused});
   if (epoch > context_.view->epoch() && early_.size() < kMaxEarly && !request.value.large()) {
     const Rank next_hop = router_.next_hop(request.target);
     if (next_hop != request.target) early_.push_back({request, epoch, next_hop});
   }
-  if ((request.op == Op::kGet || request.op == Op::kWait) && groups_.size() < kMaxGroups) {
+  if ((request.op == Op::kGet || request.op == Op::kWait) && groups_.size() < kMaxGroups &&
+      !context_.host.spare_memory().critical) {
     if (request.path.share == 0) request.path.share = share_of(request);
     const auto [found, is_new] = groups_.try_emplace(request.path.share);
     Group& group = found->second;
@@ -74,7 +77,19 @@ void Relay::send_next(Group& group) {
   group.next_hop = send_on(group.upstream);
 }
 
+// An answer that this rank had no memory for fails only its own call. The others ask again.
+void Relay::lose(Reply& reply) {
+  context_.count("answer_without_memory");
+  reply.outcome = {Status::kUnavailable};
+  for (const ReturnPath& path : std::exchange(reply.onward, {})) {
+    if (path.origin.rank.value >= context_.layout().size()) continue;
+    replier_.pass_back({path, Verdict::kRefused});
+  }
+}
+
 void Relay::on(Reply&& reply) {
+  const bool is_lost = reply.outcome.value.is_refused();
+  if (is_lost) lose(reply);
   if (!reply.onward.empty()) replier_.spread(std::exchange(reply.onward, {}), reply.outcome);
   const auto found = reply.path.share == 0 ? groups_.end() : groups_.find(reply.path.share);
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
@@ -82,7 +97,9 @@ void Relay::on(Reply&& reply) {
     Group& group = found->second;
     const bool is_merged = !group.sharers.empty();
     for (const ReturnPath& path : group.sharers) {
-      if (reply.verdict == Verdict::kAnswered) {
+      if (is_lost) {
+        replier_.pass_back({path, Verdict::kRefused});
+      } else if (reply.verdict == Verdict::kAnswered) {
         replier_.answer(path, reply.outcome);
       } else {
         replier_.pass_back({path, reply.verdict});

@@ -45,6 +45,7 @@ class Relay {
   };
 
   Rank send_on(Request request);
+  void lose(Reply& reply);
   void send_next(Group& group);
   void send_again(absl::FunctionRef<bool(const Group&)> affected);
 

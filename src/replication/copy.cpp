@@ -9,6 +9,8 @@ constexpr Duration kStartAgain = std::chrono::milliseconds(100);
 constexpr size_t kPageRows = 4096;
 constexpr size_t kPacedPageBytes = size_t{256} << 10;
 constexpr size_t kUrgentPageBytes = size_t{8} << 20;
+// Small values travel in the frame itself, which neither end can refuse memory for.
+constexpr size_t kPageInlineBytes = size_t{1} << 20;
 // A copy goes no faster than it must to take this long, since every byte competes with the job.
 constexpr seconds kTimeAtFloor{12};
 constexpr seconds kTimeAboveFloor{15};
@@ -109,9 +111,10 @@ CopyPage Copy::page_for(const CopyAsk& ask, size_t byte_limit) const {
   const Cursor end = Cursor::at(ask.to);
   size_t rows = 0;
   size_t bytes = 0;
+  size_t inline_bytes = 0;
   replica_.table.walk(Cursor::at(ask.from), [&](uint64_t position, const Row& row) {
     if (!ask.to.empty() && Cursor{position, row.key()} >= end) return false;
-    if (rows++ >= kPageRows || bytes >= byte_limit) {
+    if (rows++ >= kPageRows || bytes >= byte_limit || inline_bytes >= kPageInlineBytes) {
       page.to = row.key();
       return false;
     }
@@ -124,6 +127,7 @@ CopyPage Copy::page_for(const CopyAsk& ask, size_t byte_limit) const {
     if (row.version() <= began_at_) {
       bytes += row.key().size() + row.value_size();
       page.items.push_back({std::string(row.key()), row.version(), row.value()});
+      inline_bytes += row.key().size() + inline_size(page.items.back().value);
     }
     return true;
   });

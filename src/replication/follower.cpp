@@ -38,8 +38,10 @@ void Follower::on(Append&& append) {
     if (learner_) learner_->on_commit(replica_.at(replica_.committed() + 1));
     replica_.commit_next();
   }
+  if (learner_) learner_->give_up_if_over();
+  const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
   services_.context.send(primary_, Appended{term_, learner_ ? learner_->copy() : 0, append.round,
-                                            matched_, lack, services_.room() >> 10});
+                                            matched_, lack, room >> 10});
 }
 
 Lack Follower::take(Append& append) {
@@ -65,6 +67,11 @@ Lack Follower::take(Append& append) {
 }
 
 void Follower::on(Stage&& stage) {
+  if (stage.value.is_refused()) {
+    services_.context.count("stage_refused");
+    if (can_give_up()) return learner_->give_up();
+    return services_.context.send(primary_, Staged{term_, stage.id, /*refused=*/true});
+  }
   lacks_value_ = false;
   // If the write was settled while its value was on the way, no entry will come to claim it.
   if (replica_.records.find(stage.id) == nullptr && !replica_.records.is_stale(stage.id)) {

@@ -29,6 +29,8 @@ class Follower {
   };
 
   Lack take(Append& append);
+  // A learner that lacks room gives up its copy, instead of making writes end as full.
+  [[nodiscard]] bool can_give_up() const { return learner_ && !learner_->done(); }
 
   Services& services_;
   Replica& replica_;

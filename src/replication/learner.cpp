@@ -13,7 +13,7 @@ constexpr size_t kManifestCoversBytes = size_t{64} << 20;
 constexpr Duration kReportAgain = milliseconds(250);
 constexpr Duration kAskAfterLinkLoss = milliseconds(100);
 
-uint64_t bytes_in(const std::vector<Fingerprint>& fingerprints) {
+uint64_t manifest_bytes(const std::vector<Fingerprint>& fingerprints) {
   uint64_t bytes = 0;
   for (const Fingerprint& each : fingerprints) bytes += each.key.size() + sizeof each.version;
   return bytes;
@@ -21,10 +21,10 @@ uint64_t bytes_in(const std::vector<Fingerprint>& fingerprints) {
 
 }  // namespace
 
-uint64_t repair_bytes(const CopyAsk& ask) { return bytes_in(ask.manifest); }
+uint64_t repair_bytes(const CopyAsk& ask) { return manifest_bytes(ask.manifest); }
 
 uint64_t repair_bytes(const CopyPage& page) {
-  uint64_t bytes = bytes_in(page.drop);
+  uint64_t bytes = manifest_bytes(page.drop);
   for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
   return bytes;
 }
@@ -33,11 +33,15 @@ Learner::Learner(Services& services, Replica& replica, Member primary, const Cop
     : services_(services),
       replica_(replica),
       primary_(primary),
+      whole_bytes_(start.memory_bytes),
       ask_{start.term, start.copy},
       ask_at_(services.context.now) {
   prepare_ask({});
-  give_up_if_over(start.memory_bytes - std::min(start.memory_bytes, replica.memory_bytes()));
+  services_.learners.push_back(this);
+  give_up_if_over();
 }
+
+Learner::~Learner() { std::erase(services_.learners, this); }
 
 void Learner::prepare_ask(std::string from) {
   written_.clear();
@@ -61,13 +65,27 @@ void Learner::prepare_ask(std::string from) {
   });
 }
 
-void Learner::give_up_if_over(uint64_t bytes_to_come) {
+uint64_t Learner::bytes_to_come() const {
+  if (ask_.step != CopyStep::kPage) return 0;
+  return whole_bytes_ - std::min(whole_bytes_, replica_.memory_bytes());
+}
+
+void Learner::give_up_if_over() {
+  if (ask_.step != CopyStep::kPage) return;
+  // A failure starts many copies at once, and each must count on the others' room being taken.
+  const uint64_t used = services_.memory_bytes();
+  uint64_t needed = used;
+  for (const Learner* learner : services_.learners) needed += learner->bytes_to_come();
   // A range that cannot serve cannot be erased from either, so no room would ever come free. Its
   // copy may overdraw the budget: an outage for good is worse.
   const Context& context = services_.context;
-  const uint64_t limit =
+  const uint64_t budget =
       context.settings.memory_budget * (context.view->serves(ask_.term.range) ? 1 : kOverdraft);
-  if (services_.memory_bytes() + bytes_to_come <= limit) return;
+  if (needed > services_.obtainable(budget, used)) give_up();
+}
+
+void Learner::give_up() {
+  if (ask_.step != CopyStep::kPage) return;
   services_.context.count("learner_full");
   ask_ = {ask_.term, ask_.copy, CopyStep::kFull};
   ask_at_ = services_.context.now;
@@ -75,6 +93,10 @@ void Learner::give_up_if_over(uint64_t bytes_to_come) {
 
 void Learner::on(CopyPage&& page) {
   if (page.copy != ask_.copy || ask_.step != CopyStep::kPage || page.from != ask_.from) return;
+  const bool is_starved = services_.spare_memory().bytes == 0 && !page.items.empty();
+  if (is_starved || std::ranges::any_of(page.items, &Value::is_refused, &Item::value)) {
+    return give_up();
+  }
   Context& context = services_.context;
   for (const Fingerprint& fingerprint : page.drop) drop(fingerprint);
   for (const Item& item : page.items) {
@@ -98,7 +120,7 @@ void Learner::on(CopyPage&& page) {
     ask_at_ = services_.repair_in.free_at();
   }
   prepare_ask(std::move(page.to));
-  give_up_if_over(0);
+  give_up_if_over();
 }
 
 void Learner::drop(const Fingerprint& fingerprint) {

@@ -14,22 +14,30 @@ namespace holdfast::core {
 class Learner {
  public:
   Learner(Services& services, Replica& replica, Member primary, const CopyStart& start);
+  Learner(const Learner&) = delete;
+  Learner& operator=(const Learner&) = delete;
+  ~Learner();
 
   void on(CopyPage&& page);
   void on_commit(const Entry& entry);
   void on_link_lost(Member peer);
   Time tick();
 
+  // Both do nothing once the copy is done, as the rank may then be listed at any time.
+  void give_up();
+  void give_up_if_over();
+  [[nodiscard]] bool done() const { return ask_.step == CopyStep::kDone; }
   [[nodiscard]] uint32_t copy() const { return ask_.copy; }
 
  private:
   void prepare_ask(std::string from);
   void drop(const Fingerprint& fingerprint);
-  void give_up_if_over(uint64_t bytes_to_come);
+  [[nodiscard]] uint64_t bytes_to_come() const;
 
   Services& services_;
   Replica& replica_;
   Member primary_;
+  uint64_t whole_bytes_;  // What the range took at the primary.
   CopyAsk ask_;
   Time ask_at_;
   uint32_t asks_ = 0;  // For this page.

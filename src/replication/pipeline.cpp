@@ -34,7 +34,8 @@ Pipeline::Pipeline(Services& services, Replica& replica, Term term)
 
 void Pipeline::add_learner(Member member, uint32_t copy) {
   const Sequence start = replica_.committed();
-  links_.push_back({.member = member, .copy = copy, .sent = start, .matched = start});
+  links_.push_back(
+      {.member = member, .copy = copy, .sent = start, .matched = start, .room = UINT64_MAX});
   begin_round();
 }
 
@@ -79,8 +80,7 @@ Sequence Pipeline::matched() const {
 
 uint64_t Pipeline::room() const {
   uint64_t least = services_.room();
-  // A learner that lacks room gives up its copy instead.
-  for (const Link& link : links_) least = link.copy == 0 ? std::min(least, link.room) : least;
+  for (const Link& link : links_) least = std::min(least, link.room);
   return least;
 }
 

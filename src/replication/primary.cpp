@@ -4,6 +4,11 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
+constexpr size_t kMaxUnconfirmedIfCritical = 1024;
+
+size_t queued_bytes_of(const Request& request) {
+  return sizeof(Request) + request.key.size() + request.value.size();
+}
 
 }  // namespace
 
@@ -23,15 +28,30 @@ void Primary::on(Request&& request) {
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
     // can have served before then, however long this rank was paused and whatever its clock says.
-    await_round(unconfirmed_, pipeline_.want_read_round(), std::move(request));
-  } else if (!writes_.admit(request)) {
-    return;
-  } else if (request.value.large() && !pipeline_.links().empty() &&
+    return await_round(unconfirmed_, pipeline_.want_read_round(), std::move(request));
+  }
+  if (!writes_.admit(request)) return;
+  if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
+  if (!request.value.large() && (writes_.is_backed_up() || !backlog_.empty())) {
+    add_to_backlog(std::move(request));
+  } else if (request.value.large() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
     staging_.add(std::move(request));
   } else {
     order(std::move(request));
   }
+}
+
+void Primary::add_to_backlog(Request&& request) {
+  if (backlog_bytes_ > kMaxWaitingBytes || backlog_.size() >= queue_limit()) {
+    return services_.context.count("write_shed");
+  }
+  backlog_bytes_ += queued_bytes_of(request);
+  backlog_.push_back(std::move(request));
+}
+
+size_t Primary::queue_limit() const {
+  return services_.spare_memory().critical ? kMaxUnconfirmedIfCritical : kMaxUnconfirmed;
 }
 
 // Room may have been freed since the followers last reported, so ask them before saying "full".
@@ -42,7 +62,7 @@ void Primary::order(Request&& request) {
 }
 
 void Primary::await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request) {
-  if (queue.size() >= kMaxUnconfirmed) {
+  if (queue.size() >= queue_limit()) {
     services_.context.count("request_shed");
     return;
   }
@@ -52,7 +72,7 @@ void Primary::await_round(std::deque<Unconfirmed>& queue, uint64_t round, Reques
 void Primary::on(Member from, const Appended& appended) { pipeline_.on(from, appended); }
 
 void Primary::on(Member from, const Staged& staged) {
-  if (!staging_.on(from, staged)) pipeline_.on_value_restaged(from);
+  if (!staging_.on(from, staged) && !staged.refused) pipeline_.on_value_restaged(from);
 }
 
 void Primary::on_link_lost(Member peer) {
@@ -66,6 +86,11 @@ void Primary::advance() {
   for (const Sequence matched = pipeline_.matched(); replica_.committed() < matched;) {
     reads_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
+  }
+  for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
+    Request& request = backlog_.front();
+    backlog_bytes_ -= queued_bytes_of(request);
+    if (writes_.admit(request)) order(std::move(request));
   }
   // An earlier primary may have acknowledged any part of the inherited tail.
   if (replica_.committed() < pipeline_.inherited()) return;

@@ -35,6 +35,8 @@ class Primary {
 
   void order(Request&& request);
   void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
+  void add_to_backlog(Request&& request);
+  [[nodiscard]] size_t queue_limit() const;
   void advance();
 
   Services& services_;
@@ -48,6 +50,8 @@ class Primary {
   Time leases_end_;
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
+  std::deque<Request> backlog_;  // Small writes that wait for the tail to shrink.
+  size_t backlog_bytes_ = 0;
 };
 
 }  // namespace holdfast::core

@@ -79,6 +79,9 @@ uint64_t Ranges::memory_bytes() const {
 
 void Ranges::add_to(Stats& stats) const {
   stats.memory_bytes = memory_bytes();
+  stats.memory_budget = std::min(
+      stats.memory_budget,
+      std::max(stats.memory_bytes, services_.obtainable(stats.memory_budget, stats.memory_bytes)));
   for (const auto& range : ranges_) {
     const Table& table = range->replica().table;
     stats.records += range->replica().records.size() + range->replica().tail().size();

@@ -16,7 +16,9 @@ constexpr Duration kSweepInterval = kWaitHold / 8;
 void Reads::answer(Request&& request) {
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
-    outcome.value = encode_value(page(request));
+    const Page found = page(request);
+    outcome.value = Value::or_refused(encoded_size(found), [&] { return encode_value(found); });
+    if (outcome.value.is_refused()) outcome = {Status::kUnavailable};
   } else if (const auto row = table_.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
     outcome.version = row->version();
@@ -26,7 +28,8 @@ void Reads::answer(Request&& request) {
   } else if (!request.hold) {
     outcome.status = Status::kTimeout;
   } else {
-    if (waiter_count_ >= kMaxWaiters) return;  // Its origin asks again.
+    // Its origin asks again.
+    if (waiter_count_ >= kMaxWaiters || services_.spare_memory().critical) return;
     const Time expires = services_.context.now + kWaitHold;
     waiters_[request.key].push_back({std::move(request.path), request.argument, expires});
     ++waiter_count_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <vector>
 
 #include "membership/membership.h"
 #include "membership/timing.h"
@@ -28,6 +29,8 @@ constexpr Duration wait_before_repeat(uint32_t repeats) {
   return doubled(seconds(2), repeats, seconds(16));
 }
 
+class Learner;
+
 // What all the ranges of one rank share.
 struct Services {
   Context& context;
@@ -37,11 +40,21 @@ struct Services {
   Pacer repair_out;
   Pacer repair_in;
   Time copying_held_until = Time::min();
+  std::vector<const Learner*> learners;
+
+  [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  // `budget`, or less if the system would not give this rank's copies that much. An eighth of what
+  // it would give is left for the application, and for calls under way.
+  [[nodiscard]] uint64_t obtainable(uint64_t budget, uint64_t used) const {
+    return std::min(budget, (used / 8 + spare_memory().bytes / 8) * 7);
+  }
 
   // User data may take four fifths of the budget. The rest is for repair.
   [[nodiscard]] uint64_t room() const {
-    const uint64_t limit = context.settings.memory_budget / 5 * 4;
-    return limit - std::min(limit, memory_bytes());
+    const uint64_t used = memory_bytes();
+    const uint64_t limit = obtainable(context.settings.memory_budget, used) / 5 * 4;
+    return limit - std::min(limit, used);
   }
 };
 

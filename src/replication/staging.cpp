@@ -35,6 +35,11 @@ bool Staging::on(Member from, const Staged& staged) {
   if (found == out_.end()) return false;
   Members& awaited = found->second.awaited;
   awaited.erase(std::remove(awaited.begin(), awaited.end(), from), awaited.end());
+  if (staged.refused) {
+    Value& value = found->second.request.value;
+    value = Value::refused(value.size());
+    awaited.clear();
+  }
   return true;
 }
 

@@ -21,7 +21,7 @@ class Staging {
   // Returns whether a write was waiting for this.
   bool on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
-  // Takes out the writes whose values every follower has.
+  // Takes out the writes whose values every follower has, or one has refused.
   std::vector<Request> take_ready();
   Time tick();
 

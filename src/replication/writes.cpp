@@ -3,9 +3,14 @@
 namespace holdfast::core {
 namespace {
 
-// Past this, writes are dropped until the followers catch up. Their origins try again.
-constexpr size_t kMaxTailBytes = size_t{256} << 20;
+// A follower cannot refuse the memory for an entry. So what a range has in flight is bounded, well
+// within the reserve of a follower that has run out since it last reported.
+constexpr size_t kMaxInlineBytes = reserve::kBytes / 32;
 constexpr size_t kRowOverheadBytes = 32;
+
+size_t inline_bytes_of(const Entry& entry) {
+  return sizeof(Entry) + entry.key.size() + inline_size(entry.value);
+}
 
 Outcome outcome_of(const WriteResult& result) {
   return {result.status, result.version, result.number};
@@ -26,6 +31,7 @@ Writes::Writes(Services& services, Replica& replica, Pipeline& pipeline, Generat
 void Writes::index(Sequence sequence) {
   const Entry& entry = replica_.at(sequence);
   by_id_.emplace(entry.id, sequence);
+  inline_bytes_ += inline_bytes_of(entry);
   // A parcel of a restore is no key's state. By the time that users may write, its items are in
   // the table or inherited, and one that this primary still has to commit is a repeat.
   if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
@@ -48,7 +54,7 @@ bool Writes::admit(Request& request) {
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
   } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
     context.count("write_stale");
-  } else if (replica_.tail_bytes() > kMaxTailBytes) {
+  } else if (replica_.tail_bytes() > kMaxWaitingBytes) {
     context.count("write_shed");
   } else {
     return true;
@@ -80,6 +86,13 @@ bool Writes::would_conflict(const Request& request) const {
   return request.op == Op::kPutIf && state_of(request).version != request.argument;
 }
 
+bool Writes::lacks_memory_for(const Request& request) const {
+  const SpareMemory spare = services_.spare_memory();
+  return spare.critical || (spare.bytes == 0 && request.value.size() > state_of(request).size);
+}
+
+bool Writes::is_backed_up() const { return inline_bytes_ > kMaxInlineBytes; }
+
 bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
   const KeyState current = state_of(request);
@@ -90,9 +103,12 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     decide(request, current, make_version(generation_, sequence), entry);
   }
 
-  // A write that takes no more memory always fits, so a full job can still count and hand over.
+  // A write that takes no more memory needs no room, so a full job can still count and hand over.
   const size_t row_bytes = current.version == 0 ? request.key.size() + kRowOverheadBytes : 0;
-  if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
+  if (entry.value.is_refused()) {
+    services_.context.count("write_without_memory");
+    entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
+  } else if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
     const size_t growth = entry.value.size() + row_bytes - current.size;
     if (growth <= pipeline_.room()) {
       pipeline_.use_room(growth);
@@ -115,6 +131,7 @@ void Writes::commit_next() {
   const Sequence sequence = replica_.committed() + 1;
   const Entry& entry = replica_.at(sequence);
   by_id_.erase(entry.id);
+  inline_bytes_ -= inline_bytes_of(entry);
   if (!inherited_items_.empty()) {
     for (const Item& item : parcel_of(entry)) inherited_items_.erase(item.key);
   }

@@ -11,6 +11,9 @@
 
 namespace holdfast::core {
 
+// Past this, writes are dropped until the followers catch up. Their origins try again.
+inline constexpr size_t kMaxWaitingBytes = size_t{256} << 20;
+
 // Orders a primary's writes, each exactly once, and answers them when they commit. Every result
 // goes through the log, so a conflict never rests on a write that might be lost.
 class Writes {
@@ -20,8 +23,12 @@ class Writes {
   // Whether the write is new. If not, it is answered now, or when it commits, or never.
   bool admit(Request& request);
   [[nodiscard]] bool would_conflict(const Request& request) const;
+  // Whether the system leaves this rank too little to keep the write's value even for a round.
+  [[nodiscard]] bool lacks_memory_for(const Request& request) const;
+  // Whether small writes must wait for the tail to commit.
+  [[nodiscard]] bool is_backed_up() const;
   // Orders an admitted write. One that finds no room is left alone, and false is returned, unless
-  // `room_is_fresh`: then it is ordered as kFull.
+  // `room_is_fresh`: then it is ordered as kFull, as is one whose value is refused.
   bool order(Request& request, bool room_is_fresh);
   // Commits the first entry of the tail, and answers it.
   void commit_next();
@@ -34,6 +41,7 @@ class Writes {
   Replica& replica_;
   Pipeline& pipeline_;
   Generation generation_;
+  size_t inline_bytes_ = 0;  // Of the tail.
   // Indexes of the tail. The keys point into it.
   absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;
   absl::flat_hash_map<WriteId, Sequence> by_id_;

@@ -130,6 +130,11 @@ void read_part(const fs::path& directory, const SnapshotPart& part,
   const fs::path path = directory / part.name;
   const SnapshotPart found = read_frames<std::vector<Item>>(path, [&](std::vector<Item>&& items) {
     if (!std::ranges::all_of(items, is_storable)) refuse(path, "it holds an impossible key");
+    if (std::ranges::any_of(items, &Value::is_refused, &Item::value)) {
+      throw SnapshotError(
+          fmt::format("the system refused the memory to read {}; raise `ulimit -v` and `ulimit -d`",
+                      quoted_path(path)));
+    }
     visit(std::move(items));
   });
   if (found.bytes != part.bytes) {

@@ -15,6 +15,7 @@
 #define ASAN_UNPOISON_MEMORY_REGION(begin, size)
 #endif
 
+#include "wire/memory_reserve.h"
 #include "wire/value.h"
 
 namespace holdfast::core {
@@ -95,14 +96,22 @@ BlockPool::~BlockPool() {
 }
 
 char* BlockPool::allocate(size_t size) {
+  do {
+    if (char* block = try_allocate(size)) return block;
+  } while (ReserveAccess::make_room());
+  throw std::bad_alloc();
+}
+
+char* BlockPool::try_allocate(size_t size) {
   const size_t rounded = round_up(size, kGranuleBytes);
-  const ReserveAccess access(
-      Need::kVital);  // The sets allocate, and must not be left half changed.
+  const ReserveAccess access(Need::kVital);  // For the sets of extents.
   const std::scoped_lock lock(mutex_);
   ExtentSet* source = &warm_;
   std::optional<Extent> room = warm_.best_fit(rounded);
   if (!room && (room = cold_.best_fit(rounded))) source = &cold_;
-  const uintptr_t begin = room ? room->begin : extend(rounded, access).begin;
+  if (!room) room = extend(rounded);
+  if (!room) return nullptr;
+  const uintptr_t begin = room->begin;
   source->remove({begin, begin + rounded});
   largest_bytes_ = std::max(largest_bytes_, rounded);
   used_bytes_ += rounded;
@@ -112,11 +121,19 @@ char* BlockPool::allocate(size_t size) {
 }
 
 void BlockPool::free(char* block, size_t size) {
-  Extent extent = extent_of(block, round_up(size, kGranuleBytes));
+  const Extent extent = extent_of(block, round_up(size, kGranuleBytes));
   ASAN_POISON_MEMORY_REGION(block, extent.size());
   const ReserveAccess access(Need::kVital);
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= extent.size();
+  try {
+    take_back(extent, size);
+  } catch (const std::bad_alloc&) {
+    // The sets have lost track of some free addresses. That beats ending the process.
+  }
+}
+
+void BlockPool::take_back(Extent extent, size_t size) {
   // A cold sliver fits no block, and would keep its warm neighbours apart.
   for (const auto& sliver : {cold_.ending_at(extent.begin), cold_.starting_at(extent.end)}) {
     if (!sliver || sliver->size() >= std::min(size, kLargeValueBytes)) continue;
@@ -156,29 +173,23 @@ size_t BlockPool::spare_bytes() const {
 }
 
 // Adds fresh frames to the warm set until they make an extent of `size` bytes, and returns it.
-Extent BlockPool::extend(size_t size, const ReserveAccess& access) {
+std::optional<Extent> BlockPool::extend(size_t size) {
   const size_t adjoining = warm_.ending_at(untouched_.begin).value_or(Extent{}).size();
   size_t needed = round_up(size - adjoining, kFrameBytes);
   if (needed > untouched_.size()) {
     needed = round_up(size, kFrameBytes);
     unmap(std::exchange(untouched_, {}));
-    untouched_ = map(needed, access);
+    untouched_ = map_frames(frugal_ ? needed : std::max(needed, kMappingBytes));
+    if (untouched_.size() == 0) {
+      shrink_to(0);
+      untouched_ = map_frames(needed);
+    }
+    if (untouched_.size() == 0) return std::nullopt;
     // The kernel would fill holes again to make huge pages, and their first touch can stall a rank.
     advise(untouched_, MADV_NOHUGEPAGE);
   }
   untouched_.begin += needed;
   return warm_.add({untouched_.begin - needed, untouched_.begin});
-}
-
-// Whole frames, of at least `size` bytes.
-Extent BlockPool::map(size_t size, const ReserveAccess& access) {
-  Extent frames = map_frames(frugal_ ? size : std::max(size, kMappingBytes));
-  if (frames.size() == 0) shrink_to(0);
-  while (frames.size() == 0) {
-    frames = map_frames(size);
-    if (frames.size() == 0 && !access.draw_for_caller()) throw std::bad_alloc();
-  }
-  return frames;
 }
 
 // Small extents go first, as they are the least likely to fit a block.

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "wire/extent_set.h"
-#include "wire/memory_reserve.h"
 
 namespace holdfast::core {
 
@@ -49,8 +48,9 @@ class BlockPool {
   [[nodiscard]] size_t free_bytes() const;  // All that is mapped and in no block.
 
  private:
-  Extent extend(size_t size, const ReserveAccess& access);
-  Extent map(size_t size, const ReserveAccess& access);
+  char* try_allocate(size_t size);
+  std::optional<Extent> extend(size_t size);
+  void take_back(Extent extent, size_t size);
   void shrink_to(size_t spare_bytes);
   void release(Extent extent);
 

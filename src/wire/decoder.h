@@ -16,7 +16,7 @@ class Decoder {
  public:
   explicit Decoder(std::string_view input) : rest_(input) {}
   // For a frame's body. Large values are left unfilled and listed in `attachments`, which may add
-  // up to `attachment_room` bytes.
+  // up to `attachment_room` bytes. One that there is no memory for is left refused.
   Decoder(std::string_view input, std::vector<Value>& attachments, size_t attachment_room)
       : rest_(input), attachments_(&attachments), attachment_room_(attachment_room) {}
 
@@ -83,7 +83,8 @@ class Decoder {
     if (!read_raw(&checksum, sizeof checksum)) return false;
     const bool attached = attachments_ != nullptr && size >= kLargeValueBytes;
     if (size > (attached ? attachment_room_ : rest_.size())) return false;
-    value = Value::uninitialized(size, checksum);
+    const auto make = [&] { return Value::uninitialized(size, checksum); };
+    value = attached ? Value::or_refused(size, make) : make();
     if (!attached) return read_raw(value.writable().data(), size) && value.intact();
     attachment_room_ -= size;
     attachments_->push_back(value);

@@ -108,7 +108,8 @@ class FrameReader {
 
   // Takes the stream's next bytes, from next_buffer or anywhere else, and delivers each item that
   // they complete. Returns false, now and from then on, if the stream is malformed, too large or
-  // fails a checksum. `deliver` must not destroy this reader or overwrite the bytes.
+  // fails a checksum. `deliver` must not destroy this reader or overwrite the bytes. A large value
+  // that there is no memory for is read past, and delivered as a refused one.
   [[nodiscard]] bool received(std::span<const char> bytes, absl::FunctionRef<void(T&&)> deliver) {
     return splitter_.received(
         {bytes.data(), bytes.size()},

@@ -32,6 +32,7 @@ struct FrameSplitter::Filling {
   size_t filled = 0;
   RunningHash hash;
 
+  [[nodiscard]] bool skips() const { return values[index].is_refused(); }
   std::span<char> room() { return values[index].writable().subspan(filled); }
 };
 
@@ -41,7 +42,7 @@ FrameSplitter& FrameSplitter::operator=(FrameSplitter&&) noexcept = default;
 FrameSplitter::~FrameSplitter() = default;
 
 std::span<char> FrameSplitter::next_buffer(std::span<char> scratch) {
-  if (!filling_ || broken_) return scratch;
+  if (!filling_ || broken_ || filling_->skips()) return scratch;
   const std::span<char> room = filling_->room();
   return room.first(std::min(room.size(), kCacheStepBytes));
 }
@@ -83,15 +84,18 @@ bool FrameSplitter::open(std::string_view frame, absl::FunctionRef<bool(Decoder&
 
 bool FrameSplitter::take_attachment(std::string_view& bytes) {
   Filling& filling = *filling_;
-  const std::span<char> room = filling.room();
-  const std::string_view taken = take(bytes, room.size());
-  if (taken.data() != room.data()) std::memcpy(room.data(), taken.data(), taken.size());
-  filling.hash.add(taken);
+  const Value& value = filling.values[filling.index];
+  const std::string_view taken = take(bytes, value.size() - filling.filled);
+  if (!filling.skips()) {
+    char* const room = filling.room().data();
+    if (taken.data() != room) std::memcpy(room, taken.data(), taken.size());
+    filling.hash.add(taken);
+  }
   filling.filled += taken.size();
-  if (taken.size() < room.size()) return true;
+  if (filling.filled < value.size()) return true;
 
   const auto checksum = static_cast<uint32_t>(filling.hash.result());
-  if (checksum != filling.values[filling.index].checksum()) return false;
+  if (!filling.skips() && checksum != value.checksum()) return false;
   if (++filling.index == filling.values.size()) {
     filling_.reset();
   } else {

@@ -19,11 +19,8 @@ std::array<std::atomic<void*>, kReserveSlices> reserve_slices;
 std::atomic<int> slices_held = 0;
 std::atomic<bool> ever_filled = false;
 
-// By Need: the slices that an allocation must leave.
-std::array<int, 2> slices_to_leave{kReserveSlices / 4 * 3, 0};
-
-// Holds a pointer into `slices_to_leave`. A thread_local would not do: in a library that was loaded
-// at run time, a thread's first use of one allocates, and aborts if that fails.
+// Holds the thread's innermost ReserveAccess. A thread_local would not do: in a library that was
+// loaded at run time, a thread's first use of one allocates, and aborts if that fails.
 pthread_key_t access_key() {
   static const pthread_key_t key = [] {
     pthread_key_t made{};
@@ -33,8 +30,7 @@ pthread_key_t access_key() {
   return key;
 }
 
-bool draw_slice(const void* access) {
-  if (access == nullptr || slices_held <= *static_cast<const int*>(access)) return false;
+bool give_up_slice() {
   for (std::atomic<void*>& slot : reserve_slices) {
     if (void* slice = slot.exchange(nullptr)) {
       --slices_held;
@@ -58,9 +54,8 @@ class NewHandler {
 
  private:
   static void handle() {
-    const void* access = pthread_getspecific(access_key());
-    if (draw_slice(access)) return;
-    const std::new_handler next = access == nullptr ? earlier.load() : nullptr;
+    if (ReserveAccess::make_room()) return;
+    const std::new_handler next = earlier;
     if (next == nullptr) throw std::bad_alloc();
     next();
   }
@@ -70,13 +65,19 @@ class NewHandler {
 
 }  // namespace
 
-ReserveAccess::ReserveAccess(Need need) : outer_(pthread_getspecific(access_key())) {
-  pthread_setspecific(access_key(), &slices_to_leave[static_cast<size_t>(need)]);
+ReserveAccess::ReserveAccess(Need need, const std::function<bool()>* wait)
+    : need_(need), wait_(wait), outer_(pthread_getspecific(access_key())) {
+  pthread_setspecific(access_key(), this);
 }
 
 ReserveAccess::~ReserveAccess() { pthread_setspecific(access_key(), outer_); }
 
-bool ReserveAccess::draw_for_caller() const { return draw_slice(outer_); }
+bool ReserveAccess::make_room() {
+  const auto* access = static_cast<const ReserveAccess*>(pthread_getspecific(access_key()));
+  if (access == nullptr) return false;
+  if (access->need_ == Need::kOptional && slices_held <= kReserveSlices / 4 * 3) return false;
+  return give_up_slice() || (access->wait_ != nullptr && (*access->wait_)());
+}
 
 void reserve::refill(uint64_t bytes) {
   static const NewHandler handler;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 // What the process does when the system refuses it memory, as under `ulimit -v`, `ulimit -d` or
 // strict overcommit. A step of a rank cannot be undone half way, so the process keeps a reserve of
@@ -23,16 +24,19 @@ enum class Need : uint8_t {
 // The application's own allocations never do.
 class ReserveAccess {
  public:
-  explicit ReserveAccess(Need need);
+  // With the reserve gone, an allocation is tried again for as long as `wait` returns true.
+  explicit ReserveAccess(Need need, const std::function<bool()>* wait = nullptr);
   ReserveAccess(const ReserveAccess&) = delete;
   ReserveAccess& operator=(const ReserveAccess&) = delete;
   ~ReserveAccess();
 
-  // Gives up a slice if the access around this one allows it. False if it did not.
-  [[nodiscard]] bool draw_for_caller() const;
+  // An allocation on this thread has failed. Returns whether to try it again.
+  static bool make_room();
 
  private:
-  void* outer_;
+  Need need_;
+  const std::function<bool()>* wait_;
+  const void* outer_;
 };
 
 namespace reserve {

@@ -70,7 +70,8 @@ struct Stage {
 struct Staged {
   Term term;
   WriteId id;
-  HOLDFAST_FIELDS(term, id)
+  bool refused = false;  // The follower had no memory for the value.
+  HOLDFAST_FIELDS(term, id, refused)
 };
 
 // What a range remembers of one origin's writes.

@@ -48,4 +48,7 @@ class Value {
   Block* block_ = nullptr;
 };
 
+// The bytes that sending the value copies.
+inline size_t inline_size(const Value& value) { return value.large() ? 0 : value.size(); }
+
 }  // namespace holdfast::core

@@ -3,40 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "replication/follower.h"
+#include "tests/replication/one_rank.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
-
-constexpr Member kSelf{{0}};
-constexpr Member kOther{{1}};
-constexpr Term kTerm{{0}, {1}};
-
-// One rank of three, whose messages are kept instead of sent.
-class OneRank : public testing::Test, Host, RouterHost {
- protected:
-  std::vector<Message> sent;
-  Context context{.self = kSelf,
-                  .host = *this,
-                  .view = View::launch(std::make_shared<Layout>(uniform_sites(3, 1, 1), 3),
-                                       std::vector<Address>(3))};
-  Router router{context.layout(), kSelf.rank, context.settings.link_budget, *this};
-  Membership membership{context, router, [](const ViewNews&) {}};
-  Replier replier{context};
-  Services services{context, membership, replier, [] { return uint64_t{0}; }};
-  Replica replica;
-
- private:
-  void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
-    sent.push_back(std::move(envelope.message));
-  }
-  void complete(CallId /*call*/, Outcome&& /*outcome*/) override {}
-  void log(std::string_view /*line*/) override {}
-  Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
-  [[nodiscard]] Time now() const override { return context.now; }
-  [[nodiscard]] bool is_up(Rank /*rank*/) const override { return true; }
-  void send_routing(Rank /*to*/, RoutingMessage /*message*/) override {}
-};
 
 TEST_F(OneRank, ARepeatedParcelInTheTailDoesNotHideItsFirstKey) {
   const Item item{"key", 7, Value::copy_of("restored")};

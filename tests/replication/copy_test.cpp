@@ -1,0 +1,109 @@
+#include "replication/copy.h"
+
+#include <map>
+
+#include "replication/follower.h"
+#include "tests/replication/one_rank.h"
+#include "tests/storage/colliding_keys.h"
+
+namespace holdfast::core {
+namespace {
+
+class Copying : public OneRank {
+ protected:
+  // Makes `learned` equal to `replica`, and returns the pages that it took.
+  std::vector<CopyPage> copy_to(Replica& learned) {
+    Pipeline pipeline(services, replica, kTerm);
+    pipeline.add_learner(kOther, 1);
+    Copy copy(services, replica, kTerm, kOther, 1);
+    Learner learner(services, learned, kOther, CopyStart{kTerm, 1});
+    std::vector<CopyPage> pages;
+    for (int step = 0; step < 10'000 && !copy.done(); ++step) {
+      context.now += milliseconds(500);
+      learner.tick();
+      copy.tick(pipeline);
+      for (Message& message : std::exchange(sent, {})) {
+        if (auto* ask = std::get_if<CopyAsk>(&message)) copy.on(std::move(*ask));
+        if (auto* page = std::get_if<CopyPage>(&message))
+          learner.on(CopyPage(pages.emplace_back(*page)));
+      }
+    }
+    EXPECT_TRUE(copy.done());
+    return pages;
+  }
+
+  static std::map<std::string, Version> versions_in(const Replica& replica) {
+    std::map<std::string, Version> versions;
+    replica.table.walk(0, [&](uint64_t /*position*/, const Row& row) {
+      return versions.emplace(row.key(), row.version()).second;
+    });
+    return versions;
+  }
+
+  bool accepts(Learner& learner) {
+    learner.tick();
+    return std::get<CopyAsk>(sent.back()).step == CopyStep::kPage;
+  }
+};
+
+// Restored keys may share a version as well.
+TEST_F(Copying, KeysOfOnePositionAndVersionAreToldApartAndPaged) {
+  const Value value = Value::copy_of(std::string(1000, 'v'));
+  Replica learned;
+  size_t differing = 0;
+  for (uint64_t number = 0; number < 12'000; ++number) {
+    const std::string key = number % 10 == 0 ? std::to_string(number) : colliding_key(number);
+    if (number % 7 != 0) replica.table.store(key, 5, value);
+    if (number % 3 != 0) learned.table.store(key, number % 11 == 0 ? 4 : 5, value);
+    if (number % 7 != 0 && (number % 3 == 0 || number % 11 == 0)) ++differing;
+  }
+  size_t items = 0;
+  for (const CopyPage& page : copy_to(learned)) {
+    EXPECT_LE(repair_bytes(page), 512 << 10);
+    items += page.items.size();
+  }
+  EXPECT_EQ(items, differing);
+  EXPECT_TRUE(versions_in(learned) == versions_in(replica));
+}
+
+TEST_F(Copying, CopiesThatStartTogetherShareTheRoom) {
+  const CopyStart start{
+      .term = kTerm, .copy = 1, .memory_bytes = context.settings.memory_budget / 5 * 2};
+  std::array<Replica, 4> replicas;
+  std::optional<Learner> first(std::in_place, services, replicas[0], kOther, start);
+  Learner second(services, replicas[1], kOther, start);
+  Learner third(services, replicas[2], kOther, start);
+  EXPECT_TRUE(accepts(*first));
+  EXPECT_TRUE(accepts(second));
+  EXPECT_FALSE(accepts(third));
+
+  first.reset();
+  Learner fourth(services, replicas[3], kOther, start);
+  EXPECT_TRUE(accepts(fourth));
+}
+
+TEST_F(Copying, ALearnerTakesNoMoreThanTheSystemWouldGive) {
+  spare.bytes = 1 << 20;
+  Learner too_large(services, replica, kOther, {.term = kTerm, .copy = 1, .memory_bytes = 1 << 20});
+  EXPECT_FALSE(accepts(too_large));
+
+  Learner learner(services, replica, kOther, {.term = kTerm, .copy = 2, .memory_bytes = 1 << 19});
+  ASSERT_TRUE(accepts(learner));
+  learner.on(CopyPage{.term = kTerm, .copy = 2, .items = {{"key", 1, Value::refused(1 << 19)}}});
+  EXPECT_FALSE(accepts(learner));
+  EXPECT_EQ(replica.table.size(), 0);
+}
+
+// The council may be about to list it, so it is too late to give up.
+TEST_F(Copying, ALearnerThatIsDoneRefusesWritesLikeAHolder) {
+  Follower follower(services, replica, kOther, CopyStart{kTerm, 1});
+  follower.learner()->on(CopyPage{kTerm, 1});
+  spare.bytes = 0;
+  follower.on(Append{.term = kTerm, .round = 1, .first = 1});
+  EXPECT_EQ(std::get<Appended>(sent.back()).room_kib, 0);
+  follower.on(Stage{kTerm, {kOther, 1}, Value::refused(kLargeValueBytes)});
+  EXPECT_TRUE(std::get<Staged>(sent.back()).refused);
+}
+
+}  // namespace
+}  // namespace holdfast::core
