@@ -58,6 +58,28 @@ The first guess was 128 KiB, for fear of slow compaction. It reached 20.99 bytes
 Prefetching a record's later cache lines in a get gained nothing (1,062 against 1,071 ns) and was dropped.
 Prefetching eight rows ahead in a walk took it from 14 to over 22 million rows a second.
 
+### Keys that collide
+
+A position is XXH3 with a constant seed, and XXH3 ignores eight bytes of a key whose first eight cancel its secret. So valid
+keys can share a position in any number. Once they outgrew a leaf, the split threw on commit, on each holder in turn. Reading on
+showed two more faults of the kind. A page of a scan or a copy could not end inside a position, so it could outgrow a frame. And a
+manifest named a row by position and version, which two restored keys can share, so a learner could be left without one of them.
+
+| Option | Verdict |
+|---|---|
+| A seed for each job | XXH3 makes no promise against collisions that hold for every seed, and the seed would have to reach every rank |
+| SipHash | Makes crowds infeasible, but a pair still takes only 2^32 tries, and two values of 64 MiB overflow a frame. Every walk would pay for it. |
+| Refuse a key whose position is crowded | A valid key must be stored |
+| **Order by position and then key, everywhere** | Right whatever the hash does |
+
+A leaf at depth 32 is cut at its middle row, and a lookup bisects after four rows with one tag. Cursors hold a key, and
+manifests hold keys instead of positions: 21 bytes for a ledger row instead of 16. The first idea was to cut at the middle whenever
+a bit would leave one half empty. But a restore stores rows in order, so ordinary leaves would have stayed shallow, with useless tags.
+
+The tree of leaves now has wider keys. Medians of four runs side by side, on a shared machine whose runs differ by 30%: a get
+in 2.4 million rows took 1.08 µs before, 1.21 µs with the tree's nodes bisected, and 1.14 µs with them read in order, which stayed.
+Gets and overwrites in 12,500 rows, erases and walks differed by less than the noise.
+
 ## Large values
 
 Values above 2 KiB come from a pool of best-fit extents, in steps of 64 bytes. Tuning malloc was not an

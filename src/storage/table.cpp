@@ -18,12 +18,18 @@ constexpr size_t kMergePercent = 60;
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
 
+// Nearly every comparison is of two numbers, and then a node is quicker to read than to bisect.
+struct CursorOrder {
+  using absl_btree_prefer_linear_node_search = std::true_type;
+  bool operator()(const Cursor& left, const Cursor& right) const { return left < right; }
+};
+
 }  // namespace
 
 struct Table::State {
   // By where they begin. A tree, because a flat directory would stop the rank to double.
   // A cursor's key points into its leaf.
-  using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>>;
+  using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>, CursorOrder>;
 
   Leaves leaves;
   size_t size = 0;

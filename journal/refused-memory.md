@@ -1,0 +1,63 @@
+# Memory that the system refuses
+
+Five ranks under `ulimit -v` wrote blocks until an allocation threw. Any exception stops a rank, so the write moved to the next
+holder and stopped that one too. The budget knew nothing of the limit, and could not: the application may take the
+addresses at any time.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only a budget that knows the limits | Misses an application that grows after `open`, and calls under way |
+| Make every step safe against exceptions | Hundreds of allocations, in containers that we do not own. And a committed write cannot be refused. |
+| Map the whole budget at `open` | Takes from the application what the store may never use |
+| Our own `operator new`, with a private heap | Objects cross into the C++ runtime, which would free them with its own. Linked statically, it would replace the application's. |
+| Find the room by trial mappings | A trial can make another thread's allocation fail |
+| **Measure the room, refuse what is large, and finish the rest from a reserve** | Chosen |
+
+## The design
+
+1. **Room follows what can be mapped.** `MemoryGauge` reads the limits and the usage, each millisecond under a limit and ten times
+   a second without. A rank's budget is at most 7/8 of what its copies have plus what is left. The other eighth is for the application and
+   for calls under way; without it, repair would fill a rank until its application failed.
+2. **A large value can be refused wherever it arrives.** The reader skips its bytes and delivers a refused value. An origin answers
+   `Full` or `Unavailable`. A primary orders `Full`, through the log, since another attempt may have got through. A follower says so before the write
+   is ordered. A learner gives up, unless its copy is done: the council may then list it, so it acts as a holder. A hop sends the origin elsewhere.
+3. **Everything else succeeds**, from 32 MiB of addresses with no pages behind them. A `new` handler gives them up in slices, on our own
+   threads and calls only. While any is missing, the rank has no room. With half gone, it refuses all values and shortens its queues.
+4. **What cannot be refused is bounded.** An idle follower's last report may be any age, so a range has at most 1 MiB of small entries
+   in flight, and a page of a copy has as much. The rest waits at the primary, which can refuse.
+
+The protocol sees only `Host::spare_memory` and refused values, so the simulator needs no allocator to play all of this.
+
+## What the first version missed
+
+Six ranks and a guest, with 150 MiB to spare, wrote batches of five sizes from 10 bytes to 4 MiB.
+
+- **`erase_prefix` failed on a full store.** Its new thread could not get a heap, for which glibc wants 128 MiB of addresses, and then each
+  allocation took a whole page. Any late thread of the application would do the same to a step of the rank. So when fewer addresses than that are left,
+  we tell glibc to share its heaps. That is the application's setting, and it lasts; smaller windows would have mended only our own thread.
+- **A thread that kept taking every free page** got most of each slice, and the rank left after 10 s. Now a rank with no reserve stands
+  still until there is memory, which to the job is a pause. It gives up only after keeping a caller waiting for 1.5 s, since that caller may hold the memory.
+
+## Copies that start together
+
+Each learner checked its own range against the room, so after two crashes a lone rank accepted every range and reached 4.6 times its
+budget. A rank now counts what all its copies have still to bring. The same run ends at 1.95 times.
+
+## Cost
+
+`holdfast bench --ranks 6`, in thousands of calls a second: the range of four alternating runs, on a shared machine.
+
+| Load | Before | After |
+|---|---|---|
+| 128 bytes, 80% gets, 32 in flight | 353 to 586 | 464 to 524 |
+| The same, 1 in flight | 56 to 74 | 59 to 68 |
+| Puts of 128 bytes, 1,024 in flight | 652 to 720 | 609 to 766 |
+| Puts of 16 KiB, 128 in flight | 59 to 79 | 60 to 85 |
+
+## Still weak
+
+- Strict overcommit is tested against files that stand in for the kernel's, not on a machine that has it.
+- After a failover, a holder may have to take a large value that is already ordered. If it cannot, the range waits for its memory.
+- An application that installs a `new` handler after `open` displaces ours. Values and leaves still draw on the reserve; the heap does not.
