@@ -141,6 +141,8 @@ void Writes::commit_next() {
     services_.replier.answer(std::move(*asker), outcome_of(entry.result));
   }
   askers_.pop_front();
+  // Followers free the row once they hear of the commit, and another range may need the room now.
+  if (entry.effect == Effect::kErase) pipeline_.want_round();
   replica_.commit_next();
 }
 

@@ -42,6 +42,14 @@ TEST(RefusedMemory, AHolderWithNothingLeftStillReadsAndErases) {
   }
 }
 
+TEST(RefusedMemory, FollowersFreeAnErasedValueAsTheEraseIsAnswered) {
+  Script job(Script::job(6, 3));
+  job.put(block_of('a'));
+  ASSERT_EQ(job.finish(job.start(job.client(), Op::kErase)).status, Status::kOk);
+  job.pass(1ms);
+  EXPECT_EQ(job.cluster.process(job.holder(2)).stats().memory_bytes, 0);
+}
+
 TEST(RefusedMemory, AReaderWithoutMemoryFailsNobodyElsesRead) {
   Job shape = Script::job(32, 3);
   shape.settings.link_budget = 1;  // So that reads are merged at hops.
