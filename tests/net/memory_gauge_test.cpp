@@ -4,14 +4,14 @@
 
 #include <fstream>
 
-#include "harness/files.h"
 #include "net/clock.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
 
 TEST(MemoryGauge, FollowsTheCommitLimitOnlyUnderStrictOvercommit) {
-  const harness::ScratchDirectory root;
+  const tools::ScratchDirectory root;
   create_directories(root.path() / "proc/sys/vm");
   const auto commit = [&](uint64_t kib) {
     std::ofstream(root.path() / "proc/meminfo")
