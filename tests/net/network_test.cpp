@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "test_hosts.h"
 
 namespace holdfast::core {
@@ -52,11 +50,8 @@ TEST_F(Networks, AShortOutageDoesNotCostTheFabric) {
   add_fabric({0, 1, 2, 3});
   on_switches("link set ib0h0 down");
   on_host(2, "link set ib0 down");
-  const std::jthread repair([&] {
-    std::this_thread::sleep_for(1s);
-    on_switches("link set ib0h0 up");
-    on_host(2, "link set ib0 up");
-  });
+  on_host_in_a_second(kHosts, "link set ib0h0 up");
+  on_host_in_a_second(2, "link set ib0 up");
   EXPECT_THAT(launch(), Each(StartsWith("10.8.0.")));
 }
 

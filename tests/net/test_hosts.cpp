@@ -42,6 +42,12 @@ void TestHosts::on_host(uint32_t host, const std::string& command) {
                   command + "\n");
 }
 
+void TestHosts::on_host_in_a_second(uint32_t host, const std::string& command) {
+  tools::run_tool(
+      {.command = {"sh", "-c", "(sleep 1; ip " + command + ") &"}, .network = spaces_[host].get()},
+      "");
+}
+
 void TestHosts::forward_on(uint32_t host) {
   tools::run_tool({.command = {"sh", "-c", "cat >/proc/sys/net/ipv4/ip_forward"},
                    .network = spaces_[host].get()},

@@ -20,6 +20,8 @@ class TestHosts : public testing::Test {
   void connect(const std::string& name, const std::string& subnet,
                const std::vector<uint32_t>& hosts);
   void on_host(uint32_t host, const std::string& command);
+  // Returns at once, so that nothing forks while ranks are opening.
+  void on_host_in_a_second(uint32_t host, const std::string& command);
   // There, host H's cable to the network NAME is called NAMEhH.
   void on_switches(const std::string& command) { on_host(kHosts, command); }
   void forward_on(uint32_t host);
