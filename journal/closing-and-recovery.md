@@ -20,8 +20,39 @@ council was rejected: a finished rank may hold the last copy of what an unfinish
 finished. This needs a link to every rank. A job beyond the link budget that has lost its council
 still waits for the user.
 
-"Dead" in a view means only that a port refused two connections, and a firewall does that too. Such
-a rank sat out its penalty for flapping while the job closed without it. It now returns at once.
+The roll call at first counted 30 s of silence as death, which made the very mistake that it was meant to avoid. Four ranks in
+`close`, cut off for 36 s, left with the only copies. Softer rules were tried on paper: leave if each of my ranges has a
+silent holder, or if every possible majority includes a holder. The first fails when the holders are cut off from each other too,
+and the second when the whole network is out. So silence now counts for nothing. The price is that survivors of a power
+loss that takes the council wait for `recover`. A rank that was cut off while the job ended learns that from the directory.
+
+## Leaving
+
+`leave`, an exception, and a C or Fortran program that ends without `close` were all crashes, and four at once lost data.
+
+| Option | Why not, or why |
+|---|---|
+| Close at exit | The others may be waiting for this rank's work, and would never see it as down |
+| Go at once if the other holders meet the floor | Quick, but a second rule beside repair, and it leaves copies short |
+| **Be left out of placement, and go when no list or seat names the rank** | Repair and seating do the work as they are |
+
+The last step is a view in which the leaver has no vote. Without it, the views that moved everything could vanish with the ranks
+that decided them. A promotion that was asked for earlier cannot list a leaver again.
+
+When too few ranks stay for the floor, there were three choices: go and leave the ranges unavailable, stay until the job ends, or
+lower the floor to what stays. The last keeps the job going and loses nothing that anyone could want: a list on every remaining node is lost
+only with the whole job. But a dead council could then have lowered its floor unseen, which `recover` must rule out. So a leaver
+counts as gone only after it has seen a view that shows it leaving, and a survivor's own view is proof.
+
+Wrong at first, each found by the simulator or by an independent review:
+
+- The hand-over gave up after five minutes. That lost 3 to 5 ranges of 9 whenever the others were full, slow or cut off, which is just
+  when it matters. It has no deadline now.
+- To spare leavers a wait, dead ranks were left out of the floor while one handed over. But a rank whose connections are reset passes for
+  dead, and `recover` then served old values without its flag. The last two leavers of a job that has had a crash now serve until it ends.
+- The handler was registered with `atexit` at `open`, so it ran before the program's earlier handlers, and 2 of their 6 puts ended `unknown`.
+  It is a library destructor. Python's `multiprocessing` skips all of them, so Python uses that module's own.
+- A range with too few holders kept its leaving holder in the new list, which then needed the full floor: 1 seed in 550.
 
 ## Recovery without the council
 
@@ -40,10 +71,7 @@ Two shortcuts were wrong:
   forces its own join. With the link cut and both ranks started twice, each half would do so. The
   old process's port must now refuse connections.
 
-One case cannot be detected. If the survivors were cut off, the rest carried on, and then all the
-rest died, the survivors' copies are old and nothing tells them so. This is possible only if the
-dead could have met the floor and outvoted the survivors, and the command checks just that: it then
-refuses unless given `--accept-old-values`.
+What the dead may have done unseen is in [restarts-and-eras.md](restarts-and-eras.md).
 
 ## The floor goes back up
 
@@ -54,10 +82,25 @@ below it. It rises instead with the weakest list, as promotions lengthen them.
 
 In seed 43368, a council of three decided that rank 3 had restarted, and the two seats that knew this then lost power.
 The old process of rank 3 still ran. With the last seat it recovered, and decided the same view again, while the new
-process held the first. The survivors had heard from that process, but could not fetch its view until a heartbeat gave its address.
+process held the first. A recovery was made to wait while a rank that was not named dead shows a later view. That was partial, as
+a process that stayed silent through the probes was still missed; eras ended it. The wait remains, since it saves that process.
 
-A recovery now waits while a rank that was not named dead shows a later view. **That is partial.** A process that
-stays silent through the half second of probes is still missed, and then holds a view of its own. It holds no range.
+## No room for the floor
 
-Seed 18126 also fails, and is left so. Eight of its 15 ranks die, each has 1 MiB, and every rank that could take a
-copy answers that it is full. The search demands that the range serve again, but the protocol has no way to make room.
+Five nodes, one of them with a single rank: after two crashes that rank must hold every range. With fixed budgets it
+cannot, and the ranges stayed unavailable for good, even to erases, and even after `recover`. Seeds 18126 and 3134709 are the same with
+more deaths.
+
+| Option | Why not, or why |
+|---|---|
+| **Say `Full` early, so that any two crashes leave room** | Keeps ranges writable, also after a power loss. Not applied to domains: chassis of 64, 64 and 1 nodes could then store only what one node holds |
+| Drop silent holders after 30 s | They may only be paused, and two crashes would then lose what they still hold |
+| Lower the floor by itself | Acknowledges writes on two nodes |
+| Serve reads from the holders that are up, and keep the list | The silent ones can move on without them, so the reads could be old |
+| **Drop the dead, and refuse to store** | Reads and erases work, an erase makes room, and no acknowledgement promises more than it has |
+
+The last row was built first, and alone it left 19 of 33 ranges down when the two nodes fell silent instead of dying. Both are in use. Rank 0 works out the
+limit from the budgets at launch; it binds only when they were set by hand, as default budgets give each node the same.
+
+The thin list remains for lost domains and for more than two deaths. Only holders that are known dead are dropped, so after a power loss such ranges stay unavailable
+until the user acts, and the log says how. `recover` also lets them store.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "kademlia/placement.h"
 #include "sim/describe.h"
@@ -92,6 +93,18 @@ Process& Aftermath::any_survivor() {
   throw BeyondRecovery("every rank died");
 }
 
+// The plainest case in which the dead cannot have taken writes: they are under three whole nodes.
+bool Aftermath::dead_were_too_few(const Ranks& dead) const {
+  const Layout& layout = cluster_.layout();
+  std::set<NodeId> nodes;
+  for (const Rank rank : dead) nodes.insert(layout.node_of(rank));
+  size_t ranks_there = 0;
+  for (const NodeId node : nodes) ranks_there += layout.ranks_of(node).size();
+  const bool tidy = cluster_.restarts().empty() && cluster_.view().floor().nodes == 3 &&
+                    std::ranges::none_of(cluster_.processes(), &Process::leaving);
+  return tidy && nodes.size() < 3 && ranks_there == dead.size();
+}
+
 // The flag is given only when it is asked for, so a wrong answer without it fails the run.
 void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
   bool accept_old_values = false;
@@ -107,6 +120,8 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
     cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
     const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
     if (outcome.status == Status::kCancelled) {
+      if (dead_were_too_few(recovery.dead))
+        throw Violation("recover", "it needlessly wants its flag");
       if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
       accept_old_values = true;
     }
@@ -138,12 +153,13 @@ bool Aftermath::survivors_span_floor() {
   return cluster_.view().meets_floor(survivors);
 }
 
-// Wrongly taken for dead, and every process that it knows of has since died, so it cannot say so.
+// Wrongly taken for dead, and every process that it knows of is gone or replaced, so it cannot say
+// so.
 bool Aftermath::is_forgotten(const Process& process) {
   const View& known = process.peer().view();
   if (!cluster_.view().is_dead(process.member())) return false;
   for (Rank rank; rank.value < known.layout().size(); rank = rank.next()) {
-    if (rank != process.rank() && cluster_.find(known.member(rank), known) != nullptr) return false;
+    if (rank != process.rank() && cluster_.find(known.member(rank)) != nullptr) return false;
   }
   return known.epoch() < cluster_.view().epoch();
 }
@@ -162,13 +178,8 @@ void Aftermath::restart_the_dead() {
 
 // Does what the log asks for, where the survivors have too few nodes or too little memory.
 void Aftermath::act_on_lack_of_hardware() {
-  uint64_t pleas = 0;
+  const uint64_t pleas = cluster_.count("no_room_while_silent");
   Members everyone;
-  for (const Process& process : cluster_.processes()) {
-    for (const auto& [name, count] : process.stats().events) {
-      if (name == "no_room_while_silent") pleas += count;
-    }
-  }
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
   }
@@ -210,7 +221,11 @@ void Aftermath::demand_usable() {
 }
 
 void Aftermath::demand_everyone_back() {
+  const Instant began = cluster_.now();
+  uint64_t refusals_at_half_time = 0;
   demand("everyone back", kPatience, [&]() -> std::string {
+    if (cluster_.now() < began + kPatience / 2)
+      refusals_at_half_time = cluster_.count("learner_full");
     restart_the_dead();
     act_on_lack_of_hardware();
     const View& view = cluster_.view();
@@ -218,6 +233,9 @@ void Aftermath::demand_everyone_back() {
       const Process* process = cluster_.find(view.member(rank));
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
+      }
+      if (process->leaving() && cluster_.count("learner_full") > refusals_at_half_time) {
+        throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
       if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);

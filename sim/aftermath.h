@@ -40,6 +40,7 @@ class Aftermath {
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   void recover(bool reset_lost, bool old_values_are_safe = true);
   [[nodiscard]] bool is_forgotten(const Process& process);
+  [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   void stop_if_ended() const;
   void act_on_lack_of_hardware();
   [[nodiscard]] Process& any_survivor();

@@ -27,7 +27,8 @@ Cluster::Cluster(const Job& job, uint64_t seed)
     addresses.push_back(spawn({rank}, job.sites[rank]).address());
   }
   const auto launch = [&] {
-    return View::launch(layout_, addresses, job.first_generation, job.restoring);
+    return View::launch(layout_, addresses, job.first_generation, job.restoring,
+                        std::vector(layout_->size(), settings_.memory_budget));
   };
   view_ = launch();
   for (Process& process : processes_) {
@@ -52,6 +53,14 @@ Process* Cluster::find(Member member, const View& view) {
   if (!view.is_current(member)) return nullptr;
   Process& process = processes_[Process::index_at(view.state(member.rank).address)];
   return process.live() && !process.peer().replaced() ? &process : nullptr;
+}
+
+uint64_t Cluster::count(std::string_view rare_path) const {
+  uint64_t sum = 0;
+  for (const Process& process : processes_) {
+    for (const auto& [name, times] : process.stats().events) sum += name == rare_path ? times : 0;
+  }
+  return sum;
 }
 
 void Cluster::kill(Process& process) {

@@ -65,6 +65,9 @@ class Cluster {
   [[nodiscard]] Process* find(Member member) { return find(member, *view_); }
   [[nodiscard]] Process* find(Member member, const View& view);
 
+  // How often the processes have taken a rare path.
+  [[nodiscard]] uint64_t count(std::string_view rare_path) const;
+
   void kill(Process& process);       // Its connections end, and new ones are refused.
   void power_off(Process& process);  // It falls silent.
   // Starts another process for the rank, which joins through a live one. An earlier process that

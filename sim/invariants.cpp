@@ -74,13 +74,10 @@ Floor ListRules::floor_in(const View& view) const {
                     ? view.floor()
                     : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
   Members staying;
-  bool anyone_left = false;
   for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
-    anyone_left = anyone_left || view.is_leaving(rank);
-    if (!view.is_leaving(rank) && !view.is_dead(view.member(rank)))
-      staying.push_back(view.member(rank));
+    if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
   }
-  return anyone_left ? lower_of(floor, spanned_by(staying, view)) : floor;
+  return staying.size() == launch.size() ? floor : lower_of(floor, spanned_by(staying, view));
 }
 
 void ListRules::on_view(const Process& /*process*/) {
@@ -90,6 +87,8 @@ void ListRules::on_view(const Process& /*process*/) {
   if (view.has_abandoned(last_->epoch())) return on_views_lost();
   const Layout& layout = view.layout();
   const Floor floor = lower_of(floor_in(view), floor_in(*last_));
+  const Floor risen{view.floor().nodes > last_->floor().nodes ? view.floor().nodes : 0,
+                    view.floor().domains > last_->floor().domains ? view.floor().domains : 0};
   for (RangeId id; id.value < layout.size(); id = id.next()) {
     const RangeState& now = view.range(id);
     const RangeState& before = last_->range(id);
@@ -101,10 +100,13 @@ void ListRules::on_view(const Process& /*process*/) {
     const bool lost_only_the_dead = std::ranges::all_of(before.holders, [&](Member who) {
       return view.is_dead(who) || std::ranges::count(now.holders, who) > 0;
     });
-    if (now.holders != before.holders && !(now.thin && lost_only_the_dead) &&
-        lower_of(spanned_by(now.holders, view), floor) != floor) {
+    const auto is_below = [&](Floor least) {
+      return lower_of(spanned_by(now.holders, view), least) != least;
+    };
+    if (now.holders != before.holders && !(now.thin && lost_only_the_dead) && is_below(floor)) {
       fail("floor");
     }
+    if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");
     const bool same = now.holders == before.holders && view.primary(id) == last_->primary(id);
     if (now.generation < before.generation || (now.generation == before.generation && !same)) {
       fail("generation");
@@ -113,8 +115,40 @@ void ListRules::on_view(const Process& /*process*/) {
   last_ = cluster_.shared_view();
 }
 
+void ProcessRules::on_view(const Process& /*process*/) {
+  const ViewPtr before = std::exchange(last_, cluster_.shared_view());
+  const View& view = *last_;
+  for (const Process& process : cluster_.processes()) {
+    if (!process.live()) continue;
+    const Member member = process.member();
+    if (view.closing() && view.is_up(member) && !process.finished()) {
+      throw Violation("close", fmt::format("the job closed while {} works", describe(member)));
+    }
+    if (view.epoch() == before->epoch().next() && !before->is_dead(member) &&
+        !view.is_current(member)) {
+      check_replacement(process, *before, view);
+    }
+  }
+}
+
+void ProcessRules::check_replacement(const Process& old, const View& before,
+                                     const View& view) const {
+  const auto fail = [&](std::string_view why) {
+    throw Violation("join",
+                    fmt::format("{} was replaced though it {}", describe(old.member()), why));
+  };
+  if (before.is_up(old.member())) fail("was up");
+  for (const RangeId id : before.ranges_of(old.member())) {
+    const auto is_up = [&](Member who) { return before.is_up(who) || view.is_up(who); };
+    if (std::ranges::none_of(before.range(id).holders, is_up)) fail("may hold a last copy");
+  }
+}
+
 void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
-  if (call.op == Op::kErase || call.op == Op::kEraseIf) {
+  if (call.op == Op::kRecover && outcome != nullptr && outcome->status == Status::kOk) {
+    out_of_date_ = false;
+    for (const auto& [key, written] : keys_) check(key, written);
+  } else if (call.op == Op::kErase || call.op == Op::kEraseIf) {
     keys_[call.key].erasable = true;
   } else if (names_key(call.op) && outcome != nullptr && outcome->status == Status::kOk) {
     // What a read has returned must last as surely as what a write was told.
@@ -132,7 +166,7 @@ void Durability::on_view(const Process& /*process*/) {
 void Durability::check(const std::string& key, const Written& written) {
   const RangeId range = cluster_.layout().range_of(key);
   const RangeState& state = cluster_.view().range(range);
-  if (generation_of(written.acknowledged) < state.born) return;
+  if (out_of_date_ || generation_of(written.acknowledged) < state.born) return;
   for (const Member holder : state.holders) {
     const Process* process = cluster_.find(holder);
     if (process == nullptr) continue;
@@ -144,9 +178,11 @@ void Durability::check(const std::string& key, const Written& written) {
   }
 }
 
-Invariants::Invariants(Cluster& cluster) : lists_(cluster), durability_(cluster) {
+Invariants::Invariants(Cluster& cluster)
+    : lists_(cluster), processes_(cluster), durability_(cluster) {
   cluster.watch(agreement_);
   cluster.watch(lists_);
+  cluster.watch(processes_);
   cluster.watch(durability_);
 }
 

@@ -37,12 +37,28 @@ class ListRules final : public Observer {
   bool recovered_ = false;
 };
 
+// A restart replaces a process that still runs only if that is suspended and holds no last copy;
+// and the job closes only if every rank that is up has finished.
+class ProcessRules final : public Observer {
+ public:
+  explicit ProcessRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  void on_view(const Process& process) override;
+  void on_views_lost() override { last_ = cluster_.shared_view(); }
+
+ private:
+  void check_replacement(const Process& old, const View& before, const View& view) const;
+
+  Cluster& cluster_;
+  ViewPtr last_;
+};
+
 // Every acknowledged write is on every listed holder that still has its memory.
 class Durability final : public Observer {
  public:
   explicit Durability(Cluster& cluster) : cluster_(cluster) {}
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
+  void on_views_lost() override { out_of_date_ = true; }
 
  private:
   struct Written {
@@ -54,6 +70,7 @@ class Durability final : public Observer {
   Cluster& cluster_;
   std::map<std::string, Written> keys_;
   Epoch checked_;
+  bool out_of_date_ = false;  // The survivors' lists may be, until a recovery puts them in force.
 };
 
 // Starts all of the above.
@@ -64,6 +81,7 @@ class Invariants {
  private:
   ViewAgreement agreement_;
   ListRules lists_;
+  ProcessRules processes_;
   Durability durability_;
 };
 

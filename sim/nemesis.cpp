@@ -147,13 +147,15 @@ void Nemesis::strike(Trouble trouble, const Ranks& victims) {
     case Trouble::kSecondProcess:
       return destroy(trouble, victims, dice_.chance(0.25) ? kForGood : length);
     case Trouble::kAbandonedJoin:
-      return destroy(trouble, victims, length);
+      return injector_.abandon_joins(victims, length);
     case Trouble::kEarlyClose:
       return departures_.close(victims);
     case Trouble::kLeave:
       return departures_.leave(victims, dice_.chance(0.25) ? kForGood : length);
     case Trouble::kRecover:
       return recover_through(cluster_.processes()[dice_.below(cluster_.processes().size())]);
+    case Trouble::kLostViews:
+      return lose_views(dice_.chance(0.3) ? victims : outside_a_majority(), length);
     case Trouble::kPause:
       return injector_.apply(FaultKind::kPause, victims, length);
     case Trouble::kStoppedClock:
@@ -206,17 +208,65 @@ void Nemesis::destroy(Trouble trouble, const Ranks& victims, Span length) {
   while (!doomed.empty() && !can_spare(doomed)) doomed.pop_back();
   if (doomed.empty()) return;
   if (trouble == Trouble::kSecondProcess) return injector_.replace_while_alive(doomed);
-  if (trouble == Trouble::kAbandonedJoin) return injector_.abandon_joins(doomed, length);
   injector_.apply(trouble == Trouble::kKill ? FaultKind::kKill : FaultKind::kPowerLoss, doomed,
                   length);
 }
 
+// The fewer the dead, the likelier a recovery needs no flag.
+Ranks Nemesis::outside_a_majority() {
+  const View& view = cluster_.view();
+  Ranks seats = ranks_in(view.council());
+  dice_.shuffle(seats);
+  seats.resize(seats.size() / 2 + 1);
+  Ranks others = injector_.all_but({});
+  std::erase_if(others, [&](Rank rank) {
+    return std::ranges::count(seats, view.layout().node_of(rank),
+                              [&](Rank seat) { return view.layout().node_of(seat); }) > 0;
+  });
+  return others;
+}
+
+void Nemesis::lose_views(const Ranks& victims, Span length) {
+  const Ranks rest = injector_.all_but(victims);
+  if (plan_.spares_council || victims.empty() || rest.empty()) return;
+  injector_.apply(FaultKind::kPartition, victims, length);
+  Ranks unseated = rest;
+  std::erase_if(unseated, [&](Rank rank) { return view_->is_seated(view_->member(rank)); });
+  const Rank restarted = dice_.pick(unseated.empty() ? rest : unseated);
+  destroy(Trouble::kKill, {restarted}, dice_.up_to(length / 4) + 1ms);
+  cluster_.agenda().after(length * 3 / 4, [=, this] {
+    if (stopped_) return;
+    Ranks doomed = rest;
+    if (dice_.chance(0.5)) {
+      std::erase(doomed, restarted);
+      injector_.apply(FaultKind::kPause, {restarted}, length + 1s);
+    }
+    destroy(Trouble::kPowerLoss, doomed, kForGood);
+  });
+  cluster_.agenda().after(length + dice_.up_to(200ms), [=, this] {
+    if (!stopped_) recover_through(cluster_.process(dice_.pick(victims)));
+  });
+}
+
+// A restart that `view` lacks, and that can decide nothing, as its council has died.
+bool Nemesis::is_overlooked(const Process& process, const View& view) {
+  if (!process.live() || process.member() <= view.member(process.rank())) return false;
+  const View& known = cluster_.surviving_view();
+  const auto alive = [&](Member seat) { return cluster_.find(seat, known) != nullptr; };
+  return static_cast<size_t>(std::ranges::count_if(known.council(), alive)) * 2 <
+         known.council().size();
+}
+
 // Without accept_old_values, so whatever comes of it, every answer must stay right.
 void Nemesis::recover_through(Process& process) {
-  if (!process.live()) return;
+  if (!process.live() || std::ranges::count(overlooked_, &process) > 0) return;
   Recovery recovery{.dead = injector_.all_but({}), .restarts = cluster_.restarts()};
-  for (const Process& other : cluster_.processes()) {
-    if (!other.dead()) std::erase(recovery.dead, other.rank());
+  for (Process& other : cluster_.processes()) {
+    if (is_overlooked(other, process.peer().view())) {
+      overlooked_.push_back(&other);
+    } else if (!other.dead()) {
+      std::erase(recovery.dead, other.rank());
+    }
   }
   if (recovery.dead.empty()) return;
   cluster_.announce("recover through " + describe(process.member()));

@@ -25,7 +25,10 @@ class Nemesis final : public Observer {
   void strike(const Ranks& victims) { strike(dice_.pick(plan_.troubles), victims); }
   void strike(Trouble trouble, const Ranks& victims);
   void destroy(Trouble trouble, const Ranks& victims, Span length);
+  [[nodiscard]] Ranks outside_a_majority();
+  void lose_views(const Ranks& victims, Span length);
   void recover_through(Process& process);
+  [[nodiscard]] bool is_overlooked(const Process& process, const View& view);
   [[nodiscard]] Ranks draw_victims();
   [[nodiscard]] Ranks around(Rank rank);
   [[nodiscard]] Ranks some_of(Ranks ranks);
@@ -41,8 +44,9 @@ class Nemesis final : public Observer {
   std::string_view aim_;  // The kind of message that the next aimed fault waits for.
   uint32_t bursts_left_;
   ViewPtr view_;
-  RangeId busy_;  // The range of the hottest key.
-  Ranks struck_;  // The latest victims.
+  RangeId busy_;                      // The range of the hottest key.
+  std::vector<Process*> overlooked_;  // They run, though a recovery has declared them dead.
+  Ranks struck_;                      // The latest victims.
 };
 
 }  // namespace holdfast::sim

@@ -138,13 +138,21 @@ Plan draw_plan(uint64_t seed) {
   }
   plan.other_sites = draw_other_sites(plan.job.sites, dice);
   plan.move_chance = dice.one_of({0.0, 0.3, 1.0});
-  // A rank cannot hand over to others that have no room.
-  if (plan.short_of_memory) std::ranges::replace(plan.troubles, Trouble::kLeave, Trouble::kKill);
-  // A recovery that has anything to decide needs a dead council.
-  if (std::ranges::count(plan.troubles, Trouble::kRecover) > 0 && dice.chance(0.5)) {
-    plan.spares_council = false;
+  // Ranges then fall below the floor while the other ranks are full.
+  if (plan.short_of_memory && dice.chance(0.5)) {
+    plan.job.copies = 3;
+    settings.memory_budget /= 4;
+    plan.calls_per_second = 1000 / seconds_of(plan.storm);
+    plan.troubles = {Trouble::kKill, Trouble::kKill, Trouble::kPowerLoss, dice.pick(plan.troubles)};
+    plan.longest_fault = plan.storm;
   }
+  // A recovery that has anything to decide needs a dead council.
+  if (plan.recovers() && dice.chance(0.5)) plan.spares_council = false;
   return plan;
+}
+
+bool Plan::recovers() const {
+  return std::ranges::any_of(troubles, [](Trouble each) { return each >= Trouble::kRecover; });
 }
 
 std::string describe(const Plan& plan) {

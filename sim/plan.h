@@ -31,8 +31,9 @@ enum class Trouble : uint8_t {
   kAbandonedJoin,  // The same while it is paused, by a process that may give up.
   kEarlyClose,
   kLeave,
-  kRecover,  // The user declares the dead ranks dead, through any rank, whatever else goes on.
-  kLast = kRecover,
+  kRecover,    // The user declares the dead ranks dead, through any rank, whatever else goes on.
+  kLostViews,  // The victims are cut off; the rest go on, restart a rank, and mostly die.
+  kLast = kLostViews,
 };
 
 // All that a seed decides before its run starts. Each seed turns on only some kinds of trouble and
@@ -58,6 +59,8 @@ struct Plan {
   bool spares_data = true;     // Deaths leave each range a holder.
   bool strikes_again = false;  // Once the job has recovered, within what is promised.
   bool closes = false;
+
+  [[nodiscard]] bool recovers() const;  // In the middle of the storm.
 };
 
 Plan draw_plan(uint64_t seed);

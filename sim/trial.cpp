@@ -4,6 +4,7 @@
 
 #include "sim/finale.h"
 #include "sim/invariants.h"
+#include "sim/memory_faults.h"
 #include "sim/nemesis.h"
 
 namespace holdfast::sim {
@@ -21,7 +22,8 @@ class Trial final : Observer {
         clients_(cluster_, history_, plan_.workload, dice_.next()),
         departures_(cluster_),
         nemesis_(cluster_, injector_, clients_, departures_, plan_, dice_.next()),
-        aftermath_(cluster_, clients_, dice_.next()) {
+        aftermath_(cluster_, clients_, dice_.next()),
+        memory_faults_(cluster_, plan_.storm, seed + (uint64_t{1} << 63)) {
     cluster_.watch(*this);
   }
 
@@ -71,13 +73,13 @@ class Trial final : Observer {
 
   void storm() {
     // With its council gone a job only waits, so the user steps in early.
-    const bool recovers = std::ranges::count(plan_.troubles, Trouble::kRecover) > 0;
-    while (cluster_.now() < plan_.storm && (recovers || !aftermath_.council_is_lost())) {
+    while (cluster_.now() < plan_.storm && (plan_.recovers() || !aftermath_.council_is_lost())) {
       cluster_.agenda().run_for(100ms);
     }
     nemesis_.stop();
     departures_.stop_restarts();
     injector_.heal();
+    memory_faults_.heal();
   }
 
   void recover() {
@@ -125,6 +127,7 @@ class Trial final : Observer {
   Departures departures_;
   Nemesis nemesis_;
   Aftermath aftermath_;
+  MemoryFaults memory_faults_;
   std::optional<Trace> trace_;
   TrialResult result_;
 };

@@ -112,9 +112,9 @@ HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
  * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
  * begins to leave. Closing a closed store does nothing. */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
-/* Hands this rank's copies to others and stops, without waiting for the other ranks to finish. They
- * see it as down at once. If no rank can take the copies, it gives up after the options' timeout.
- * A process that exits with the store open does the same. */
+/* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
+ * can take its copies, it serves on, as in holdfast_close. A process that exits with the store open
+ * does the same. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);

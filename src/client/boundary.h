@@ -4,7 +4,7 @@
 #include <string>
 
 #include "client/failure.h"
-#include "client/session.h"
+#include "client/process_exit.h"
 #include "wire/memory_reserve.h"
 
 // What the files of the C API share.
@@ -18,6 +18,7 @@ namespace holdfast::core {
 // Runs the body of a C function, so that no exception leaves it. A body with no result is OK.
 template <class Body>
 holdfast_result guarded(const Body& body) {
+  const InsideLibrary inside;
   const ReserveAccess access(Need::kOptional);
   try {
     if constexpr (std::is_void_v<decltype(body())>) {

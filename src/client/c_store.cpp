@@ -28,7 +28,7 @@ holdfast_options holdfast_default_options() { return {.rank = -1}; }
 holdfast_result holdfast_open(const holdfast_options* options, holdfast_store** store) {
   return create(store, [&] {
     const std::shared_ptr<Session> session = open_session(or_default(options));
-    Session::hand_over_at_exit(session);
+    hand_over_at_exit(session);
     return new holdfast_store{session};
   });
 }

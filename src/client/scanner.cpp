@@ -36,11 +36,14 @@ Status Scanner::step(std::vector<Item>& items) {
 void Scanner::ask_more() {
   for (; asked_ < kWindowPages && !unread_.empty(); ++asked_) {
     const Position position = unread_.front();
-    endpoint_.start(
-        {.op = Op::kScan, .key = prefix_, .argument = position.from, .target = position.range},
-        [arrivals = arrivals_, position](Outcome&& outcome) {
-          arrivals->pages.emplace_back(position, std::move(outcome));
-        });
+    endpoint_.start({.op = Op::kScan,
+                     .key = prefix_,
+                     .value = position.key,
+                     .argument = position.from,
+                     .target = position.range},
+                    [arrivals = arrivals_, position](Outcome&& outcome) {
+                      arrivals->pages.emplace_back(position, std::move(outcome));
+                    });
     unread_.pop_front();
   }
 }
@@ -62,7 +65,8 @@ void Scanner::take_arrivals(std::vector<Item>& items) {
       continue;
     }
     std::ranges::move(page->items, std::back_inserter(items));
-    if (!page->last) unread_.push_back({position.range, page->next});
+    if (!page->last)
+      unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});
   }
 }
 

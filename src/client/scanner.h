@@ -23,6 +23,7 @@ class Scanner {
   struct Position {
     uint32_t range = 0;
     uint64_t from = 0;
+    Value key;
   };
   struct Arrivals;
 

@@ -1,6 +1,5 @@
 #include "client/session.h"
 
-#include <cxxabi.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,8 +8,6 @@
 #include "client/failure.h"
 #include "net/signals_blocked.h"
 #include "wire/codec.h"
-
-extern "C" void* __dso_handle;  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-*)
 
 namespace holdfast::core {
 namespace {
@@ -155,18 +152,6 @@ void Session::leave(bool interruptible) {
   closing_ = true;
   hand_over(interruptible);
   stop();
-}
-
-// The rank is not stopped: other threads, and exit handlers that run later, may still make calls.
-// Unlike atexit, this passes an argument.
-void Session::hand_over_at_exit(const std::shared_ptr<Session>& session) {
-  const auto handler = [](void* argument) {
-    const std::unique_ptr<std::weak_ptr<Session>> weak(
-        static_cast<std::weak_ptr<Session>*>(argument));
-    const std::shared_ptr<Session> exiting = weak->lock();
-    if (exiting && !exiting->forked()) exiting->hand_over(false);
-  };
-  abi::__cxa_atexit(handler, new std::weak_ptr(session), &__dso_handle);
 }
 
 void Session::stop() {

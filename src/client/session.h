@@ -62,14 +62,13 @@ class Session {
   void close(Duration timeout);
   // Hands this rank's copies over, and stops. With `interruptible`, the user can cut that short.
   void leave(bool interruptible = false);
-  // Has the process hand them over when it exits, if it has not by then.
-  static void hand_over_at_exit(const std::shared_ptr<Session>& session);
+  // The same without stopping, so that other threads can still make calls.
+  void hand_over(bool interruptible);
 
  private:
   [[nodiscard]] bool finish_work(Duration timeout) const;
   bool wait_for_other_ranks(Clock::time_point deadline);
   void begin_hand_over();
-  void hand_over(bool interruptible);
   void stop();
 
   std::unique_ptr<Endpoint> endpoint_;

@@ -110,7 +110,7 @@ std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
   SnapshotFileWriter file(path);
   Patience patience(kExportPatience);
   Clock::time_point next_check = Clock::now();
-  for (uint64_t position = 0;;) {
+  for (Call next{.op = Op::kExport, .target = range.value};;) {
     const Clock::time_point began = Clock::now();
     if (began >= next_check) {
       // The asker deletes the directory when it gives up, and renames it when it is done.
@@ -119,8 +119,7 @@ std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
       next_check = began + std::chrono::seconds(1);
     }
     // A confirmed read, so it is right even if this rank has stopped being the primary.
-    const Outcome outcome =
-        endpoint_->run({.op = Op::kExport, .argument = position, .target = range.value});
+    const Outcome outcome = endpoint_->run(Call(next));
     if (outcome.status == Status::kClosed) return std::nullopt;
     if (outcome.status != Status::kOk) {
       if (patience.exhausted()) throw unavailable_range(range);
@@ -131,7 +130,8 @@ std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
     if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
     file.add(page->items);
     if (page->last) return file.finish();
-    position = page->next;
+    next.argument = page->next;
+    next.value = Value::copy_of(page->next_key);
     patience.renew();
     if (!rest_until(began + Duration(outcome.value.size() * 1'000'000 / kBytesPerSecond))) {
       return std::nullopt;

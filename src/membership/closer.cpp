@@ -14,6 +14,7 @@ constexpr uint32_t kMaxNeighboursTried = 6;
 constexpr uint32_t kMaxSuspendedTold = 16;
 constexpr size_t kMaxKnowing = 64;
 constexpr size_t kMaxPending = 1024;
+constexpr Duration kLongestTimeout = std::chrono::years(100);
 
 }  // namespace
 
@@ -21,8 +22,9 @@ void Closer::on_call(CallId id, const Call& call) {
   finished_ = true;
   leaving_ = leaving_ || call.op == Op::kLeave;
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
-  pending_.push_back(
-      {id, call.op, context_.now + std::min<Duration>(call.timeout, std::chrono::years(100))});
+  if (call.op == Op::kLeave) report_at_ = context_.now + kExpectedBack;
+  const Duration timeout = call.op == Op::kLeave ? kLongestTimeout : call.timeout;
+  pending_.push_back({id, context_.now + std::min(timeout, kLongestTimeout)});
   if (job_closed()) return;
   petitions_.request({.finished = {context_.self}});
   roll_call_.start();
@@ -89,6 +91,7 @@ void Closer::advance(Walk& walk, bool forward) {
 
 Time Closer::tick() {
   const Time now = context_.now;
+  const Time next_roll_call = roll_call_.tick();
   Time next = kNever;
   if (job_closed()) {
     advance(walks_[0], true);
@@ -113,17 +116,21 @@ Time Closer::tick() {
       next = std::min(next, pending.deadline);
       return false;
     }
-    if (pending.op == Op::kLeave && !job_closed()) {
-      context_.host.log(fmt::format(
-          "rank {} could not hand its copies over in time, and ends as if it had crashed; see "
-          "`holdfast status`",
-          context_.self.rank.value));
-    }
     context_.host.complete(pending.id, {job_closed() ? Status::kOk : Status::kTimeout});
     return true;
   });
-  if (pending_.empty() || job_closed()) roll_call_.stop();
-  return std::min(next, roll_call_.tick());
+  if (pending_.empty() || job_closed()) {
+    roll_call_.stop();
+    return next;
+  }
+  if (now >= report_at_) {
+    report_at_ = kNever;
+    context_.host.log(fmt::format(
+        "rank {} has ended without close, and serves on until other ranks have its copies or have "
+        "finished; see `holdfast status`",
+        context_.self.rank.value));
+  }
+  return std::min({next, next_roll_call, report_at_});
 }
 
 }  // namespace holdfast::core

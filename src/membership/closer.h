@@ -32,7 +32,6 @@ class Closer {
  private:
   struct Pending {
     CallId id;
-    Op op;
     Time deadline;
   };
   // Walks one way round the ring, until a rank that is up has answered.
@@ -53,6 +52,7 @@ class Closer {
   std::array<Walk, 2> walks_;
   std::vector<Member> knowing_;
   Time told_at_ = kNever;
+  Time report_at_ = kNever;  // A hand-over that lasts this long says so.
   bool finished_ = false;
   bool leaving_ = false;
   bool left_ = false;

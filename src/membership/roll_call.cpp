@@ -20,6 +20,7 @@ void RollCall::start() {
 
 void RollCall::stop() {
   done_.clear();
+  nobody_left_ = false;
   unanswered_seats_.clear();
   due_ = kNever;
 }
@@ -47,8 +48,8 @@ bool RollCall::council_is_missing() const {
 void RollCall::ask_the_rest() {
   const uint32_t size = context_.layout().size();
   const uint32_t at_once = std::max(context_.settings.link_budget, kLeastAskedAtOnce);
-  // In a large job every rank would dial every other, so only one that is left alone does.
-  if (size > at_once && heard_in_round_) return;
+  // All the ranks of a large job may be doing this, so one that still hears others takes its time.
+  if (heard_in_round_ && context_.random() % size >= at_once) return;
   context_.count("roll_called");
   uint32_t asked = 0;
   for (uint32_t seen = 0; seen < size && asked < at_once; ++seen) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "kademlia/capacity.h"
 #include "kademlia/odds.h"
 #include "kademlia/placement.h"
 #include "membership/restoring.h"
@@ -21,7 +22,8 @@ void require(bool condition, const char* problem) {
 }  // namespace
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
-                     Generation first_generation, bool restoring) {
+                     Generation first_generation, bool restoring,
+                     std::span<const uint64_t> budgets) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -35,6 +37,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   }
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
+  if (budgets.size() == layout->size()) view->capacity_ = safe_capacity(*layout, budgets);
   if (restoring) view->restore_ = restore_of(*layout);
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
@@ -66,6 +69,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->ranges_ = std::move(image.ranges);
   view->council_ = std::move(image.council);
   view->floor_ = image.floor;
+  view->capacity_ = image.capacity;
   view->closing_ = image.closing;
   view->restore_ = std::move(image.restore);
   view->index_suspended();
@@ -85,8 +89,8 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 }
 
 ViewImage View::image() const {
-  return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,  council_,
-          floor_,           closing_,          restore_, layout_->moves(), era_ends_};
+  return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,   council_,
+          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

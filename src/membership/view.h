@@ -31,7 +31,8 @@ class View {
  public:
   // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
-                        Generation first_generation = {1}, bool restoring = false);
+                        Generation first_generation = {1}, bool restoring = false,
+                        std::span<const uint64_t> budgets = {});
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -55,6 +56,7 @@ class View {
   [[nodiscard]] const std::vector<Member>& council() const { return council_; }
   [[nodiscard]] bool is_seated(Member who) const;
   [[nodiscard]] Floor floor() const { return floor_; }
+  [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
   [[nodiscard]] bool closing() const { return closing_; }
   [[nodiscard]] const RestoreState& restore() const { return restore_; }
   [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
@@ -130,6 +132,7 @@ class View {
   std::vector<Member> council_;
   Floor floor_;
   std::optional<Floor> staying_;  // What the others span, if any rank's departure is confirmed.
+  uint64_t capacity_ = 0;
   RestoreState restore_;
   bool closing_ = false;
   bool mass_suspicion_ = false;

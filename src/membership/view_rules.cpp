@@ -216,18 +216,12 @@ void View::index_suspended() {
   mass_suspicion_ = silent_nodes.size() > largest + (layout_->node_count() + 19) / 20;
 }
 
-// Deaths alone never lower the floor, but a rank that is handing over does not wait for the dead.
+// The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list
+// ever being made without it.
 void View::index_departures() {
-  const auto has_left = [](const RankState& each) {
-    return each.departure == Departure::kConfirmed;
-  };
-  const auto is_dead = [](const RankState& each) { return each.standing == Standing::kDead; };
+  const auto stays = [](const RankState& each) { return each.departure != Departure::kConfirmed; };
   staying_.reset();
-  if (std::ranges::none_of(ranks_, has_left)) return;
-  const bool under_way = std::ranges::any_of(
-      ranks_, [&](const RankState& each) { return has_left(each) && !is_dead(each); });
-  staying_ = span_of_ranks(
-      [&](const RankState& each) { return !has_left(each) && !(under_way && is_dead(each)); });
+  if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
 }
 
 void View::remember(const Change& change) {

@@ -22,7 +22,8 @@ Attendance::Attendance(Opening& opening, Meeting meeting)
                    .site = config.site,
                    .machine = opening.machine_facts(),
                    .fixed = has_ip(opening.station.identity.source),
-                   .process = opening.process};
+                   .process = opening.process,
+                   .budget = config.fixed_budget()};
   if (meeting_.host == host_name()) {
     std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }

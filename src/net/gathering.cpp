@@ -38,7 +38,8 @@ Gathering::Gathering(Opening& opening)
   ranks_[0] = {.site = config_.site,
                .address = {source.ip, port},
                .fixed = has_ip(source),
-               .process = opening.process};
+               .process = opening.process,
+               .budget = config_.fixed_budget()};
   machines_[0] = opening.machine_facts();
 }
 
@@ -212,8 +213,10 @@ Network Gathering::network_of(const Interface& leader, size_t index) const {
 // Leaves every rank ready to run on the best network that connects them all.
 void Gathering::prepare_on_a_network() {
   std::vector<Site> sites;
+  std::vector<uint64_t> budgets;
   for (const Registration& rank : ranks_) {
     sites.push_back(rank.site);
+    budgets.push_back(rank.budget);
     if (!has_ip(reached_at_) || !rank.fixed || !is_loopback(rank.address)) continue;
     fail(fmt::format(
         "rank {} listens on the loopback address {}, but the job spans several hosts; unset "
@@ -225,7 +228,8 @@ void Gathering::prepare_on_a_network() {
   Trial trial{opening_.process};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    const Roster roster{name_machines(sites, machines_, network->addresses), network->addresses};
+    const Roster roster{name_machines(sites, machines_, network->addresses), network->addresses,
+                        budgets};
     Progress progress =
         tree_.emplace(opening_, EncodedRoster{trial, encode_value(roster)}).prepare();
     if (progress.stage == Progress::Stage::kReady) {

@@ -57,8 +57,9 @@ struct Registration {
   std::vector<Attachment> attachments;  // One for each address of the meeting.
   uint64_t process = 0;   // A random number, which tells two claimants of a rank apart.
   uint64_t replaces = 0;  // An earlier claimant that was found dead.
+  uint64_t budget = 0;    // HOLDFAST_MEMORY, if that is set.
   HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
-                  address, fixed, attachments, process, replaces)
+                  address, fixed, attachments, process, replaces, budget)
 };
 
 // One try to launch the job, on one network.
@@ -93,7 +94,8 @@ struct Progress {
 struct Roster {
   std::vector<Site> sites;
   std::vector<Address> addresses;
-  HOLDFAST_FIELDS(sites, addresses)
+  std::vector<uint64_t> budgets;
+  HOLDFAST_FIELDS(sites, addresses, budgets)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

@@ -16,7 +16,7 @@ inline Outcome given_up(Op op, Status rest) {
 
 // How much longer than other calls this one may take.
 inline Duration own_timeout(const Call& call) {
-  return call.op == Op::kWait || call.op >= Op::kClose ? call.timeout : Duration{};
+  return call.op == Op::kWait || call.op == Op::kClose ? call.timeout : Duration{};
 }
 
 // The calls that have begun and not yet ended, and who is to hear of each.

@@ -44,6 +44,13 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (config_.memory_budget) {
       settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
     }
+    if (view->capacity() > 0 && self() == Member{}) {
+      log(fmt::format(
+          "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
+          "after "
+          "any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
+          static_cast<double>(view->capacity()) / (1 << 20)));
+    }
     links_.emplace(reactor(), station_.identity, config_.settings.link_budget,
                    static_cast<Links::Receiver&>(*this));
     peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
@@ -60,7 +67,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
-    if (call.op == Op::kLeave) call.timeout = config_.open_timeout;
     peer_->submit(id, std::move(call), waited);
   }
 

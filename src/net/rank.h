@@ -71,6 +71,8 @@ struct RankConfig {
   std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
   // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
+
+  [[nodiscard]] uint64_t fixed_budget() const { return memory_budget ? 0 : settings.memory_budget; }
 };
 
 // This process's rank. If it shuts down without Op::kClose first, the others see a crash.

@@ -5,7 +5,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr uint64_t kOverdraft = 2;
 constexpr size_t kManifestRows = 2048;
 constexpr size_t kManifestKeyBytes = size_t{256} << 10;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.

@@ -21,6 +21,7 @@ void Ranges::add_listed() {
 }
 
 Range& Ranges::add(RangeId id) {
+  ++services_.ranges_kept;
   return *ranges_.emplace_back(std::make_unique<Range>(services_, id));
 }
 
@@ -60,7 +61,8 @@ void Ranges::on_link_lost(Member peer) {
 }
 
 Time Ranges::flush() {
-  std::erase_if(ranges_, [](const auto& range) { return range->is_useless(); });
+  services_.ranges_kept -=
+      std::erase_if(ranges_, [](const auto& range) { return range->is_useless(); });
   Time next = kNever;
   for (const auto& range : ranges_) next = std::min(next, range->flush());
   return next;

@@ -43,11 +43,13 @@ Page Reads::page(const Request& request) const {
   Page page{.last = true};
   size_t rows = 0;
   size_t bytes = 0;
-  table_.walk(request.argument, [&](uint64_t position, const Row& row) {
-    // Keys that share a position stay on one page, since a position is all that a cursor holds.
-    const bool enough = (rows >= kPageRows || bytes >= kPageBytes) && position != page.next;
-    page.next = position;
-    if (enough) return page.last = false;
+  const Cursor from{request.argument, request.value.bytes()};
+  table_.walk(from, [&](uint64_t position, const Row& row) {
+    if (rows >= kPageRows || bytes >= kPageBytes) {
+      page.next = position;
+      page.next_key = row.key();
+      return page.last = false;
+    }
     ++rows;
     if (row.key().starts_with(request.key)) {
       Value value = request.op == Op::kExport ? row.value() : Value{};

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "kademlia/capacity.h"
 #include "membership/membership.h"
 #include "membership/timing.h"
 #include "replication/replier.h"
@@ -41,6 +42,7 @@ struct Services {
   Pacer repair_in;
   Time copying_held_until = Time::min();
   std::vector<const Learner*> learners;
+  size_t ranges_kept = 0;
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 
@@ -50,10 +52,12 @@ struct Services {
     return std::min(budget, (used / 8 + spare_memory().bytes / 8) * 7);
   }
 
-  // User data may take four fifths of the budget. The rest is for repair.
   [[nodiscard]] uint64_t room() const {
     const uint64_t used = memory_bytes();
-    const uint64_t limit = obtainable(context.settings.memory_budget, used) / 5 * 4;
+    uint64_t limit = for_user_data(obtainable(context.settings.memory_budget, used));
+    if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
+      limit = std::min(limit, capacity / context.layout().size() * ranges_kept);
+    }
     return limit - std::min(limit, used);
   }
 };

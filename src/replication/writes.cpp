@@ -108,6 +108,9 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   if (entry.value.is_refused()) {
     services_.context.count("write_without_memory");
     entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
+  } else if (stores(entry.effect) && !services_.context.view->stores_values(request.range)) {
+    services_.context.count("write_on_thin_list");
+    entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
   } else if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
     const size_t growth = entry.value.size() + row_bytes - current.size;
     if (growth <= pipeline_.room()) {

@@ -25,7 +25,8 @@ enum class Op : uint8_t {
   // range, and is not large. kConflict once the restore is over.
   kRestore,
   kSettle,  // The outcome of the write whose ticket is `argument`, or kCancelled.
-  // Reads of range `target`, from the position in `argument` (0 at first). They return a Page.
+  // Reads of range `target`, from the position in `argument` and the key in `value`, which the
+  // last Page gave (0 and none at first). They return a Page.
   kScan,    // Keys that start with `key`, and their versions.
   kExport,  // The same, with values.
   // Asks the host of range `target`'s primary about the snapshot described by `key`.
@@ -39,7 +40,7 @@ enum class Op : uint8_t {
   kRecover,  // `value` is a Recovery; returns once a view includes it.
   kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
   kClose,    // Returns once the view is closing; kTimeout after `timeout`.
-  kLeave,    // Like kClose, but also returns once this rank has handed over all that it holds.
+  kLeave,    // Returns once this rank has handed over all that it holds, or the job has closed.
   kLast = kLeave,
 };
 
@@ -99,7 +100,8 @@ struct Page {
   std::vector<Item> items;
   uint64_t next = 0;
   bool last = false;
-  HOLDFAST_FIELDS(items, next, last)
+  std::string next_key;  // Any number of keys may share the position `next`.
+  HOLDFAST_FIELDS(items, next, last, next_key)
 };
 
 struct Location {

@@ -185,8 +185,9 @@ struct ViewImage {
   RestoreState restore;
   std::vector<Move> moves;      // By rank.
   std::vector<Epoch> era_ends;  // The last view that counts of each earlier era.
+  uint64_t capacity = 0;        // From safe_capacity.
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends)
+                  era_ends, capacity)
 };
 
 }  // namespace holdfast::core

@@ -11,12 +11,12 @@ using State = Troupe::State;
 using Fate = Troupe::Fate;
 using testing::ElementsAre;
 
-std::vector<CallId> close_running(Troupe& job) {
+std::vector<CallId> close_running(Troupe& job, Duration timeout = 50s) {
   std::vector<CallId> calls;
   for (const Rank rank : job.ranks_where([](Rank) { return true; })) {
     if (job.actor(rank).state != State::kRunning || job.actor(rank).exits_on_outcome) continue;
     job.actor(rank).exits_on_outcome = true;
-    calls.push_back(job.call(rank, {.op = Op::kClose, .timeout = 50s}));
+    calls.push_back(job.call(rank, {.op = Op::kClose, .timeout = timeout}));
   }
   return calls;
 }
@@ -124,6 +124,22 @@ TEST(Close, EndsInALargeJobForARankThatFindsEveryPortClosed) {
   job.run(1s);
   job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
   EXPECT_LT(time_to_succeed(job, close_running(job)), 7s);
+}
+
+TEST(Close, EndsInALargeJobForADomainThatWasCutOffWhileTheOthersLeft) {
+  for (const bool directory : {false, true}) {
+    Troupe job(100, 2, 10, 8);
+    job.directory_reachable = directory;
+    job.run(1s);
+    const auto cut_off = [](Member who) { return who.rank.value < 20; };
+    job.fate = [&](const Letter& letter) {
+      return cut_off(letter.from) != cut_off(letter.to) ? Fate::kDrop : Fate::kDeliver;
+    };
+    const auto calls = close_running(job, 5min);
+    job.run(40s);
+    if (!directory) job.fate = nullptr;
+    EXPECT_LT(time_to_succeed(job, calls), 60s);
+  }
 }
 
 TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {

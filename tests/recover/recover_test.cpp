@@ -35,7 +35,7 @@ class Recover : public testing::Test {
   }
 
   void TearDown() override {
-    for (Store& store : ranks) store.leave();
+    for (Store& store : ranks) crash(store);
   }
 
   Ran recover(const std::string& options) {

@@ -16,5 +16,22 @@ TEST(Replaced, AWaitEndsAsClosedAndNotAsATimeoutThatNeverRanOut) {
   EXPECT_EQ(job.finish(wait).status, Status::kClosed);
 }
 
+TEST(Replaced, ASettleEndsAsClosedAndNotAsUnknownForEver) {
+  Job lossy = Script::job(9, 4);
+  lossy.model.stall_limit = 500ms;  // Or the settle that follows the put would arrive in the end.
+  Script job(lossy);
+  job.faults.apply(FaultKind::kPartition, {job.client()}, 4s);
+  const Outcome put = job.put("in doubt");
+  ASSERT_EQ(put.status, Status::kUnknown);
+  Process& old = job.cluster.process(job.client());
+  job.faults.apply(FaultKind::kPause, {job.client()}, 10s);
+  job.cluster.restart(job.client());
+  job.until([&] { return old.peer().replaced(); });
+  const auto settle = std::make_shared<std::optional<Outcome>>();
+  old.call({.op = Op::kSettle, .argument = put.ticket},
+           [settle](std::optional<Outcome> outcome) { *settle = std::move(outcome); });
+  EXPECT_EQ(job.finish(settle).status, Status::kClosed);
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -42,14 +42,6 @@ bool Script::is_listed(Rank rank) const {
   return std::ranges::count(view().range(range_).holders, view().member(rank)) > 0;
 }
 
-uint64_t Script::count(std::string_view rare_path) {
-  uint64_t sum = 0;
-  for (const Process& process : cluster.processes()) {
-    for (const auto& [name, times] : process.stats().events) sum += name == rare_path ? times : 0;
-  }
-  return sum;
-}
-
 Script::Pending Script::start(Rank rank, Op op, std::string_view value, uint64_t argument) {
   auto pending = std::make_shared<std::optional<Outcome>>();
   clients_.call(cluster.process(rank), {op, kKey, Value::copy_of(value), argument},

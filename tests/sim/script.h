@@ -26,7 +26,9 @@ class Script : Observer {
   [[nodiscard]] const View& view() const { return cluster.view(); }
   [[nodiscard]] bool is_listed(Rank rank) const;
   [[nodiscard]] bool serves() const { return view().serves(range_); }
-  [[nodiscard]] uint64_t count(std::string_view rare_path);
+  [[nodiscard]] uint64_t count(std::string_view rare_path) const {
+    return cluster.count(rare_path);
+  }
 
   using Pending = std::shared_ptr<std::optional<Outcome>>;
   Pending start(Rank rank, Op op, std::string_view value = "", uint64_t argument = 0);

@@ -13,6 +13,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
     ADD_FAILURE() << "holdfast sim --seed " << seed << " --trace\n" << violation;
   }
   for (const char* path : {"accepted_change_adopted",
+                           "answer_without_memory",
                            "ballot_for_decided_view",
                            "ballot_outbid",
                            "copy_held_back",
@@ -20,6 +21,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "copy_stopped",
                            "copy_while_too_few",
                            "cut_link_settled",
+                           "handed_over",
                            "join_superseded",
                            "learner_full",
                            "listened_afresh",
@@ -31,16 +33,19 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "replaced_process_told",
                            "settled_as_done",
                            "settled_as_never",
+                           "stage_refused",
                            "suspect_vouched_for",
                            "tail_inherited",
                            "tail_replaced",
                            "tail_truncated",
+                           "thin_list_asked",
                            "value_restaged",
                            "view_gap",
                            "write_full",
                            "write_repeated_after_commit",
                            "write_repeated_in_tail",
-                           "write_stale"}) {
+                           "write_stale",
+                           "write_without_memory"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
 }

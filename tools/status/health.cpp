@@ -70,6 +70,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   uint32_t short_of_copies = 0;
   uint32_t unavailable = 0;
   uint32_t lost = 0;
+  uint32_t refusing_values = 0;
   size_t missing = 0;
   size_t fewest_copies = layout.copies();
   size_t fewest_domains = layout.copies();
@@ -88,6 +89,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
       }
     }
     lost += view.is_lost(range) ? 1 : 0;
+    refusing_values += view.stores_values(range) ? 0 : 1;
     unavailable += serves ? 0 : 1;
     short_of_copies += nodes.size() < layout.copies() ? 1 : 0;
     missing += layout.copies() - std::min<size_t>(nodes.size(), layout.copies());
@@ -108,6 +110,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   health["ranges"] = {{"short_of_copies", short_of_copies},
                       {"unavailable", unavailable},
                       {"lost", lost},
+                      {"refusing_values", refusing_values},
                       {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},

@@ -45,6 +45,12 @@ std::string headline(const HealthReport& health) {
                  : " The council has no majority: if the missing nodes are dead, say so with "
                    "`holdfast recover`.");
   }
+  if (health["ranges"]["refusing_values"] != 0) {
+    return fmt::format(
+        "DEGRADED: {} store no values, as no rank has room for another copy. Erase keys, start the "
+        "dead ranks again, or run `holdfast recover --dead NODE...`.",
+        ranges("refusing_values"));
+  }
   if (health["verdict"] == "degraded") {
     return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
                        ranges("short_of_copies"));

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import atexit
 import os
 import sys
 from collections.abc import Iterable, Mapping
+from multiprocessing.util import Finalize
 from types import TracebackType
 from typing import Any, AnyStr, Union, overload
 
@@ -36,7 +36,8 @@ class Store:
         self._run: Any = store.run
         self.rank = store.rank()
         self.size = store.size()
-        atexit.register(self._at_exit)
+        # Unlike atexit, this also runs in a process that multiprocessing started.
+        self._ending = Finalize(None, self._at_exit, exitpriority=0)
 
     def get(self, key: Key) -> Item | None:
         """The key's latest value and version, or None if there is no such key."""
@@ -149,12 +150,12 @@ class Store:
     def close(self, timeout: float | None = None) -> None:
         """Serves until every rank that is up has called close. On Timeout, it is leaving."""
         self._store.close(timeout)
-        atexit.unregister(self._at_exit)
+        self._ending.cancel()
 
     def leave(self) -> None:
         """Hands this rank's copies over and stops, without waiting for the others to finish."""
         self._store.leave()
-        atexit.unregister(self._at_exit)
+        self._ending.cancel()
 
     def __enter__(self) -> Store:
         return self
@@ -173,7 +174,7 @@ class Store:
 
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
-        self.__exit__(None, getattr(sys, "last_value", None), None)
+        self.__exit__(None, sys.exc_info()[1] or getattr(sys, "last_value", None), None)
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"
