@@ -10,11 +10,6 @@
 
 namespace holdfast::core {
 
-enum class LinkLoss : uint8_t {
-  kBroken,   // An open connection ended, or messages were dropped from a full queue.
-  kRefused,  // Nothing listens at the member's address, or another process does.
-};
-
 // Keeps Context::view current: failure detection, the council, and the spread of views.
 class Membership {
  public:

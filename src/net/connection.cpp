@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "net/socket.h"
 #include "wire/memory_reserve.h"
 
 namespace holdfast::core {
@@ -12,8 +13,6 @@ namespace {
 // The most that one connection sends before the others have their turn.
 constexpr size_t kSliceBytes = size_t{256} << 10;
 constexpr size_t kMaxPieces = 32;
-// A goodbye that moves no byte for this long is given up.
-constexpr Duration kGoodbyeSilence = 2s;
 
 // Shortens `pieces` to one slice, and returns its length.
 size_t cut_slice(std::span<iovec>& pieces) {
@@ -37,20 +36,15 @@ ssize_t send_pieces(const Descriptor& socket, std::span<iovec> pieces) {
 
 }  // namespace
 
-void RetireConnection::operator()(Connection* connection) const {
-  connection->close();
-  connection->reactor_.retire(std::unique_ptr<Watcher>(connection));
+void Connection::drop() {
+  close();
+  reactor_.retire(std::unique_ptr<Watcher>(this));
 }
 
 bool Connection::send(const Packet& packet) {
   if (!writer_.push(packet)) return false;
   plan_send();
   return true;
-}
-
-void Connection::swap_queue(FrameWriter& queue) {
-  std::swap(writer_, queue);
-  plan_send();
 }
 
 void Connection::say_goodbye() {
@@ -63,6 +57,8 @@ void Connection::give_up() {
   said_goodbye_ = given_up_ = true;
   deadline_.set(reactor_.now());
 }
+
+bool Connection::is_retransmitting() const { return is_backing_off(socket_); }
 
 void Connection::on_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) hung_up_ = true;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "flow/transport.h"
 #include "net/handshake.h"
 #include "net/packet.h"
 #include "net/reactor.h"
@@ -18,21 +19,12 @@ struct Identity {
   bool serving = false;  // Until then, links and guests are put off without being refused.
 };
 
-enum class Ending : uint8_t {
-  kOrderly,  // Both ends said goodbye, and no packet was lost.
-  kBroken,
-  kRefused,  // Nothing listens at the address, or not the process that was dialed.
-};
-
 class Connection;
-struct RetireConnection {
-  void operator()(Connection* connection) const;
-};
 // Dropping it closes the connection without a call to `ended`, even from within a handler.
-using ConnectionPtr = std::unique_ptr<Connection, RetireConnection>;
+using ConnectionPtr = std::unique_ptr<Connection, DropStream>;
 
 // One TCP connection: the handshake, packets in both directions, and the goodbye.
-class Connection final : public Watcher {
+class Connection final : public Watcher, public Stream {
  public:
   // Handlers run only from the reactor's dispatch, timers and work, never from a method below.
   struct Handlers {
@@ -51,30 +43,26 @@ class Connection final : public Watcher {
 
   // Queues a packet, even before the connection is open. False if it is too large for a frame.
   bool send(const Packet& packet);
-  // Exchanges the queue, of which nothing may have been sent yet.
-  void swap_queue(FrameWriter& queue);
-  // Begins an orderly end. Packets still arrive, but no more may be sent.
-  void say_goodbye();
-  // Ends it as broken, at the reactor's next timers.
-  void give_up();
 
-  [[nodiscard]] bool dialed() const { return listener_ == nullptr; }
+  bool push(Envelope&& envelope) override { return send(std::move(envelope)); }
+  void say_goodbye() override;
+  void give_up() override;
+  [[nodiscard]] bool is_leaving() const override { return said_goodbye_; }
+  [[nodiscard]] bool has_parted() const override { return heard_goodbye_ && writer_.empty(); }
+  [[nodiscard]] bool is_quiet() const override { return writer_.empty() && !reader_.mid_frame(); }
+  [[nodiscard]] bool is_retransmitting() const override;
+  [[nodiscard]] size_t queued_bytes() const override { return writer_.queued_bytes(); }
+  [[nodiscard]] Time last_moved() const override { return last_moved_; }
+  [[nodiscard]] Time last_heard() const override { return last_heard_; }
+
   [[nodiscard]] bool is_stranger() const { return stage_ == Stage::kAwaitingHello; }
   [[nodiscard]] bool is_open() const { return stage_ == Stage::kOpen; }
-  [[nodiscard]] bool is_leaving() const { return said_goodbye_; }
-  // Both ends have said goodbye, and only the end of the stream is still to come.
-  [[nodiscard]] bool has_parted() const { return heard_goodbye_ && writer_.empty(); }
-  [[nodiscard]] bool is_quiet() const { return writer_.empty() && !reader_.mid_frame(); }
-  [[nodiscard]] size_t queued_bytes() const { return writer_.queued_bytes(); }
-  [[nodiscard]] Time last_moved() const { return last_moved_; }  // Any byte, either way.
-  [[nodiscard]] Time last_heard() const { return last_heard_; }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
   // These two hold once the connection has opened.
   [[nodiscard]] Purpose purpose() const { return purpose_; }
   [[nodiscard]] Member peer() const { return peer_; }
 
  private:
-  friend RetireConnection;
   enum class Stage : uint8_t {
     kConnecting,
     kAwaitingAnswer,
@@ -92,6 +80,7 @@ class Connection final : public Watcher {
 
   Connection(Reactor& reactor, const Identity& identity, Descriptor socket, Stage stage);
 
+  void drop() override;
   void on_events(uint32_t events) override;
   void on_send() override;
   size_t on_work() override;

@@ -9,11 +9,6 @@
 namespace holdfast::core {
 namespace {
 
-// Shorter than TCP's first pause after a lost SYN, so that a healed path is found by a new dial.
-constexpr Duration kConnectTimeout = 500ms;
-// Once the peer's kernel has answered, the path is sound and the process only slow or paused.
-constexpr Duration kHandshakeTimeout = 5s;
-
 Ending ending_of(int error) { return error == ECONNREFUSED ? Ending::kRefused : Ending::kBroken; }
 
 }  // namespace
@@ -126,7 +121,9 @@ void Connection::hear_answer() {
   Handshake& handshake = introduction_->handshake;
   if (!handshake.take_answer(answer)) return end(Ending::kRefused);
   readable_ = hung_up_;
-  if (tell(handshake.proof(), writer_.empty() ? 0 : MSG_MORE)) open(answer.from);
+  // A lane is dialed only for a message, which can then share the proof's packet.
+  const bool more = handshake.hello().purpose <= Purpose::kBulkLane || !writer_.empty();
+  if (tell(handshake.proof(), more ? MSG_MORE : 0)) open(answer.from);
 }
 
 void Connection::hear_proof() {

@@ -19,7 +19,6 @@ namespace {
 
 // How long a rank that shuts down waits for its peers to take its last messages.
 constexpr Duration kLastWords = 500ms;
-constexpr Duration kRecentBreak = 3s;
 constexpr Duration kTidyInterval = 1s;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
@@ -40,7 +39,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     layout_ = view->shared_layout();
     Settings settings = config_.settings;
     settings.restarts_on_record = config_.rendezvous.empty();
-    settings.link_budget = std::min<size_t>(settings.link_budget, Links::ceiling() * 2 / 3);
+    settings.link_budget =
+        std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);
     if (config_.memory_budget) {
       settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
     }
@@ -125,7 +125,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (!stopping_) peer_->receive(from, std::move(envelope));
   }
   void link_lost(Member other, LinkLoss loss) override {
-    if (loss == LinkLoss::kBroken) last_break_ = reactor().now();
     if (!stopping_) peer_->link_lost(other, loss);
   }
 
@@ -133,16 +132,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     const View& view = peer_->view();
     if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
     keeper_.review(view);
-    for (const Rank rank : std::exchange(suspended_, view.suspended())) {
-      if (!view.is_up(rank)) continue;
-      if (rank != self().rank) {
-        links_->renew(view.member(rank));
-      } else if (reactor().now() < last_break_ + kRecentBreak) {
-        // It was cut off. A rank that was merely slow must not add a redial of every link to its
-        // load.
-        links_->renew(kAnyone);
-      }
-    }
+    links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
   }
 
   void adopt(ConnectionPtr connection) {
@@ -163,8 +153,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, station_.identity, errands_};
   std::optional<Epoch> reviewed_;
-  std::vector<Rank> suspended_;  // In that view.
-  Time last_break_;
   Time next_tidy_;
   std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);
   bool stopping_ = false;

@@ -23,6 +23,11 @@ struct Envelope {
 // messages only when its connection breaks or its queue is full.
 enum class Lane : uint8_t { kSmall, kBulk, kLast = kBulk };
 
+enum class LinkLoss : uint8_t {
+  kBroken,   // An open connection ended, or messages were dropped from a full queue.
+  kRefused,  // Nothing listens at the member's address, or another process does.
+};
+
 inline Lane lane_of(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message)) {
     return request->value.large() ? Lane::kBulk : Lane::kSmall;

@@ -29,6 +29,12 @@ class LinkEnd : public Links::Receiver {
   void send(const LinkEnd& to, uint64_t number, const Value& value = {}) {
     send(to.self(), to.address, number, value);
   }
+  // One view suspends `peer`, and the next takes it back.
+  void hear_of_return(Member peer) {
+    const auto member_of = [peer](Rank /*rank*/) { return peer; };
+    links->on_view({peer.rank}, member_of);
+    links->on_view({}, member_of);
+  }
   void turn() {
     station.reactor.run_until([] { return false; }, station.reactor.tick());
   }

@@ -194,7 +194,7 @@ TEST_F(LinkPair, AReplayedHandshakeDeliversNothing) {
 TEST_F(LinkPair, APeerThatStopsReadingFillsABoundedQueue) {
   ASSERT_TRUE(arrives(0));
   const Value value = Value::copy_of(std::string(kLargeValueBytes - 1, 'x'));
-  for (size_t count = 0; count < 2 * Links::kSmallQueueBytes / value.size(); ++count) {
+  for (size_t count = 0; count < 2 * LinkPolicy::kSmallQueueBytes / value.size(); ++count) {
     a.send(b, 1, value);
   }
   ASSERT_TRUE(core::run({&a}, [&] { return !a.losses.empty(); }));
@@ -203,7 +203,7 @@ TEST_F(LinkPair, APeerThatStopsReadingFillsABoundedQueue) {
     a.send(b, 2);
     return at_b.back() == 2;
   }));
-  EXPECT_LE(std::ranges::count(at_b, 1), Links::kSmallQueueBytes / value.size() + 1);
+  EXPECT_LE(std::ranges::count(at_b, 1), LinkPolicy::kSmallQueueBytes / value.size() + 1);
 }
 
 TEST_F(LinkPair, ASmallMessageOvertakesBulk) {
@@ -258,7 +258,7 @@ TEST_F(HalfOpenLink, DoesNotSwallowTheAnswerToAMessage) {
 }
 
 TEST_F(HalfOpenLink, DoesNotSwallowAMessageOnceRenewed) {
-  a.links->renew(b.self());
+  a.hear_of_return(b.self());
   EXPECT_TRUE(arrives(1));
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/clock.h"
+#include "wire/types.h"
 
 namespace holdfast::core {
 
@@ -31,7 +31,7 @@ class DialBudget {
   }
 
  private:
-  static constexpr Duration kGap = 250ms;
+  static constexpr Duration kGap = std::chrono::milliseconds(250);
   // Well above the dials that a lost chassis swallows before its ranks are suspended.
   static constexpr Duration kAllowedDebt = 32 * kGap;
   static constexpr Duration kMostDebt = 40 * kGap;

@@ -1,0 +1,309 @@
+#include "flow/link_policy.h"
+
+#include <algorithm>
+
+namespace holdfast::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstBackoff = 10ms;
+constexpr int kMostDoublings = 5;
+constexpr Duration kLongestBackoff = kFirstBackoff * (1 << kMostDoublings);
+// Beyond the budget, a link is closed once it has been unused for this long.
+constexpr Duration kIdleAfter = 2s;
+// The other end keeps a connection for longer than this, even across a cut.
+constexpr Duration kSurelyShared = 1s;
+constexpr Duration kRecentBreak = 3s;
+constexpr size_t kLowestCeiling = 8;
+constexpr Duration kSqueezeInterval = 50ms;
+constexpr Duration kSqueezeLength = 10s;
+constexpr Duration kUrgentShedInterval = 5ms;
+
+}  // namespace
+
+LinkPolicy::LinkPolicy(Member self, size_t budget, Transport& transport, OnLoss on_loss)
+    : self_(self), budget_(budget), transport_(transport), on_loss_(std::move(on_loss)) {}
+
+// Peers see the connections close, so that too has an order.
+LinkPolicy::~LinkPolicy() {
+  for (const LinkId id : sorted_ids()) links_.erase(id);
+}
+
+LinkPolicy::Link& LinkPolicy::link_for(LinkId id) {
+  const auto [entry, is_new] = links_.try_emplace(id);
+  if (!is_new) return entry->second;
+  entry->second.timer = timers_.end();
+  if (links_.size() > ceiling_) {
+    shed_at_ = now_;
+  } else if (links_.size() > budget_ && shed_at_ == kNever) {
+    shed_at_ = now_ + kIdleAfter;
+  }
+  return entry->second;
+}
+
+std::vector<LinkId> LinkPolicy::sorted_ids() const {
+  std::vector<LinkId> ids;
+  ids.reserve(links_.size());
+  for (const auto& [id, link] : links_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void LinkPolicy::report(LinkId id, LinkLoss loss) {
+  if (loss == LinkLoss::kBroken) last_break_ = now_;
+  on_loss_(id.peer, loss);
+}
+
+Time LinkPolicy::next_due() const {
+  return std::min({timers_.empty() ? kNever : timers_.begin()->first, shed_at_, relax_at_});
+}
+
+void LinkPolicy::set_timer(LinkId id, Link& link, Time when) {
+  if (link.timer != timers_.end()) timers_.erase(link.timer);
+  link.timer = when == kNever ? timers_.end() : timers_.emplace(when, id);
+}
+
+void LinkPolicy::run_timers() {
+  while (next_due() <= now_) {
+    if (relax_at_ <= now_) {
+      relax_at_ = kNever;
+      ceiling_ = ceiling_for(transport_.sockets_allowed());
+    } else if (shed_at_ <= now_) {
+      shed();
+    } else {
+      const LinkId id = timers_.begin()->second;
+      on_timer(id, links_.at(id));
+    }
+  }
+}
+
+void LinkPolicy::on_timer(LinkId id, Link& link) {
+  set_timer(id, link, kNever);
+  if (std::exchange(link.overflowed, false)) report(id, LinkLoss::kBroken);
+  if (link.current) return;
+  if (now_ < link.next_dial) {
+    set_timer(id, link, link.next_dial);
+  } else if (link.waiting) {
+    dial(id, link);
+  } else if (link.dials > 0 && now_ < link.next_dial + kLongestBackoff) {
+    // The backoff must outlast a pause in sending.
+    set_timer(id, link, link.next_dial + kLongestBackoff);
+  } else {
+    set_timer(id, link, kNever);
+    links_.erase(id);
+  }
+}
+
+size_t LinkPolicy::queue_limit(Lane lane) const {
+  if (lane == Lane::kBulk) return kBulkQueueBytes;
+  return transport_.is_short_of_memory() ? kCriticalQueueBytes : kSmallQueueBytes;
+}
+
+void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
+  const LinkId id{to, lane_of(envelope.message)};
+  Link& link = link_for(id);
+  if (link.is_open() && !link.current->is_leaving()) {
+    const bool has_room = link.current->queued_bytes() < queue_limit(id.lane);
+    if (!has_room || !link.current->push(std::move(envelope))) overflow(id, link);
+    return;
+  }
+  const bool is_first = !link.waiting;
+  if (is_first) link.waiting = std::make_unique<SendQueue>(address);
+  if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
+  link.waiting->push(std::move(envelope));
+  if (link.current) return;
+  if (now_ >= link.next_dial) {
+    dial(id, link);
+  } else if (is_first && !link.overflowed) {
+    count("dial_backed_off");
+    set_timer(id, link, link.next_dial);
+  }
+}
+
+void LinkPolicy::overflow(LinkId id, Link& link) {
+  count("link_queue_full");
+  link.overflowed = true;
+  set_timer(id, link, now_);
+}
+
+void LinkPolicy::drain(LinkId id, Link& link) {
+  if (!link.waiting || link.current->is_leaving()) return;
+  for (const auto queue = std::move(link.waiting); !queue->empty();) {
+    if (!link.current->push(queue->pop())) overflow(id, link);
+  }
+}
+
+void LinkPolicy::dial(LinkId id, Link& link) {
+  // The gap to the allowance is kept for those that dial us, or full ranks could never meet.
+  if (links_.size() > ceiling_ && transport_.sockets_open() >= ceiling_ + ceiling_ / 8) {
+    count("dial_waited_for_socket");
+    link.next_dial = now_ + kUrgentShedInterval;
+    return set_timer(id, link, link.next_dial);
+  }
+  if (now_ < dials_.next_at()) {
+    count("dial_waited_for_budget");
+    return set_timer(id, link, dials_.next_at());
+  }
+  dials_.on_dial(now_);
+  link.next_dial = now_ + kFirstBackoff * (1 << link.dials);
+  if (link.dials < kMostDoublings) ++link.dials;
+  link.stage = Stage::kDialing;
+  link.current = transport_.dial(id, link.waiting->address());
+}
+
+void LinkPolicy::on_opened(LinkId id) {
+  Link& link = links_.at(id);
+  link.stage = Stage::kDialed;
+  drain(id, link);
+  on_dial_answered();
+}
+
+void LinkPolicy::on_dial_answered() {
+  if (!dials_.on_answered()) return;
+  for (const auto& [when, id] : Timers(timers_)) {
+    if (Link& link = links_.at(id); !link.current) set_timer(id, link, now_);
+  }
+}
+
+void LinkPolicy::use_accepted(LinkId id, Link& link, StreamPtr stream) {
+  link.current = std::move(stream);
+  link.stage = Stage::kAccepted;
+  drain(id, link);
+}
+
+void LinkPolicy::on_accepted(LinkId id, StreamPtr stream) {
+  Link& link = link_for(id);
+  bool lost = false;
+  if (!link.is_open()) {
+    // A dial of our own has carried nothing yet, and the peer cannot have taken it up.
+    if (link.current) count("dial_overtaken");
+    use_accepted(id, link, std::move(stream));
+  } else if (link.stage == Stage::kAccepted) {
+    // A peer dials again only when it is done with its last connection.
+    count("peer_dialed_again");
+    lost = !link.current->has_parted();
+    use_accepted(id, link, std::move(stream));
+  } else {
+    // If both ends dialed at once, the lower rank's connection stays. But the peer may also have
+    // dialed because it has dropped ours.
+    count("dials_crossed");
+    lost = link.spare && !link.spare->has_parted();
+    link.spare = std::move(stream);
+    if (id.peer < self_) link.current->say_goodbye();
+    renew(id, link);
+  }
+  if (lost) report(id, LinkLoss::kBroken);
+}
+
+void LinkPolicy::on_ended(LinkId id, const Stream& stream, Ending ending) {
+  Link& link = links_.at(id);
+  if (&stream == link.spare.get()) {
+    link.spare.reset();
+  } else {
+    const bool opened = link.is_open();
+    link.current.reset();
+    if (!opened) link.waiting.reset();
+    if (ending == Ending::kRefused) {
+      count("dial_refused");
+      on_dial_answered();
+    } else if (!opened) {
+      count("dial_unanswered");
+      dials_.on_unanswered();
+    }
+    // A dying process closes its listener last, which resets the dials that wait there. The next
+    // one is refused, and that is the proof of death that everyone is waiting for.
+    const bool first_dial_broke = ending == Ending::kBroken && link.dials == 1;
+    if (opened) link.dials = 0;
+    if (opened || first_dial_broke) link.next_dial = now_;
+    if (link.spare) {
+      count("spare_took_over");
+      use_accepted(id, link, std::move(link.spare));
+    } else {
+      if (link.waiting) count("redial_for_waiting_messages");
+      set_timer(id, link, link.next_dial);
+    }
+  }
+  if (ending == Ending::kOrderly) return;
+  report(id, ending == Ending::kRefused ? LinkLoss::kRefused : LinkLoss::kBroken);
+}
+
+void LinkPolicy::on_view(const std::vector<Rank>& suspended, MemberOf member_of) {
+  for (const Rank rank : std::exchange(suspended_, suspended)) {
+    if (std::ranges::binary_search(suspended, rank)) continue;
+    if (rank != self_.rank) {
+      for (const Lane lane : {Lane::kSmall, Lane::kBulk}) {
+        const auto found = links_.find({member_of(rank), lane});
+        if (found != links_.end()) renew(found->first, found->second);
+      }
+    } else if (now_ < last_break_ + kRecentBreak) {
+      // We were cut off. A rank that was merely slow must not add a redial of every link to its
+      // load.
+      count("all_links_renewed");
+      for (const LinkId id : sorted_ids()) renew(id, links_.at(id));
+    }
+  }
+}
+
+// A connection that the other end has dropped during a cut would swallow the next message.
+void LinkPolicy::renew(LinkId id, Link& link) {
+  link.dials = 0;
+  link.next_dial = now_;
+  if (!link.is_open()) {
+    if (link.current) count("dial_renewed");
+    link.current.reset();
+    set_timer(id, link, now_);
+  } else if (link.current->is_retransmitting()) {
+    count("stalled_link_given_up");
+    link.current->give_up();
+  } else if (now_ - link.current->last_heard() > kSurelyShared) {
+    count("silent_link_renewed");
+    link.current->say_goodbye();
+  }
+}
+
+// The application has taken more descriptors than we left it. Make do with fewer for a while.
+void LinkPolicy::on_out_of_sockets() {
+  if (now_ < last_squeeze_ + kSqueezeInterval) return;
+  last_squeeze_ = shed_at_ = now_;
+  relax_at_ = now_ + kSqueezeLength;
+  ceiling_ = std::max(std::min(ceiling_, ceiling_for(transport_.sockets_open())), kLowestCeiling);
+}
+
+// Closes the links that were used longest ago: idle ones down to the budget, and any that has
+// nothing under way to get below the ceiling.
+void LinkPolicy::shed() {
+  shed_at_ = kNever;
+  if (links_.size() <= std::min(budget_, ceiling_)) return;
+  std::vector<std::pair<Time, LinkId>> quiet;
+  size_t staying = 0;
+  for (const auto& [id, link] : links_) {
+    if (link.current ? link.current->is_leaving() : !link.waiting) continue;
+    ++staying;
+    if (link.is_open() && link.current->is_quiet()) {
+      quiet.emplace_back(link.current->last_moved(), id);
+    }
+  }
+  std::ranges::sort(quiet);
+  const size_t target = staying > ceiling_ ? ceiling_ - ceiling_ / 16 : staying;
+  for (const auto& [last_moved, id] : quiet) {
+    const bool idle = now_ - last_moved >= kIdleAfter;
+    if (staying <= (idle ? std::min(budget_, target) : target)) break;
+    count(idle ? "idle_link_closed" : "busy_link_closed");
+    links_.at(id).current->say_goodbye();
+    --staying;
+  }
+  shed_at_ = now_ + (links_.size() > ceiling_ ? kUrgentShedInterval : kIdleAfter);
+}
+
+bool LinkPolicy::wind_down() {
+  bool done = true;
+  for (const LinkId id : sorted_ids()) {
+    const Link& link = links_.at(id);
+    if (link.is_open()) link.current->say_goodbye();
+    if (link.current) done = false;
+  }
+  return done;
+}
+
+}  // namespace holdfast::core

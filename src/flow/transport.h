@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+
+#include "wire/message.h"
+
+// What the link policy needs of a network. TCP provides it in a job, and a model in the simulator.
+namespace holdfast::core {
+
+// Shorter than TCP's first pause after a lost SYN, so that a healed path is found by a new dial.
+inline constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
+// Once the peer's kernel has answered, the path is sound and the process only slow or paused.
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+// A goodbye that moves no byte for this long is given up.
+inline constexpr Duration kGoodbyeSilence = std::chrono::seconds(2);
+
+struct LinkId {
+  Member peer;
+  Lane lane = Lane::kSmall;
+
+  auto operator<=>(const LinkId&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const LinkId& id) {
+    return Hash::combine(std::move(hash), id.peer, id.lane);
+  }
+};
+
+enum class Ending : uint8_t {
+  kOrderly,  // Both ends said goodbye, and no message was lost.
+  kBroken,
+  kRefused,  // Nothing listens at the address, or not the process that was dialed.
+};
+
+// Our end of one connection. It keeps the order of its messages, and loses them only by breaking.
+// That it has opened or ended is reported later, never from within one of these methods.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Queues a message on an open stream. False if it is too large to be sent.
+  virtual bool push(Envelope&& envelope) = 0;
+  // Begins an orderly end. Messages still arrive, but no more may be sent.
+  virtual void say_goodbye() = 0;
+  // Ends it as broken.
+  virtual void give_up() = 0;
+
+  // Either end has said goodbye, or we have given up.
+  [[nodiscard]] virtual bool is_leaving() const = 0;
+  // Both ends have said goodbye, and only the end of the stream is still to come.
+  [[nodiscard]] virtual bool has_parted() const = 0;
+  // No message is queued or half received.
+  [[nodiscard]] virtual bool is_quiet() const = 0;
+  // Its data has gone unacknowledged more than once, so the next try is a while away.
+  [[nodiscard]] virtual bool is_retransmitting() const = 0;
+  [[nodiscard]] virtual size_t queued_bytes() const = 0;
+  [[nodiscard]] virtual Time last_moved() const = 0;  // Any byte, either way.
+  [[nodiscard]] virtual Time last_heard() const = 0;
+
+ private:
+  friend struct DropStream;
+  virtual void drop() = 0;
+};
+
+struct DropStream {
+  void operator()(Stream* stream) const { stream->drop(); }
+};
+// Dropping it closes the connection, and nothing more is reported of it.
+using StreamPtr = std::unique_ptr<Stream, DropStream>;
+
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // The stream later opens or ends, within the timeouts above.
+  virtual StreamPtr dial(LinkId link, const Address& address) = 0;
+  // The sockets that this rank has open for any purpose, and the most that it may have.
+  [[nodiscard]] virtual size_t sockets_open() const = 0;
+  [[nodiscard]] virtual size_t sockets_allowed() const = 0;
+  [[nodiscard]] virtual bool is_short_of_memory() const = 0;
+};
+
+}  // namespace holdfast::core
