@@ -63,15 +63,7 @@ uint64_t Cluster::count(std::string_view rare_path) const {
   return sum;
 }
 
-void Cluster::kill(Process& process) {
-  if (process.dead()) return;
-  process.end(Process::State::kKilled);
-  for (Process& other : processes_) {
-    if (!other.live() || !network_.linked(process, other)) continue;
-    if (network_.blocked(process.rank(), other.rank())) continue;
-    other.lose_link(process, LinkLoss::kBroken, model_.latency + dice_.up_to(model_.jitter));
-  }
-}
+void Cluster::kill(Process& process) { process.end(Process::State::kKilled); }
 
 void Cluster::power_off(Process& process) { process.end(Process::State::kPoweredOff); }
 

@@ -73,7 +73,7 @@ Report Survey::routes() const {
   const double mean = static_cast<double>(hops_) / static_cast<double>(std::max(requests_, 1UL));
   return {{"mean_hops", std::round(mean * 100) / 100},
           {"most_hops", most_hops_},
-          {"most_links", std::ranges::max(cluster_.network().link_counts())}};
+          {"most_links", cluster_.network().most_links()}};
 }
 
 }  // namespace holdfast::sim

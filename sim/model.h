@@ -14,9 +14,9 @@ struct Model {
   Span jitter = 10us;   // The most that is added to it.
   double node_bytes_per_second = 25e9 / 8;
   // If not zero, a node sends small messages no faster than one packet in this time. A message
-  // joins a packet of its connection that is still waiting.
+  // joins a packet of its connection that is still waiting. Handshakes are not counted.
   Span packet_gap = 0us;
-  // A connection that delivers nothing for this long ends, and what it held is lost.
+  // A sender whose connection delivers nothing for this long drops it, with what it held.
   Span stall_limit = 5s;
 
   // A rank wakes up to this long after its input arrives, and takes all that has gathered.
@@ -31,7 +31,9 @@ struct Model {
   // The chance, for each message, of worse.
   double hiccup_chance = 0;  // Its connection stalls for up to `hiccup`.
   Span hiccup = 0us;
-  double break_chance = 0;   // Its connection breaks.
+  // Its connection breaks. With the same chance its sender runs short of memory for queues, and a
+  // dial finds no free descriptor.
+  double break_chance = 0;
   double late_chance = 0;    // A request or reply is set aside, and arrives up to `lateness` later.
   double double_chance = 0;  // The same happens to a copy of it.
   double straggle_chance = 0;  // Or to any message, that a broken connection would have lost.

@@ -11,10 +11,15 @@ namespace {
 // not for whole values.
 constexpr Span kPortQueue = 100us;
 
-uint32_t slot_of(uint32_t process, Lane lane) { return process * 2 + static_cast<uint32_t>(lane); }
+bool is_bulk(const Packet& packet) {
+  return packet.signal >= Signal::kMessage && packet.from->connection().dialed.lane == Lane::kBulk;
+}
 
-auto path_of(const Process& from, const Process& to, Lane lane) {
-  return std::tuple(from.index(), to.index(), lane);
+bool joins(const Connection& connection, const Process& a, const Process& b) {
+  const auto& [dialer, listener] = connection.ends;
+  return connection.holders > 0 && !connection.broken &&
+         ((&dialer.process() == &a && &listener.process() == &b) ||
+          (&dialer.process() == &b && &listener.process() == &a));
 }
 
 }  // namespace
@@ -24,15 +29,38 @@ void Packet::wake() { network.arrive(*this); }
 Network::Network(Agenda& agenda, const Layout& layout, const Model& model, uint64_t seed)
     : agenda_(agenda), model_(model), dice_(seed), ports_(layout.node_count()) {}
 
-Packet& Network::allocate() {
-  if (spare_packets_.empty()) return packets_.emplace_back(*this);
+Socket& Network::connect(Process& dialer, Process& listener, LinkId link) {
+  if (spare_connections_.empty()) {
+    spare_connections_.push_back(connections_.size());
+    connections_.emplace_back();
+  }
+  const uint32_t index = spare_connections_.back();
+  spare_connections_.pop_back();
+  Connection& connection = connections_[index];
+  connection = {{Socket(connection, dialer), Socket(connection, listener)}, link, index};
+  return connection.ends[0];
+}
+
+void Network::release(Connection& connection) {
+  if (--connection.holders == 0) spare_connections_.push_back(connection.index);
+}
+
+Packet& Network::allocate(Socket& from, Signal signal, size_t bytes) {
+  if (spare_packets_.empty()) spare_packets_.push_back(&packets_.emplace_back(*this));
   Packet& packet = *spare_packets_.back();
   spare_packets_.pop_back();
+  ++from.connection().holders;
+  packet.from = &from;
+  packet.signal = signal;
+  packet.in_order = true;
+  packet.downloaded = !is_bulk(packet);
+  packet.bytes = bytes;
   return packet;
 }
 
 void Network::recycle(Packet& packet) {
-  packet.envelope.message.emplace<Staged>();
+  if (packet.signal == Signal::kMessage) packet.envelope.message.emplace<Staged>();
+  release(packet.from->connection());
   spare_packets_.push_back(&packet);
 }
 
@@ -41,42 +69,53 @@ Span Network::transfer_time(size_t bytes) const {
       static_cast<int64_t>(static_cast<double>(bytes) * 1e9 / model_.node_bytes_per_second));
 }
 
-Network::Port& Network::port_of(const Process& process) { return ports_[process.node().value]; }
+Network::Port& Network::port_of(const Socket& socket) {
+  return ports_[socket.process().node().value];
+}
 
-void Network::send(Process& from, Process& to, Member addressee, Envelope&& envelope, size_t bytes,
-                   Instant when) {
-  Packet& packet = allocate();
-  packet.from = &from;
-  packet.to = &to;
-  packet.addressee = addressee;
-  packet.lane = lane_of(envelope.message);
-  packet.in_order = true;
-  packet.downloaded = packet.lane == Lane::kSmall;
-  packet.sent = agenda_.now();
-  packet.bytes = bytes;
+void Network::send(Socket& from, Signal signal) {
+  transmit(allocate(from, signal, 0), from.process().busy_until());
+}
+
+void Network::send(Socket& from, Envelope&& envelope, size_t bytes) {
+  Packet& packet = allocate(from, Signal::kMessage, bytes);
   packet.envelope = std::move(envelope);
-
   const Message& message = packet.envelope.message;
   if (std::holds_alternative<Request>(message) || std::holds_alternative<Reply>(message)) {
-    if (dice_.chance(model_.late_chance)) return set_aside(packet);
-    if (dice_.chance(model_.double_chance)) set_aside(packets_.emplace_back(packet));
+    if (dice_.chance(model_.late_chance)) {
+      from.forget(bytes);
+      return set_aside(packet);
+    }
+    if (dice_.chance(model_.double_chance)) {
+      Packet& copy = allocate(from, Signal::kMessage, bytes);
+      copy.envelope = packet.envelope;
+      set_aside(copy);
+    }
   }
+  transmit(packet, from.process().busy_until());
+  if (is_bulk(packet)) last_bulk_arrival_ = std::max(last_bulk_arrival_, from.last_arrival);
+}
 
-  Instant arrival = std::max(when, upload(packet)) + model_.latency + dice_.up_to(model_.jitter);
+void Network::transmit(Packet& packet, Instant when) {
+  Socket& from = *packet.from;
+  Instant arrival = std::max(when, upload(packet)) + draw_latency();
   if (dice_.chance(model_.hiccup_chance)) arrival += dice_.up_to(model_.hiccup);
   for (const Obstacle& obstacle : obstacles_) {
-    if (obstacle.from[from.rank().value] && obstacle.to[to.rank().value]) arrival += obstacle.delay;
+    if (obstacle.from[from.process().rank().value] &&
+        obstacle.to[from.other().process().rank().value]) {
+      arrival += obstacle.delay;
+    }
   }
-  if (last_arrival_.size() <= from.index()) last_arrival_.resize(from.index() + 1);
-  Instant& last = last_arrival_[from.index()][slot_of(to.index(), packet.lane)];
-  last = std::max(last, arrival);
-  agenda_.wake_at(last, packet);
-  if (packet.lane == Lane::kBulk) last_bulk_arrival_ = std::max(last_bulk_arrival_, last);
+  from.last_arrival = std::max(from.last_arrival, arrival);
+  agenda_.wake_at(from.last_arrival, packet);
 
-  if (dice_.chance(model_.break_chance)) {
-    agenda_.after(dice_.up_to(2 * model_.latency),
-                  [this, &from, &to, lane = packet.lane] { break_connection(from, to, lane); });
-  }
+  if (packet.signal != Signal::kMessage || !dice_.chance(model_.break_chance)) return;
+  Connection& connection = from.connection();
+  ++connection.holders;
+  agenda_.after(dice_.up_to(2 * model_.latency), [this, &connection] {
+    sever(connection);
+    release(connection);
+  });
 }
 
 // Returns when the packet starts to leave its node.
@@ -84,13 +123,13 @@ Instant Network::upload(const Packet& packet) {
   Port& port = port_of(*packet.from);
   const Instant start = std::max(agenda_.now(), port.upload_free);
   port.upload_free = start + transfer_time(packet.bytes);
-  if (packet.lane == Lane::kBulk) return start;
-  if (model_.packet_gap > Span{}) return queue_packet(packet);
+  if (is_bulk(packet)) return start;
+  if (model_.packet_gap > Span{} && packet.signal == Signal::kMessage) return queue_packet(packet);
   return std::min(start, agenda_.now() + kPortQueue) + transfer_time(packet.bytes);
 }
 
 Instant Network::queue_packet(const Packet& packet) {
-  Instant& leaves = packet_leaves_[path_of(*packet.from, *packet.to, packet.lane)];
+  Instant& leaves = packet_leaves_[packet.from->number()];
   if (leaves > agenda_.now()) return leaves;
   Instant& next = port_of(*packet.from).next_packet;
   return leaves = next = std::max(next, agenda_.now()) + model_.packet_gap;
@@ -103,46 +142,92 @@ void Network::set_aside(Packet& packet) {
 
 // What had reached the far kernel can still be read there, after a new connection's messages.
 void Network::lose(Packet& packet) {
-  dice_.chance(model_.straggle_chance) ? set_aside(packet) : recycle(packet);
+  const bool straggles = packet.signal == Signal::kMessage && dice_.chance(model_.straggle_chance);
+  straggles ? set_aside(packet) : recycle(packet);
+}
+
+void Network::reset(Socket& socket, Span delay) {
+  if (socket.is_gone()) return;
+  Packet& packet = allocate(socket.other(), Signal::kReset, 0);
+  packet.in_order = false;
+  packet.downloaded = true;
+  agenda_.wake_at(agenda_.now() + delay, packet);
+}
+
+void Network::bounce(Packet& packet) {
+  if (!packet.in_order) return recycle(packet);
+  if (packet.signal != Signal::kReset) reset(*packet.from, draw_latency());
+  lose(packet);
+}
+
+// A packet for a socket that is gone does not settle anything until the reset can come back.
+bool Network::can_pass(const Packet& packet) const {
+  const Socket& to = packet.from->other();
+  if (!to.process().powered()) return false;
+  if (obstacles_.empty()) return true;
+  const Rank sender = packet.from->process().rank();
+  const Rank receiver = to.process().rank();
+  const bool bounces = packet.in_order && (to.is_gone() || to.connection().broken);
+  return !blocked(sender, receiver) && !(bounces && blocked(receiver, sender));
 }
 
 void Network::arrive(Packet& packet) {
+  Socket& to = packet.from->other();
   if (!packet.downloaded) {
     packet.downloaded = true;
-    Port& port = port_of(*packet.to);
+    Port& port = port_of(to);
     port.download_free = std::max(port.download_free, agenda_.now()) + transfer_time(packet.bytes);
     return agenda_.wake_at(port.download_free, packet);
   }
-  if (packet.in_order) {
-    const auto broken = broken_at_.find(path_of(*packet.from, *packet.to, packet.lane));
-    if (broken != broken_at_.end() && packet.sent <= broken->second) return lose(packet);
+  const bool from_own_kernel = packet.signal == Signal::kReset && !packet.in_order;
+  if (!from_own_kernel && !can_pass(packet)) return hold(packet);
+  if (packet.signal == Signal::kSyn) {
+    const Signal answer = to.process().dead() ? Signal::kRefusal : Signal::kSynAck;
+    transmit(allocate(to, answer, 0), agenda_.now());
+    return recycle(packet);
   }
-  if (blocked(packet.from->rank(), packet.to->rank()) || !packet.to->powered()) return hold(packet);
-  packet.to->arrive(packet);
+  const bool broken = to.connection().broken && packet.signal != Signal::kReset;
+  if (to.process().dead() || (packet.in_order && (broken || to.is_gone()))) return bounce(packet);
+  to.process().arrive(packet);
 }
 
+// A dial gives up before TCP would repeat its first packets, so a cut swallows those.
 void Network::hold(Packet& packet) {
-  if (!packet.in_order) return recycle(packet);
-  const Path path = path_of(*packet.from, *packet.to, packet.lane);
-  std::vector<Packet*>& queue = held_[path];
-  queue.push_back(&packet);
-  if (queue.size() > 1) return;
-  agenda_.after(model_.stall_limit, [this, path, sent = packet.sent] {
-    const auto held = held_.find(path);
-    if (held == held_.end() || held->second.front()->sent != sent) return;
-    const Packet& first = *held->second.front();
-    break_connection(*first.from, *first.to, first.lane);
+  if (!packet.in_order || packet.signal <= Signal::kSynAck) return recycle(packet);
+  Socket& from = *packet.from;
+  Stall& stall = stalls_[from.number()];
+  stall.packets.push_back(&packet);
+  if (stall.packets.size() > 1) return;
+  stall.since = agenda_.now();
+  // Only the sender's kernel gives up. The other end stays half open until it next sends.
+  agenda_.after(model_.stall_limit, [this, &from] {
+    if (stalled_for(from) < model_.stall_limit) return;
+    from.connection().broken = true;
+    reset(from);
+    lose_held(from);
   });
 }
 
+Span Network::stalled_for(const Socket& socket) const {
+  const auto stall = stalls_.find(socket.number());
+  return stall == stalls_.end() ? Span{} : agenda_.now() - stall->second.since;
+}
+
+void Network::lose_held(const Socket& socket) {
+  if (auto stall = stalls_.extract(socket.number())) {
+    for (Packet* packet : stall.mapped().packets) lose(*packet);
+  }
+}
+
+void Network::sever(Connection& connection) {
+  connection.broken = true;
+  for (Socket& end : connection.ends) reset(end, draw_latency());
+  for (const Socket& end : connection.ends) lose_held(end);
+}
+
 void Network::break_connection(Process& a, Process& b, Lane lane) {
-  for (auto [from, to] : {std::pair(&a, &b), std::pair(&b, &a)}) {
-    const Path path = path_of(*from, *to, lane);
-    broken_at_[path] = agenda_.now();
-    if (auto held = held_.extract(path)) {
-      for (Packet* packet : held.mapped()) lose(*packet);
-    }
-    from->lose_link(*to, LinkLoss::kBroken, model_.latency + dice_.up_to(model_.jitter));
+  for (Connection& connection : connections_) {
+    if (connection.dialed.lane == lane && joins(connection, a, b)) sever(connection);
   }
 }
 
@@ -152,15 +237,14 @@ Network::ObstacleId Network::add(Obstacle obstacle) {
 
 void Network::remove(ObstacleId obstacle) {
   obstacles_.erase(obstacle);
-  for (auto held = held_.begin(); held != held_.end();) {
-    const Packet& first = *held->second.front();
-    if (blocked(first.from->rank(), first.to->rank()) || !first.to->powered()) {
-      ++held;
-      continue;
-    }
-    for (Packet* packet : held->second) packet->to->arrive(*packet);
-    held = held_.erase(held);
-  }
+  std::vector<Packet*> freed;
+  std::erase_if(stalls_, [&](const auto& entry) {
+    const std::vector<Packet*>& packets = entry.second.packets;
+    if (!can_pass(*packets.front())) return false;
+    freed.insert(freed.end(), packets.begin(), packets.end());
+    return true;
+  });
+  for (Packet* packet : freed) arrive(*packet);
 }
 
 bool Network::blocked(Rank from, Rank to) const {
@@ -175,25 +259,20 @@ void Network::calm() {
 }
 
 bool Network::linked(const Process& a, const Process& b) const {
-  const auto sent = [this](const Process& from, const Process& to) {
-    return from.index() < last_arrival_.size() &&
-           (last_arrival_[from.index()].contains(slot_of(to.index(), Lane::kSmall)) ||
-            last_arrival_[from.index()].contains(slot_of(to.index(), Lane::kBulk)));
-  };
-  return sent(a, b) || sent(b, a);
+  return std::ranges::any_of(connections_,
+                             [&](const Connection& each) { return joins(each, a, b); });
 }
 
-std::vector<uint32_t> Network::link_counts() const {
-  std::vector<uint32_t> counts(last_arrival_.size());
-  for (uint32_t from = 0; from < last_arrival_.size(); ++from) {
-    for (const auto& [slot, arrival] : last_arrival_[from]) {
-      if (slot % 2 != 0) continue;
-      const uint32_t to = slot / 2;
-      ++counts[from];
-      if (to < counts.size() && !last_arrival_[to].contains(from * 2)) ++counts[to];
+uint32_t Network::most_links() const {
+  absl::flat_hash_map<uint32_t, uint32_t> counts;
+  uint32_t most = 0;
+  for (const Connection& connection : connections_) {
+    for (const Socket& end : connection.ends) {
+      if (end.stage() != Socket::Stage::kOpen || connection.dialed.lane != Lane::kSmall) continue;
+      most = std::max(most, ++counts[end.process().index()]);
     }
   }
-  return counts;
+  return most;
 }
 
 }  // namespace holdfast::sim

@@ -6,14 +6,14 @@
 #include <cstring>
 
 #include "sim/cluster.h"
-#include "wire/codec.h"
+#include "wire/frame.h"
 
 namespace holdfast::sim {
 namespace {
 
-constexpr size_t kFrameOverheadBytes = 8;
 // A protocol that asks to be woken at once, again and again, still lets the world go on.
 constexpr Span kShortestSleep = 1us;
+constexpr Span kShortage = 1s;
 
 }  // namespace
 
@@ -28,6 +28,12 @@ Process::Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_
       clock_set_at_(agenda_.now()),
       clock_then_(1h + dice_.up_to(1000h)) {}
 
+// The other processes may be gone already, so its connections end in silence.
+Process::~Process() {
+  state_ = State::kPoweredOff;
+  links_.reset();
+}
+
 void Process::start(Member self, ViewPtr view, const Settings& settings) {
   self_ = self;
   state_ = State::kLive;
@@ -35,6 +41,9 @@ void Process::start(Member self, ViewPtr view, const Settings& settings) {
   const Time now(std::chrono::floor<Duration>(clock()));
   peer_ = std::make_unique<Peer>(self, std::move(view), settings, static_cast<Host&>(*this), now,
                                  dice_.next());
+  links_ = std::make_unique<LinkPolicy>(
+      self, settings.link_budget, static_cast<Transport&>(*this),
+      [this](Member peer, LinkLoss loss) { on_link_lost(peer, loss); });
   wake_by(agenda_.now() + dice_.up_to(1ms));
 }
 
@@ -58,18 +67,16 @@ void Process::call(Call call, Answer answer) {
   enqueue(Submission{next_call_++, std::make_unique<Call>(std::move(call))});
 }
 
-void Process::arrive(Packet& packet) {
-  if (!dead()) return enqueue(&packet);
-  packet.from->enqueue(LostLink{packet.addressee, LinkLoss::kRefused});
-  cluster_.network().recycle(packet);
-}
+Network& Process::network() const { return cluster_.network(); }
 
-void Process::lose_link(const Process& peer, LinkLoss loss, Span delay) {
-  agenda_.after(delay, [this, lost = LostLink{peer.member(), loss}] { enqueue(lost); });
+Stats Process::stats() const {
+  if (!peer_) return last_stats_;
+  Stats stats = peer_->stats();
+  for (const auto& [name, count] : links_->events()) stats.events.emplace_back(name, count);
+  return stats;
 }
 
 void Process::enqueue(Input&& input) {
-  if (dead()) return;
   inbox_.push_back(std::move(input));
   const Span delay = cluster_.model().wake_delay;
   wake_by(std::max(busy_until_, agenda_.now() + dice_.up_to(delay)));
@@ -98,11 +105,18 @@ void Process::run() {
   exchanged_with_.clear();
   memory_.review(*peer_);
 
-  peer_->set_time(Time(std::chrono::floor<Duration>(clock_now)));
+  now_ = Time(std::chrono::floor<Duration>(clock_now));
+  peer_->set_time(now_);
+  links_->set_time(now_);
   const size_t count = std::min(inbox_.size(), model.inputs_per_waking);
   for (size_t next = 0; next < count; ++next) take(std::move(inbox_[next]));
   inbox_.erase(inbox_.begin(), inbox_.begin() + static_cast<ptrdiff_t>(count));
-  const Time due = peer_->flush();
+  run_deadlines();
+  links_->run_timers();
+  Time due = peer_->flush();
+  review_view();
+  due = std::min(due, links_->next_due());
+  for (const auto& [when, socket] : deadlines_) due = std::min(due, when);
   traffic_.busy += busy_until_ - agenda_.now();
 
   if (due != kNever) {
@@ -122,49 +136,89 @@ void Process::take(Input&& input) {
     memory_.admit(*submission->call);
     return peer_->submit(submission->id, std::move(*submission->call));
   }
-  if (const auto* lost = std::get_if<LostLink>(&input)) {
-    cluster_.note(
-        *this, fmt::format("link to {}.{} {}", lost->peer.rank.value, lost->peer.incarnation.value,
-                           lost->loss == LinkLoss::kBroken ? "broken" : "refused"));
-    return peer_->link_lost(lost->peer, lost->loss);
-  }
   Packet& packet = *std::get<Packet*>(input);
+  Socket& socket = packet.from->other();
+  // A message that was set aside has left its connection behind.
+  const bool stray = packet.signal == Signal::kMessage && !packet.in_order;
+  if (!stray && socket.is_gone()) return network().bounce(packet);
+  charge(socket.number() * 2, packet.bytes);
+  if (!stray) socket.read(packet.signal, packet.bytes);
+  if (packet.signal == Signal::kMessage) receive(packet);
+  network().recycle(packet);
+}
+
+void Process::receive(Packet& packet) {
   ++traffic_.messages_received;
   traffic_.bytes_received += packet.bytes;
-  charge(packet.from->index() * 2, packet.bytes);
-  const Member from = packet.from->member();
+  const Member from = packet.from->process().member();
   for (Observer* observer : cluster_.observers()) {
     observer->on_receive(*this, from, packet.envelope);
   }
   memory_.admit(packet.envelope);
   peer_->receive(from, std::move(packet.envelope));
-  cluster_.network().recycle(packet);
 }
 
-void Process::charge(uint32_t connection, size_t bytes) {
+void Process::on_link_lost(Member peer, LinkLoss loss) {
+  cluster_.note(*this, fmt::format("link to {}.{} {}", peer.rank.value, peer.incarnation.value,
+                                   loss == LinkLoss::kBroken ? "broken" : "refused"));
+  peer_->link_lost(peer, loss);
+}
+
+void Process::review_view() {
+  const View& view = peer_->view();
+  if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
+  links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
+}
+
+StreamPtr Process::dial(LinkId link, const Address& address) {
+  Socket& socket = network().connect(*this, cluster_.processes()[index_at(address)], link);
+  socket.dial();
+  return StreamPtr(&socket);
+}
+
+bool Process::is_short_of_memory() const {
+  return memory_.spare().critical || agenda_.now() < short_of_memory_until_;
+}
+
+void Process::set_deadline(Socket& socket, Time when) {
+  std::erase_if(deadlines_, [&](const auto& entry) { return entry.second == &socket; });
+  if (when != kNever) deadlines_.emplace_back(when, &socket);
+}
+
+// Each socket moves or drops its deadline, and may change those of others.
+void Process::run_deadlines() {
+  const auto first_due = [this] {
+    return std::ranges::find_if(deadlines_, [&](const auto& entry) { return entry.first <= now_; });
+  };
+  for (auto due = first_due(); due != deadlines_.end(); due = first_due()) {
+    due->second->on_deadline();
+  }
+}
+
+void Process::charge(uint32_t channel, size_t bytes) {
   const Model& model = cluster_.model();
   const Span copying(static_cast<int64_t>(static_cast<double>(bytes) * model.nanoseconds_per_byte));
   busy_until_ += model.message_cost;
   // The runtime moves a large value in slices, between other work.
   (bytes < kLargeValueBytes ? busy_until_ : traffic_.busy) += copying;
-  if (model.packet_cost == Span{} || std::ranges::count(exchanged_with_, connection) > 0) return;
-  exchanged_with_.push_back(connection);
+  if (model.packet_cost == Span{} || std::ranges::count(exchanged_with_, channel) > 0) return;
+  exchanged_with_.push_back(channel);
   busy_until_ += model.packet_cost;
 }
 
 void Process::send(Member to, const Address& address, Envelope&& envelope) {
   for (Observer* observer : cluster_.observers()) observer->on_send(*this, to, envelope);
-  const size_t bytes = encoded_size(envelope) + kFrameOverheadBytes;
+  const size_t bytes = encoded_size(envelope) + sizeof(FrameHeader);
   if (cluster_.model().through_codec) {
     std::optional<Envelope> decoded = decode<Envelope>(encode(envelope));
     if (!decoded) throw Violation("codec", "a message that was sent cannot be decoded");
     envelope = std::move(*decoded);
   }
-  Process& listener = cluster_.processes()[index_at(address)];
   ++traffic_.messages_sent;
   traffic_.bytes_sent += bytes;
-  charge(listener.index() * 2 + 1, bytes);
-  cluster_.network().send(*this, listener, to, std::move(envelope), bytes, busy_until_);
+  if (network().draw_shortage()) short_of_memory_until_ = agenda_.now() + kShortage;
+  review_view();
+  links_->send(to, address, std::move(envelope));
 }
 
 void Process::complete(CallId call, Outcome&& outcome) {
@@ -185,10 +239,12 @@ Outcome Process::snapshot(RangeId /*range*/, std::string_view /*description*/) {
 void Process::end(State how) {
   if (dead()) return;
   state_ = how;
-  if (peer_) last_stats_ = peer_->stats();
+  last_stats_ = stats();
   peer_.reset();
+  links_.reset();
   for (Input& input : std::exchange(inbox_, {})) {
-    if (auto* packet = std::get_if<Packet*>(&input)) cluster_.network().recycle(**packet);
+    auto* packet = std::get_if<Packet*>(&input);
+    if (packet != nullptr) powered() ? network().bounce(**packet) : network().recycle(**packet);
   }
   for (auto& [id, answer] : std::exchange(answers_, {})) call({}, std::move(answer));
 }
@@ -218,9 +274,7 @@ void Process::interleave_inbox() {
   const uint64_t salt = dice_.next();
   const auto place = [salt](const Input& input) {
     const auto* packet = std::get_if<Packet*>(&input);
-    const uint64_t source = packet == nullptr ? input.index()
-                                              : ((*packet)->from->index() + 2) * 2 +
-                                                    static_cast<uint64_t>((*packet)->lane);
+    const uint64_t source = packet == nullptr ? 0 : (*packet)->from->number() + 1;
     return harness::Random::mix(salt + source);
   };
   std::ranges::stable_sort(inbox_, {}, place);

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "flow/link_policy.h"
 #include "peer/peer.h"
 #include "sim/network.h"
 #include "sim/system_memory.h"
@@ -26,17 +27,18 @@ struct Traffic {
   Span busy{};
 };
 
-// One life of one rank: a real Peer, driven as the TCP runtime drives it, with its own clock.
-class Process final : Host, Sleeper {
+// One life of one rank: a real Peer and a real LinkPolicy, driven as the TCP runtime drives them,
+// with its own clock.
+class Process final : Host, Transport, Sleeper {
  public:
   enum class State : uint8_t { kJoining, kLive, kKilled, kPoweredOff };
 
   Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_t seed);
+  ~Process() override;
   void start(Member self, ViewPtr view, const Settings& settings);
 
   void call(Call call, Answer answer);
-  void arrive(Packet& packet);
-  void lose_link(const Process& peer, LinkLoss loss, Span delay);
+  void arrive(Packet& packet) { enqueue(&packet); }
 
   void end(State how);
   void power_on();  // The node is back, so connections to this dead process are refused.
@@ -64,19 +66,25 @@ class Process final : Host, Sleeper {
   // How long it has existed without being paused. Deadlines are measured by this.
   [[nodiscard]] Span time_awake() const;
   [[nodiscard]] const Peer& peer() const { return *peer_; }  // While it is live.
-  [[nodiscard]] Stats stats() const { return peer_ ? peer_->stats() : last_stats_; }
+  [[nodiscard]] Stats stats() const;
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
+
+  // For its sockets.
+  [[nodiscard]] Network& network() const;
+  [[nodiscard]] LinkPolicy& links() { return *links_; }
+  [[nodiscard]] Time now() const { return now_; }  // By its own clock, when it last woke.
+  [[nodiscard]] Instant busy_until() const { return busy_until_; }
+  void set_deadline(Socket& socket, Time when);
+  void count_sockets(int change) { sockets_ += change; }
+  // Spends the time to read or write a packet. The first of a waking on each `channel` costs more.
+  void charge(uint32_t channel, size_t bytes);
 
  private:
   struct Submission {
     CallId id;
     std::unique_ptr<Call> call;
   };
-  struct LostLink {
-    Member peer;
-    LinkLoss loss;
-  };
-  using Input = std::variant<Packet*, Submission, LostLink>;
+  using Input = std::variant<Packet*, Submission>;
 
   void send(Member to, const Address& address, Envelope&& envelope) override;
   void complete(CallId call, Outcome&& outcome) override;
@@ -84,13 +92,21 @@ class Process final : Host, Sleeper {
   Outcome snapshot(RangeId range, std::string_view description) override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 
+  StreamPtr dial(LinkId link, const Address& address) override;
+  [[nodiscard]] size_t sockets_open() const override { return sockets_; }
+  [[nodiscard]] size_t sockets_allowed() const override { return UINT32_MAX; }
+  [[nodiscard]] bool is_short_of_memory() const override;
+
   void wake() override;
   void run();
   void take(Input&& input);
+  void receive(Packet& packet);
+  void on_link_lost(Member peer, LinkLoss loss);
+  void review_view();
+  void run_deadlines();
   void enqueue(Input&& input);
   void wake_by(Instant when);
   void interleave_inbox();
-  void charge(uint32_t connection, size_t bytes);
   [[nodiscard]] Span clock() const;
   void rebase_clock();
 
@@ -106,12 +122,18 @@ class Process final : Host, Sleeper {
   uint32_t pauses_ = 0;
   Dice dice_;
   std::unique_ptr<Peer> peer_;
-  Epoch epoch_;
+  std::unique_ptr<LinkPolicy> links_;
+  Epoch epoch_;                    // The last that the cluster was told of,
+  std::optional<Epoch> reviewed_;  // and the last that the links were.
+  Time now_;
+  size_t sockets_ = 0;
+  std::vector<std::pair<Time, Socket*>> deadlines_;
+  Instant short_of_memory_until_{};
   std::vector<Input> inbox_;
   Instant next_run_ = Instant::max();
   std::vector<Instant> alarms_;  // Wakings that are on the agenda, latest first.
   Instant busy_until_{};
-  std::vector<uint32_t> exchanged_with_;  // The connections used in this waking.
+  std::vector<uint32_t> exchanged_with_;  // The channels used in this waking.
   Traffic traffic_;
   SystemMemory memory_;
 

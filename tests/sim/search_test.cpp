@@ -48,6 +48,15 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "write_without_memory"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
+  // The link policy's.
+  for (const char* path :
+       {"all_links_renewed", "busy_link_closed", "dial_backed_off", "dial_overtaken",
+        "dial_refused", "dial_renewed", "dial_unanswered", "dial_waited_for_budget",
+        "dial_waited_for_socket", "dials_crossed", "idle_link_closed", "link_queue_full",
+        "peer_dialed_again", "redial_for_waiting_messages", "silent_link_renewed",
+        "spare_took_over", "stalled_link_given_up"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
+  }
 }
 
 // A rank restarts in a view that only it and the dead council know, and the user then recovers.
