@@ -112,10 +112,11 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
   if (is_first) link.waiting = std::make_unique<SendQueue>(address);
   if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
   link.waiting->push(std::move(envelope));
-  if (link.current) return;
+  // A link that waits to dial already keeps its place in the line.
+  if (link.current || !is_first) return;
   if (now_ >= link.next_dial) {
     dial(id, link);
-  } else if (is_first && !link.overflowed) {
+  } else if (!link.overflowed) {
     count("dial_backed_off");
     set_timer(id, link, link.next_dial);
   }

@@ -54,6 +54,7 @@ class Peer::Parts final : private RouterHost {
     if (context.view->is_current(peer)) router.on_link_lost(peer.rank);
     membership.on_link_lost(peer, loss);
     ranges.on_link_lost(peer);
+    replier.on_link_lost(peer);
     origin_.on_link_lost(peer);
   }
 

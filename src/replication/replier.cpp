@@ -12,6 +12,7 @@ constexpr size_t kBytesPerMicrosecond = 2000;
 constexpr int64_t kBranches = 3;
 constexpr size_t kMaxTransfers = 64;
 constexpr size_t kMaxWaiting = size_t{1} << 14;
+constexpr size_t kMaxSent = size_t{1} << 14;
 
 Duration sending_time(const Value& value) { return Duration(value.size() / kBytesPerMicrosecond); }
 
@@ -91,7 +92,27 @@ void Replier::pass_back(Reply&& reply) {
   } else if (const Member origin = reply.path.origin; origin == context_.self) {
     own.push_back(std::move(reply));
   } else {
+    if (reply.outcome.value.large()) remember(origin, reply);
     context_.send(origin, std::move(reply));
+  }
+}
+
+void Replier::remember(Member through, const Reply& reply) {
+  const Time until = context_.now + context_.settings.call_deadline;
+  sent_.push_back({until, through, reply.path});
+  for (const ReturnPath& path : reply.onward) sent_.push_back({until, through, path});
+  while (sent_.size() > kMaxSent || sent_.front().awaited_until < context_.now) sent_.pop_front();
+}
+
+void Replier::on_link_lost(Member peer) {
+  for (Sent& sent : std::exchange(sent_, {})) {
+    if (sent.awaited_until < context_.now) continue;
+    if (sent.through == peer) {
+      context_.count("lost_answer_reported");
+      pass_back({std::move(sent.path), Verdict::kRefused});
+    } else {
+      sent_.push_back(std::move(sent));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "membership/context.h"
@@ -16,6 +17,9 @@ class Replier {
   void pass_back(Reply&& reply);
   // Gets a large answer to all of `paths`, sending it only a few times from here.
   void spread(std::vector<ReturnPath> paths, const Outcome& outcome);
+  // Tells those whose large answers may have been lost to ask again. They cannot see a failed dial
+  // or a connection that only this end still had, and would wait until their deadline.
+  void on_link_lost(Member peer);
   Time tick();
 
   // Replies to this rank's own requests, for the peer to pick up.
@@ -31,7 +35,17 @@ class Replier {
     std::vector<ReturnPath> waiting;
   };
 
+  // A large answer that its caller may still be waiting for.
+  struct Sent {
+    Time awaited_until;
+    Member through;  // The caller, or the rank that passes it on.
+    ReturnPath path;
+  };
+
+  void remember(Member through, const Reply& reply);
+
   Context& context_;
+  std::deque<Sent> sent_;  // Oldest first.
   std::vector<Transfer> transfers_;
 };
 

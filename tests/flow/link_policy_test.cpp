@@ -239,6 +239,13 @@ TEST_F(Policy, UnansweredDialsSpaceTheNextOutInTheOrderAsked) {
   EXPECT_EQ(streams.back().link.peer, member(7));
 }
 
+TEST_F(Policy, ABusyLinkKeepsItsTurnToDial) {
+  spend_dial_budget();
+  for (const uint32_t rank : {1, 2, 1}) send(rank, 0);
+  pass(250ms);
+  EXPECT_EQ(streams.back().link.peer, member(1));
+}
+
 TEST_F(Policy, ARankThatReturnsHasItsDoubtfulConnectionsReplaced) {
   const FakeStream& silent = connect(1);
   const FakeStream& never_suspended = connect(2);

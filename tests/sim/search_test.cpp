@@ -26,6 +26,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "learner_full",
                            "listened_afresh",
                            "log_resent",
+                           "lost_answer_reported",
                            "message_parked",
                            "old_generation_refused",
                            "reads_merged",
