@@ -2,20 +2,19 @@
 // measures what an idle rank then costs.
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <fstream>
 #include <iostream>
+#include <list>
 #include <thread>
 
+#include "harness/load/resources.h"
 #include "net/clock.h"
 #include "net/rank.h"
 #include "tools/system/files.h"
+#include "tools/system/process.h"
 
 namespace holdfast::core {
 namespace {
@@ -38,15 +37,6 @@ double seconds_since(Time start) {
   return std::chrono::duration<double>(read_clock() - start).count();
 }
 
-double private_megabytes() {
-  std::ifstream status("/proc/self/status");
-  double kilobytes = 0;
-  for (std::string word; status >> word && word != "RssAnon:";) {
-  }
-  status >> kilobytes;
-  return kilobytes * 1024 / 1e6;
-}
-
 Figures be_rank(RankConfig config, Time release) {
   Figures figures;
   std::this_thread::sleep_for(release - read_clock());
@@ -59,7 +49,7 @@ Figures be_rank(RankConfig config, Time release) {
   std::this_thread::sleep_for(kIdling);
   figures.idle_core_percent =
       100.0 * static_cast<double>(std::clock() - used) / CLOCKS_PER_SEC / seconds_since(idle_from);
-  figures.private_mb = private_megabytes();
+  figures.private_mb = static_cast<double>(harness::private_bytes()) / 1e6;
   figures.ranks_down = static_cast<double>(rank->down_ranks().size());
   figures.descriptors = static_cast<double>(
       std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
@@ -71,18 +61,6 @@ Figures be_rank(RankConfig config, Time release) {
   rank->shutdown();
   figures.close_s = seconds_since(closing);
   return figures;
-}
-
-void start_rank(const RankConfig& config, Time release, Figures& figures) {
-  if (tools::checked(fork(), "fork") != 0) return;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  try {
-    figures = be_rank(config, release);
-    _exit(0);
-  } catch (const std::exception& error) {
-    std::cerr << fmt::format("rank {}: {}\n", config.rank, error.what());
-    _exit(1);
-  }
 }
 
 void report(std::span<Figures> all, const char* name, double Figures::*figure) {
@@ -99,15 +77,19 @@ void run(uint32_t size) {
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   const std::span all(static_cast<Figures*>(shared), size);
   const Time release = read_clock() + size * 1ms;  // Leaves time to fork them all.
+  std::list<tools::Process> ranks;
   for (uint32_t rank = 0; rank < size; ++rank) {
     const uint32_t node = rank / kRanksPerNode;
     const Site site{fmt::format("node{}", node), fmt::format("chassis{}", node % kDomains)};
-    start_rank(
-        {.dir = directory.path(), .rank = rank, .size = size, .site = site, .address = "127.0.0.1"},
-        release, all[rank]);
+    const RankConfig config{
+        .dir = directory.path(), .rank = rank, .size = size, .site = site, .address = "127.0.0.1"};
+    ranks.emplace_back([&] { all[rank] = be_rank(config, release); });
   }
-  for (int status = 0; wait(&status) > 0;) {
-    if (status != 0) throw std::runtime_error("a rank failed");
+  // The first to end is looked at first, as the others would wait long for one that has failed.
+  siginfo_t first{};
+  waitid(P_ALL, 0, &first, WEXITED | WNOWAIT);
+  for (tools::Process& rank : ranks) {
+    if (first.si_status != 0 || rank.wait() != 0) throw std::runtime_error("a rank failed");
   }
   fmt::print("{} ranks\n", size);
   report(all, "open_s", &Figures::open_s);

@@ -11,6 +11,8 @@
 namespace holdfast::bench {
 namespace {
 
+constexpr std::string_view kKey = "stream";
+
 void send_until_closed(Descriptor descriptor, const std::vector<std::string>& values) {
   for (size_t next = 0;; ++next) {
     const std::string& value = values[next % values.size()];
@@ -19,24 +21,22 @@ void send_until_closed(Descriptor descriptor, const std::vector<std::string>& va
   }
 }
 
-Tally receive(Descriptor descriptor, const ValuePattern& pattern, Clock::time_point start,
+Tally receive(Descriptor descriptor, size_t value_bytes, Clock::time_point start,
               Clock::time_point end) {
   Tally tally{.seconds = std::chrono::duration<double>(end - start).count()};
-  std::string value(pattern.size(), '\0');
+  std::string value(value_bytes, '\0');
   for (auto now = Clock::now(); now < end; now = Clock::now()) {
     checked(recv(descriptor.get(), value.data(), value.size(), MSG_WAITALL), "recv");
-    if (!pattern.check(value)) ++tally.wrong;
+    if (!harness::is_valid_value(value, kKey)) ++tally.wrong;
     if (now >= start) ++tally.gets;
   }
   return tally;
 }
 
 Tally run_streams(const Plan& plan) {
-  const Mix mix = plan.sized_mix();
-  const ValuePattern pattern(mix.value_bytes);
   std::vector<std::vector<std::string>> values(plan.clients);
-  for (uint32_t key = 0; key < std::max(mix.keys, plan.clients); ++key) {
-    pattern.fill(values[key % plan.clients].emplace_back(), {.key = key});
+  for (uint64_t key = 0; key < std::max<uint64_t>(plan.load().keys, plan.clients); ++key) {
+    harness::fill_value(values[key % plan.clients].emplace_back(plan.value_bytes, '\0'), kKey, key);
   }
 
   const Descriptor listener(checked(socket(AF_INET, SOCK_STREAM, 0), "socket"));
@@ -46,10 +46,7 @@ Tally run_streams(const Plan& plan) {
   checked(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
   checked(listen(listener.get(), 1), "listen");
 
-  const auto after = [](Clock::time_point from, double seconds) {
-    return from + std::chrono::round<Nanoseconds>(std::chrono::duration<double>(seconds));
-  };
-  const auto start = after(Clock::now(), plan.warm_up_seconds);
+  const auto start = Clock::now() + length_of(plan.warm_up_seconds);
   std::vector<std::future<void>> senders;
   std::vector<std::future<Tally>> receivers;
   for (const auto& share : values) {
@@ -58,7 +55,7 @@ Tally run_streams(const Plan& plan) {
     senders.push_back(
         std::async(std::launch::async, send_until_closed, std::move(sending), std::cref(share)));
     receivers.push_back(std::async(std::launch::async, receive, std::move(receiving),
-                                   std::cref(pattern), start, after(start, plan.seconds)));
+                                   plan.value_bytes, start, start + length_of(plan.seconds)));
   }
   Tally total;
   for (auto& receiver : receivers) total.merge(receiver.get());
@@ -74,7 +71,7 @@ int main(int argc, char** argv) try {
   plan.declare(app);
   CLI11_PARSE(app, argc, argv);
   const holdfast::bench::Tally tally = holdfast::bench::run_streams(plan);
-  fmt::print("{{\"load\":{}}}\n", summarize(tally, plan.mix.value_bytes).dump());
+  fmt::print("{{\"load\":{}}}\n", summarize(tally, plan.value_bytes).dump());
   return tally.wrong == 0 ? 0 : 1;
 } catch (const std::exception& error) {
   fmt::print(stderr, "bench_tcp: {}\n", error.what());

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "harness/chaos/gather.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::cli {
 namespace {
@@ -35,7 +36,7 @@ int chaos(Options& options) {
   if (!options.workshop.empty()) return work(options.workshop);
   if (!options.out.empty()) harness::prepare_to_save(options.out, options.machine.first_node);
   harness::Machine& machine = options.machine;
-  machine.worker = {fs::read_symlink("/proc/self/exe"), "chaos", "--worker"};
+  machine.worker = {tools::own_program(), "chaos", "--worker"};
   machine.own_network = !options.loopback;
   machine.progress = [&](const std::string& line) {
     if (!options.quiet) fmt::print(stderr, "{}\n", line);

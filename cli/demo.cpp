@@ -9,7 +9,7 @@
 #include "cli/demo_job.h"
 #include "cli/demo_rank.h"
 #include "cli/guest.h"
-#include "tools/system/cores.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::cli {
 namespace {
@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 
 DemoPlan plan_for_this_machine() {
   const auto ranks_per_node =
-      static_cast<uint32_t>(std::clamp<size_t>(tools::allowed_cores().size() / 8, 1, 4));
+      static_cast<uint32_t>(std::clamp<size_t>(harness::allowed_cores().size() / 8, 1, 4));
   const tools::Shape shape{.nodes = 16, .ranks_per_node = ranks_per_node, .nodes_per_domain = 4};
   return {.shape = shape, .ensemble = {.members = static_cast<int>(shape.ranks()), .steps = 72}};
 }

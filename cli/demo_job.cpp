@@ -20,7 +20,7 @@ using tidewater::Event;
 
 tools::JobOptions job_options(const DemoPlan& plan) {
   return {.shape = plan.shape,
-          .command = {std::filesystem::read_symlink("/proc/self/exe"), "demo", "--in-job",
+          .command = {tools::own_program(), "demo", "--in-job",
                       std::to_string(plan.ensemble.members), std::to_string(plan.ensemble.steps),
                       std::to_string(std::lround(plan.step_time / 1ms))},
           // So few links that requests are forwarded, as they are in a large job.

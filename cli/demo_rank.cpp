@@ -11,14 +11,6 @@ namespace {
 
 constexpr const char* kEventFile = "events";
 
-core::Status status_of(const Result& result) {
-  for (int number = 0; number <= static_cast<int>(core::Status::kLast); ++number) {
-    const auto status = static_cast<core::Status>(number);
-    if (static_cast<Status>(core::translate(status)) == result.status()) return status;
-  }
-  throw Error(result.status(), result.message());
-}
-
 core::Op op_of(holdfast_op op) { return core::translate(holdfast_call{.op = op}).op; }
 
 }  // namespace
@@ -41,12 +33,7 @@ Result Recorder::operator()(const Call& call) {
                             .value = harness::Fingerprint::of(value),
                             .begin = harness::wall_time()});
   Result result = store_.run(call);
-  const core::Time end = harness::wall_time();
-  history_.end(number, {.status = status_of(result),
-                        .version = result.version(),
-                        .value = harness::Fingerprint::of(result.value()),
-                        .ticket = result.ticket(),
-                        .end = end});
+  history_.end(number, harness::Response::of(result, harness::wall_time()));
   return result;
 }
 

@@ -7,25 +7,8 @@ namespace {
 
 constexpr uint64_t kKeysPerRank = 16;
 constexpr uint64_t kOneKeyCheckedIn = 16;
-constexpr double kBucketGrowth = 1.04;
 
 }  // namespace
-
-void Experience::add(Span latency) {
-  const double bucket =
-      std::log(std::max(1.0, seconds_of(latency) * 1e6)) / std::log(kBucketGrowth);
-  ++latencies[std::min(static_cast<size_t>(bucket), kBuckets - 1)];
-  ++calls;
-}
-
-Span Experience::percentile(double share) const {
-  size_t bucket = 0;
-  for (uint64_t seen = latencies[0];
-       static_cast<double>(seen) < share * static_cast<double>(calls);) {
-    seen += latencies[++bucket];
-  }
-  return std::chrono::duration_cast<Span>(1us * std::pow(kBucketGrowth, bucket + 1));
-}
 
 harness::WorkloadOptions Load::workload_for(const Layout& layout) {
   return {.keys = layout.size() * kKeysPerRank, .skew = 0};
@@ -68,7 +51,8 @@ void Load::make_call() {
 }
 
 void Load::on_answer(RangeId range, Instant began, const Outcome& outcome) {
-  experience_.add(cluster_.now() - began);
+  ++experience_.calls;
+  experience_.latencies.add(cluster_.now() - began);
   Instant& since = failing_since_[range.value];
   since = std::min(since, began);
   experience_.stall = std::max(experience_.stall, cluster_.now() - since);

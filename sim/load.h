@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "harness/load/histogram.h"
 #include "sim/clients.h"
 
 namespace holdfast::sim {
@@ -10,14 +11,10 @@ namespace holdfast::sim {
 struct Experience {
   uint64_t calls = 0;
   uint64_t errors = 0;
-  std::vector<uint64_t> latencies = std::vector<uint64_t>(kBuckets);
+  harness::Histogram latencies;
   // The longest that a range was unusable: from the start of a call until it succeeded or, if it
   // failed, until another in that range did.
   Span stall{};
-
-  static constexpr size_t kBuckets = 512;  // Each is 4% wider than the last.
-  void add(Span latency);
-  [[nodiscard]] Span percentile(double share) const;
 };
 
 // Open-loop small calls from all ranks, at random moments, on keys spread over all ranges. Every

@@ -43,8 +43,8 @@ Job job_for(const ScaleOptions& options) {
 Report report_of(const Experience& experience) {
   return {{"calls", experience.calls},
           {"errors", experience.errors},
-          {"p50_ms", milliseconds_of(experience.percentile(0.5))},
-          {"p99_ms", milliseconds_of(experience.percentile(0.99))},
+          {"p50_ms", milliseconds_of(experience.latencies.quantile(0.5))},
+          {"p99_ms", milliseconds_of(experience.latencies.quantile(0.99))},
           {"stall_ms", milliseconds_of(experience.stall)}};
 }
 

@@ -54,18 +54,19 @@ void time_wait(Store& store, Run& run) {
 
 // Rank 0 does `job`, which handles `keys` keys, while the others serve.
 template <class Function>
-void time_once(Run& run, const char* name, uint32_t keys, Function job) {
+void time_once(Run& run, const char* name, uint64_t keys, Function job) {
   const auto start = run.team().start_together();
   if (run.team().rank() != 0) return;
   job();
   const double seconds = Seconds(Clock::now() - start).count();
-  run.report()[name] = {{"seconds", seconds}, {"keys_per_s", keys / seconds}};
+  run.report()[name] = {{"seconds", seconds}, {"keys_per_s", static_cast<double>(keys) / seconds}};
 }
 
-void time_whole_store_calls(Store& store, uint32_t keys, Run& run) {
+void time_whole_store_calls(Store& store, uint64_t keys, Run& run) {
   time_once(run, "scan", keys, [&] {
     uint64_t seen = 0;
-    for (std::string_view key : store.scan("load/").value()) seen += key.size() / kKeyBytes;
+    for (std::string_view key : store.scan("load/").value())
+      seen += key.starts_with("load/k") ? 1 : 0;
     require(seen == keys, "a scan missed or repeated keys");
   });
   if (const char* dir = std::getenv("HOLDFAST_DIR")) {
@@ -74,7 +75,8 @@ void time_whole_store_calls(Store& store, uint32_t keys, Run& run) {
     if (store.rank() == 0) std::filesystem::remove_all(path);
   }
   time_once(run, "erase_prefix", keys, [&] {
-    require(store.erase_prefix("load/")->wait().check().number() == keys, "keys were not erased");
+    require(store.erase_prefix("load/")->wait().check().number() == static_cast<int64_t>(keys),
+            "keys were not erased");
   });
 }
 
@@ -83,7 +85,7 @@ void time_whole_store_calls(Store& store, uint32_t keys, Run& run) {
 void time_each_call(Store& store, const Plan& plan, Run& run) {
   const Seconds seconds(plan.seconds / 4);
   const std::string own_key = fmt::format("calls/own/{}", store.rank());
-  const std::string value(plan.mix.value_bytes, 'v');
+  const std::string value(plan.value_bytes, 'v');
 
   uint64_t version = 0;
   time_repeats(run, "put_if", seconds,
@@ -104,7 +106,7 @@ void time_each_call(Store& store, const Plan& plan, Run& run) {
   require(store.add("calls/count", 0).check().number() == 0, "adds were lost or doubled");
 
   time_wait(store, run);
-  time_whole_store_calls(store, plan.sized_mix().keys, run);
+  time_whole_store_calls(store, plan.load().keys, run);
   // Freed memory goes back to the system once it has been idle for a second or two.
   run.team().start_together();
   std::this_thread::sleep_for(Seconds(plan.seconds));

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 #include <utility>
 
@@ -11,9 +10,10 @@ namespace holdfast::bench {
 namespace {
 
 using namespace std::chrono_literals;
+using harness::kStampCountBits;
 
 // Under Zipf 0.99 these take three fifths of the calls, and their table stays in the cache.
-constexpr uint32_t kKeysCheckedForAge = 4096;
+constexpr uint64_t kKeysCheckedForAge = 4096;
 
 double seconds_since(Clock::time_point start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
@@ -21,19 +21,20 @@ double seconds_since(Clock::time_point start) {
 
 }  // namespace
 
-Client::Client(std::unique_ptr<Target> target, const Mix& mix, uint32_t writer)
+Client::Client(std::unique_ptr<Target> target, const harness::WorkloadOptions& load,
+               uint32_t writer)
     : target_(std::move(target)),
-      mix_(mix),
+      keys_(load.keys),
+      value_bytes_(load.max_value_bytes),
       writer_(writer),
-      pattern_(mix.value_bytes),
-      zipf_(mix.keys, mix.skew),
-      floors_(std::min(mix.keys, kKeysCheckedForAge)) {}
+      workload_(load, random_.next(), writer),
+      floors_(std::min(keys_, kKeysCheckedForAge)) {}
 
 Tally Client::fill(uint32_t writers) {
   const auto start = Clock::now();
-  for (uint64_t key = writer_; key < mix_.keys; key += writers) {
+  for (uint64_t key = writer_; key < keys_; key += writers) {
     if (pending() >= std::min<size_t>(most_pending() / 4, 256)) drain();
-    start_put(take_slot(static_cast<uint32_t>(key), Clock::now()), 0);
+    start_put(take_slot(key, Clock::now()), 0);
   }
   return end_phase(start);
 }
@@ -48,9 +49,7 @@ Tally Client::closed_loop(Clock::time_point end, uint32_t in_flight, bool batche
 }
 
 Tally Client::open_loop(Clock::time_point end, double rate, const std::function<void()>& work) {
-  const auto gap = [&] {
-    return Nanoseconds(static_cast<int64_t>(-std::log1p(-random_.fraction()) * 1e9 / rate));
-  };
+  const auto gap = [&] { return length_of(random_.gap(rate)); };
   const auto start = Clock::now();
   auto due = start + gap();
   for (auto now = start; now < end || due < end; now = Clock::now()) {
@@ -82,10 +81,10 @@ Tally Client::bursts(Clock::time_point start, Clock::time_point end, Nanoseconds
 // Bounds the client's own memory. A call that has to wait for room is still timed from when it
 // was due.
 size_t Client::most_pending() const {
-  return std::clamp<size_t>((size_t{16} << 20) / mix_.value_bytes, 4, 1024);
+  return std::clamp<size_t>((size_t{16} << 20) / value_bytes_, 4, 1024);
 }
 
-uint32_t Client::take_slot(uint32_t key, Clock::time_point due) {
+uint32_t Client::take_slot(uint64_t key, Clock::time_point due) {
   if (free_slots_.empty()) {
     free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
     slots_.emplace_back();
@@ -93,7 +92,7 @@ uint32_t Client::take_slot(uint32_t key, Clock::time_point due) {
   const uint32_t index = free_slots_.back();
   free_slots_.pop_back();
   Slot& slot = slots_[index];
-  name_key(slot.key_name, mix_.family, key);
+  slot.key_name = workload_.key(key);
   slot.key = key;
   slot.due = due;
   return index;
@@ -104,14 +103,15 @@ void Client::start_put(uint32_t index, uint64_t number) {
   slot.is_put = true;
   slot.put_number = number;
   slot.floor = oldest_open_put_;
-  pattern_.fill(slot.value, {slot.key, writer_, number});
+  slot.value.resize(value_bytes_);
+  harness::fill_value(slot.value, slot.key_name, uint64_t{writer_} << kStampCountBits | number);
   target_->put(index, slot.key_name, slot.value);
 }
 
 void Client::start_call(Clock::time_point due) {
-  const auto key = static_cast<uint32_t>(zipf_.draw(random_));
+  const auto [op, key] = workload_.choose();
   const uint32_t index = take_slot(key, due);
-  if (random_.fraction() >= mix_.get_share) {
+  if (op == core::Op::kPut) {
     start_put(index, oldest_open_put_ + acknowledged_.size());
     acknowledged_.push_back(false);
     return;
@@ -153,11 +153,15 @@ void Client::finish(const Answer& answer) {
 
 const char* Client::fault_in(const Slot& slot, const Answer& answer) const {
   if (answer.kind == Answer::Kind::kMissing) return "the key is missing";
-  const std::optional<Stamp> stamp = pattern_.check(answer.bytes);
-  if (!stamp) return "the value is damaged";
-  if (stamp->key != slot.key) return "the value is another key's";
-  const bool ordered = stamp->writer == writer_ || stamp->number == 0;
-  if (ordered && stamp->number < slot.floor) return "the value is older than an acknowledged put";
+  if (answer.bytes.size() != value_bytes_) return "the value is damaged";
+  if (!harness::is_valid_value(answer.bytes, slot.key_name)) {
+    return harness::is_whole_value(answer.bytes) ? "the value is another key's"
+                                                 : "the value is damaged";
+  }
+  const uint64_t stamp = harness::stamp_of(answer.bytes);
+  const uint64_t number = stamp % (uint64_t{1} << kStampCountBits);
+  const bool ordered = stamp >> kStampCountBits == writer_ || number == 0;
+  if (ordered && number < slot.floor) return "the value is older than an acknowledged put";
   return nullptr;
 }
 

@@ -5,26 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench/data.h"
 #include "harness/bench/tally.h"
 #include "harness/bench/target.h"
 #include "harness/load/workload.h"
 
 namespace holdfast::bench {
 
-// What calls to make.
-struct Mix {
-  char family = 'k';
-  uint32_t keys = 1'000'000;
-  size_t value_bytes = 128;
-  double get_share = 0.8;
-  double skew = 0.99;
-};
-
 // One thread's calls: draws them, sends them to a target, and times and checks each answer.
 class Client {
  public:
-  Client(std::unique_ptr<Target> target, const Mix& mix, uint32_t writer);
+  // `load` has only gets and puts, of values of one size.
+  Client(std::unique_ptr<Target> target, const harness::WorkloadOptions& load, uint32_t writer);
 
   // Each loop returns once all its calls are answered.
 
@@ -42,7 +33,7 @@ class Client {
   struct Slot {
     std::string key_name;
     std::string value;
-    uint32_t key = 0;
+    uint64_t key = 0;
     uint64_t put_number = 0;  // 0 for a get and for the first fill.
     bool is_put = false;
     uint64_t floor = 0;  // See floors_.
@@ -51,7 +42,7 @@ class Client {
 
   [[nodiscard]] size_t pending() const { return slots_.size() - free_slots_.size(); }
   [[nodiscard]] size_t most_pending() const;
-  uint32_t take_slot(uint32_t key, Clock::time_point due);
+  uint32_t take_slot(uint64_t key, Clock::time_point due);
   void start_put(uint32_t index, uint64_t number);
   void start_call(Clock::time_point due);
   void collect(Nanoseconds timeout);
@@ -61,11 +52,11 @@ class Client {
   Tally end_phase(Clock::time_point start);
 
   std::unique_ptr<Target> target_;
-  Mix mix_;
+  uint64_t keys_;
+  size_t value_bytes_;
   uint32_t writer_;
-  ValuePattern pattern_;
-  harness::Zipf zipf_;
   harness::Random random_{std::random_device{}()};
+  harness::Workload workload_;
   std::deque<Slot> slots_;
   std::vector<uint32_t> free_slots_;
   Tally tally_;

@@ -5,15 +5,14 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 #include <vector>
 
-#include "tools/system/cores.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::bench {
 
-using tools::allowed_cores;
+using harness::allowed_cores;
 
 void Plan::declare(CLI::App& app) {
   clients = std::max<uint32_t>(static_cast<uint32_t>(allowed_cores().size()), 4);
@@ -21,7 +20,7 @@ void Plan::declare(CLI::App& app) {
   const auto add_size = [&](const char* name, size_t& bytes, const char* help) {
     app.add_option(name, bytes, help)
         ->transform(CLI::AsSizeValue(false).description(""))
-        ->check(CLI::Range(sizeof(Stamp), core::kMaxValueBytes));
+        ->check(CLI::Range(harness::kStampBytes, core::kMaxValueBytes));
   };
   app.add_option("--mode", mode,
                  "closed: a fixed number in flight; open: a fixed rate; burst: all ranks at once; "
@@ -31,13 +30,13 @@ void Plan::declare(CLI::App& app) {
   app.add_option("--seconds", seconds, "How long to measure")->check(CLI::Range(0.05, 86400.0));
   app.add_option("--warm-up", warm_up_seconds, "Seconds of load before that")
       ->check(CLI::Range(0.0, 3600.0));
-  app.add_option("--keys", mix.keys, "Default: a million, or as many as make 2 GiB")
+  app.add_option("--keys", keys, "Default: a million, or as many as make 2 GiB")
       ->check(CLI::Range(1U, 4'000'000'000U))
       ->default_str("");
-  add_size("--value-size", mix.value_bytes, "Such as 128 or 8MiB");
-  app.add_option("--gets", mix.get_share, "The share of calls that are gets; the rest are puts")
+  add_size("--value-size", value_bytes, "Such as 128 or 8MiB");
+  app.add_option("--gets", get_share, "The share of calls that are gets; the rest are puts")
       ->check(CLI::Range(0.0, 1.0));
-  app.add_option("--skew", mix.skew, "Zipf exponent of the keys; 0 is uniform")
+  app.add_option("--skew", skew, "Zipf exponent of the keys; 0 is uniform")
       ->check(CLI::Range(0.0, 4.0));
   app.add_option("--in-flight", in_flight, "Calls at once on each rank, if closed or burst")
       ->check(CLI::Range(1, 65536));
@@ -55,26 +54,32 @@ void Plan::declare(CLI::App& app) {
   app.add_flag("--json", json, "Report as JSON");
 }
 
-Mix Plan::sized_mix() const {
-  Mix sized = mix;
-  if (sized.keys == 0) {
-    sized.keys = static_cast<uint32_t>(std::min<size_t>(1'000'000, (2UL << 30) / mix.value_bytes));
-  }
-  return sized;
+harness::WorkloadOptions Plan::load() const {
+  return {.prefix = "load/k00",  // Which makes keys of 16 bytes.
+          .keys = keys != 0 ? keys : std::min<size_t>(1'000'000, (2UL << 30) / value_bytes),
+          .skew = skew,
+          .mix = {.get = get_share, .put = 1 - get_share},
+          .min_value_bytes = value_bytes,
+          .max_value_bytes = value_bytes};
+}
+
+harness::WorkloadOptions Plan::blocks(uint32_t ranks) const {
+  harness::WorkloadOptions options =
+      Plan{.keys = 2 * ranks, .value_bytes = block_bytes, .get_share = 0.5, .skew = 0}.load();
+  options.prefix = "load/b00";
+  return options;
 }
 
 int launch_clients(tools::JobOptions options) {
   std::ifstream arguments("/proc/self/cmdline");
   for (std::string word; std::getline(arguments, word, '\0');) options.command.push_back(word);
-  options.command.at(0) = std::filesystem::read_symlink("/proc/self/exe");
+  options.command.at(0) = tools::own_program();
   options.command.emplace_back("--in-job");
   tools::Job job(std::move(options));
   while (job.running() > 0) {
     for (const tools::Exit& exit : job.reap(std::chrono::seconds(1))) {
-      if (exit.signal != 0) {
-        fmt::print(stderr, "rank {} was killed by signal {}\n", exit.rank.value, exit.signal);
-      }
-      if (exit.signal != 0 || exit.code != 0) return 1;
+      if (exit.signal != 0) fmt::print(stderr, "{}\n", to_text(exit));
+      if (!exit.ok()) return 1;
     }
   }
   return 0;

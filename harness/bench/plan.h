@@ -14,7 +14,10 @@ namespace holdfast::bench {
 // One run: the same for Holdfast and for its peer.
 struct Plan {
   std::string mode = "closed";
-  Mix mix{.keys = 0};  // With no keys given, see sized_mix().
+  uint32_t keys = 0;  // If 0, a million, or fewer if they would pass 2 GiB.
+  size_t value_bytes = 128;
+  double get_share = 0.8;
+  double skew = 0.99;
   double seconds = 5;
   double warm_up_seconds = 1;
   uint32_t in_flight = 32;
@@ -29,8 +32,8 @@ struct Plan {
   bool json = false;
 
   void declare(CLI::App& app);
-  // `mix`, by default with a million keys, or fewer if they would pass 2 GiB.
-  [[nodiscard]] Mix sized_mix() const;
+  [[nodiscard]] harness::WorkloadOptions load() const;
+  [[nodiscard]] harness::WorkloadOptions blocks(uint32_t ranks) const;
 };
 
 // Runs this program once for each rank, with the same arguments and --in-job. Returns 0 if they

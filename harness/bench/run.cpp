@@ -2,18 +2,14 @@
 
 #include <fmt/core.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
-#include <ctime>
-#include <fstream>
 #include <future>
-#include <stdexcept>
 #include <thread>
+
+#include "harness/load/resources.h"
 
 namespace holdfast::bench {
 namespace {
-
-Nanoseconds length_of(double seconds) { return Nanoseconds(static_cast<int64_t>(seconds * 1e9)); }
 
 // About 100 microseconds of a stencil over 256 KiB, so that losing the cache costs something too.
 void work() {
@@ -21,23 +17,6 @@ void work() {
   for (size_t i = 1; i + 1 < cells.size(); ++i) {
     cells[i] = 0.5 * cells[i] + 0.25 * (cells[i - 1] + cells[i + 1]);
   }
-}
-
-double cpu_seconds_of(pid_t process) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &time) != 0) {
-    throw std::runtime_error(fmt::format("process {} is not running", process));
-  }
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
-
-double private_bytes_of(pid_t process) {
-  double mapped = 0;
-  double resident = 0;
-  double shared = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
-  return (resident - shared) * getpagesize();
 }
 
 void print_table(const Report& report) {
@@ -57,17 +36,16 @@ void print_table(const Report& report) {
 Run::Run(Plan plan, TargetFactory make_target, uint32_t rank, uint32_t size,
          std::vector<pid_t> servers)
     : plan_(std::move(plan)),
-      mix_(plan_.sized_mix()),
       make_target_(std::move(make_target)),
       team_(make_target_(), rank, size),
-      client_(make_target_(), mix_, rank),
+      client_(make_target_(), plan_.load(), rank),
       processes_(rank == 0 ? std::move(servers) : std::vector<pid_t>{}) {
   processes_.push_back(getpid());
   // The default 50 microseconds would count as latency in the open loop.
   prctl(PR_SET_TIMERSLACK, 1000);
-  report_["plan"] = {{"mode", plan_.mode},      {"ranks", size},
-                     {"keys", mix_.keys},       {"value_bytes", mix_.value_bytes},
-                     {"gets", mix_.get_share},  {"skew", mix_.skew},
+  report_["plan"] = {{"mode", plan_.mode},        {"ranks", size},
+                     {"keys", plan_.load().keys}, {"value_bytes", plan_.value_bytes},
+                     {"gets", plan_.get_share},   {"skew", plan_.skew},
                      {"seconds", plan_.seconds}};
   if (plan_.mode == "closed" || plan_.mode == "burst") {
     report_["plan"]["in_flight"] = plan_.in_flight;
@@ -78,19 +56,14 @@ Run::Run(Plan plan, TargetFactory make_target, uint32_t rank, uint32_t size,
 
 void Run::fill() {
   weigh("empty_mb");
-  record("fill", client_.fill(team_.size()), mix_.value_bytes);
+  record("fill", client_.fill(team_.size()), plan_.value_bytes);
   weigh("filled_mb");
 }
 
 void Run::measure(double rate_alone) {
-  const Mix block_mix{.family = 'b',
-                      .keys = 2 * team_.size(),
-                      .value_bytes = plan_.block_bytes,
-                      .get_share = 0.5,
-                      .skew = 0};
   std::optional<Client> blocks;
   if (plan_.blocks_per_second > 0) {
-    blocks.emplace(make_target_(), block_mix, team_.rank());
+    blocks.emplace(make_target_(), plan_.blocks(team_.size()), team_.rank());
     record("block_fill", blocks->fill(team_.size()), plan_.block_bytes);
   }
   const auto warm_up_start = team_.start_together();
@@ -106,7 +79,7 @@ void Run::measure(double rate_alone) {
   tally.merge(
       {.errors = warm_up.errors, .wrong = warm_up.wrong, .first_problem = warm_up.first_problem});
 
-  record("load", tally, mix_.value_bytes);
+  record("load", tally, plan_.value_bytes);
   if (blocks) record("blocks", block_tally.get(), plan_.block_bytes);
   report_["load"]["core_percent_per_rank"] =
       100 * sum(tally.cpu_seconds / tally.seconds) / team_.size();
@@ -137,9 +110,9 @@ Tally Run::apply_load(Clock::time_point start, double seconds) {
 
 void Run::weigh(const char* name) {
   team_.start_together();
-  double bytes = 0;
-  for (const pid_t process : processes_) bytes += private_bytes_of(process);
-  report_["memory"][name] = sum(bytes) / 1e6;
+  uint64_t bytes = 0;
+  for (const pid_t process : processes_) bytes += harness::private_bytes(process);
+  report_["memory"][name] = sum(static_cast<double>(bytes)) / 1e6;
 }
 
 void Run::record(const char* name, const Tally& mine, size_t value_bytes) {
@@ -156,9 +129,9 @@ int Run::finish() const {
 }
 
 double Run::cpu_seconds() const {
-  double seconds = 0;
-  for (const pid_t process : processes_) seconds += cpu_seconds_of(process);
-  return seconds;
+  std::chrono::duration<double> time{};
+  for (const pid_t process : processes_) time += harness::processor_time(process);
+  return time.count();
 }
 
 double Run::sum(double mine) {

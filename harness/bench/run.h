@@ -38,7 +38,6 @@ class Run {
   double sum(double mine);
 
   Plan plan_;
-  Mix mix_;
   TargetFactory make_target_;
   Team team_;
   Client client_;

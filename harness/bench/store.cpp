@@ -10,16 +10,19 @@
 namespace holdfast::bench {
 namespace {
 
-Answer answer_of(uint32_t slot, const Result& result) {
+Answer answer_of(const Result& result) {
+  const auto slot = static_cast<uint32_t>(result.tag());
   if (result) return {slot, Answer::Kind::kDone, result.value()};
   if (result.status() == Status::kNotFound) return {slot, Answer::Kind::kMissing};
   return {slot, Answer::Kind::kError, result.message()};
 }
 
-// Many calls at once, through a queue.
-class QueueTarget : public Target {
+// Makes calls through a queue, or else blocking calls, as a program that makes one at a time would.
+class StoreTarget : public Target {
  public:
-  explicit QueueTarget(Store& store) : queue_(store.queue().value()) {}
+  StoreTarget(Store& store, bool blocking) : store_(store) {
+    if (!blocking) queue_.emplace(store.queue().value());
+  }
 
   void get(uint32_t slot, std::string_view key) override {
     calls_.push_back(Call::get(key).tagged(slot));
@@ -28,51 +31,25 @@ class QueueTarget : public Target {
     calls_.push_back(Call::put(key, value).tagged(slot));
   }
   void collect(Nanoseconds timeout, OnAnswer on_answer) override {
-    if (!calls_.empty()) queue_.submit(calls_).check();
-    calls_.clear();
-    const Result collected = queue_.collect(results_, timeout);
-    if (collected.status() != Status::kTimeout) collected.check();
-    for (const Result& result : results_) {
-      on_answer(answer_of(static_cast<uint32_t>(result.tag()), result));
+    if (queue_) {
+      if (!calls_.empty()) queue_->submit(calls_).check();
+      const Result collected = queue_->collect(results_, timeout);
+      if (collected.status() != Status::kTimeout) collected.check();
+    } else if (calls_.size() == 1) {
+      results_.push_back(store_.run(calls_[0]));
+    } else {
+      results_ = store_.batch(calls_);
     }
+    calls_.clear();
+    for (const Result& result : results_) on_answer(answer_of(result));
     results_.clear();
   }
 
  private:
-  Queue queue_;
+  Store& store_;
+  std::optional<Queue> queue_;
   std::vector<Call> calls_;
   std::vector<Result> results_;
-};
-
-// Blocking calls, as a program that makes one at a time would use.
-class BlockingTarget : public Target {
- public:
-  explicit BlockingTarget(Store& store) : store_(store) {}
-
-  void get(uint32_t slot, std::string_view key) override { add(slot, Call::get(key)); }
-  void put(uint32_t slot, std::string_view key, std::string_view value) override {
-    add(slot, Call::put(key, value));
-  }
-  void collect(Nanoseconds /*timeout*/, OnAnswer on_answer) override {
-    if (calls_.size() == 1) {
-      on_answer(answer_of(slots_[0], store_.run(calls_[0])));
-    } else {
-      const std::vector<Result> results = store_.batch(calls_);
-      for (size_t i = 0; i < results.size(); ++i) on_answer(answer_of(slots_[i], results[i]));
-    }
-    calls_.clear();
-    slots_.clear();
-  }
-
- private:
-  void add(uint32_t slot, const Call& call) {
-    calls_.push_back(call);
-    slots_.push_back(slot);
-  }
-
-  Store& store_;
-  std::vector<Call> calls_;
-  std::vector<uint32_t> slots_;
 };
 
 }  // namespace
@@ -85,10 +62,7 @@ int run_rank(const Plan& plan) {
   const double rate_alone = plan.mode == "compute" ? work_rate(plan.seconds) : 0;
   Store store = Store::open().value();
   const bool blocking = plan.mode == "closed" && plan.in_flight == 1 && plan.blocks_per_second == 0;
-  const auto make_target = [&]() -> std::unique_ptr<Target> {
-    if (blocking) return std::make_unique<BlockingTarget>(store);
-    return std::make_unique<QueueTarget>(store);
-  };
+  const auto make_target = [&] { return std::make_unique<StoreTarget>(store, blocking); };
   Run run(plan, make_target, static_cast<uint32_t>(store.rank()),
           static_cast<uint32_t>(store.size()));
   run.fill();

@@ -5,29 +5,18 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench/target.h"
+#include "harness/load/histogram.h"
+
+namespace holdfast::harness {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts)
+}  // namespace holdfast::harness
 
 namespace holdfast::bench {
 
-// Latencies, to within 2%.
-class Histogram {
- public:
-  void add(Nanoseconds latency);
-  void merge(const Histogram& other);
-  [[nodiscard]] uint64_t count() const;
-  // The latency that `share` of the calls did not pass, rounded up. 0 if there were none.
-  [[nodiscard]] double quantile_us(double share) const;
-
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Histogram, counts_)
-
- private:
-  std::vector<uint64_t> counts_;
-};
-
 // What one client saw in one phase, or the sum over clients.
 struct Tally {
-  Histogram latency;  // Of every call, failed ones too.
-  uint64_t gets = 0;  // Those answered rightly.
+  harness::Histogram latency;  // Of every call, failed ones too.
+  uint64_t gets = 0;           // Those answered rightly.
   uint64_t puts = 0;
   uint64_t errors = 0;
   uint64_t wrong = 0;  // Missing, damaged, another key's, or older than an acknowledged put.

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <chrono>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -12,6 +13,8 @@ namespace holdfast::bench {
 
 using Clock = std::chrono::steady_clock;
 using Nanoseconds = std::chrono::nanoseconds;
+
+inline Nanoseconds length_of(double seconds) { return Nanoseconds(std::llround(seconds * 1e9)); }
 
 struct Answer {
   enum class Kind : uint8_t { kDone, kMissing, kError };

@@ -33,18 +33,6 @@ Call to_public(const core::Call& call) {
   }
 }
 
-// The workers' calls are valid and the job is open, so any later status is a fault of the store.
-Response to_response(const Result& result, Time now) {
-  static_assert(static_cast<int>(Status::kFull) == static_cast<int>(core::Status::kFull));
-  if (result.status() > Status::kFull) result.check();
-  return {.status = static_cast<core::Status>(result.status()),
-          .version = result.version(),
-          .number = result.number(),
-          .value = Fingerprint::of(result.value()),
-          .ticket = result.ticket(),
-          .end = now};
-}
-
 }  // namespace
 
 Caller::Caller(Store& store, const Plan& plan, core::Member self, const std::string& stem)
@@ -119,7 +107,9 @@ Call Caller::prepare(Flight& flight) {
 
 void Caller::receive(const Result& result, Time now) {
   Flight& flight = flights_.at(result.tag());
-  const Response response = to_response(result, now);
+  // The workers' calls are valid and the job is open, so any later status is a fault of the store.
+  if (result.status() > Status::kFull) result.check();
+  const Response response = Response::of(result, now);
   if (flight.record != 0) history_.end(flight.record, response);
   verify(flight, result, response);
   if (flight.errand.due != Time{}) measure(flight, response);

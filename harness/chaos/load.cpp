@@ -29,9 +29,7 @@ class Schedule {
 
   void at_random(double rate, Act act) {
     if (rate < kLowestRate) return;
-    const auto gap = [this, rate] {
-      return Duration(std::llround(-std::log1p(-random_.fraction()) * 1e6 / rate));
-    };
+    const auto gap = [this, rate] { return Duration(std::llround(1e6 * random_.gap(rate))); };
     streams_.push_back({gap, std::move(act), start_ + gap()});
   }
 

@@ -3,30 +3,11 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/stat.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "harness/history/history_file.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::harness {
-namespace {
-
-Duration processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-}
-
-}  // namespace
-
-uint64_t private_bytes() {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  uint64_t shared = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
-  return (resident - shared) * getpagesize();
-}
 
 Effort Meter::read(uint64_t messages) {
   const Time now = wall_time();

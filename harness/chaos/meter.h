@@ -7,9 +7,6 @@
 
 namespace holdfast::harness {
 
-// This process's memory, without the files that it maps.
-uint64_t private_bytes();
-
 // Asks the kernel what this process has used.
 class Meter {
  public:

@@ -7,8 +7,6 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "membership/view.h"
-
 namespace holdfast::tools {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shape, nodes, ranks_per_node, nodes_per_domain)
 }  // namespace holdfast::tools
@@ -141,7 +139,7 @@ Plan plan_from_json_text(std::string_view text) {
 
 Script::Script(const Plan& plan) {
   const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
-  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
   copies = layout->copies();
   probes = find_probes(*layout);
   for (const std::string& text : plan.faults) strikes.push_back({parse_fault(text)});

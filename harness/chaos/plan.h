@@ -6,6 +6,7 @@
 
 #include "harness/faults/director.h"
 #include "harness/load/workload.h"
+#include "membership/view.h"
 
 namespace holdfast::harness {
 
@@ -60,6 +61,7 @@ struct Script {
   std::vector<Strike> strikes;   // By time.
   std::vector<uint32_t> probes;  // For each range, the number of a key that falls in it.
   core::Rank observer;           // Records the views. If any rank is spared, this one is.
+  core::ViewPtr view;            // At launch.
   uint32_t copies = 0;
 
   explicit Script(const Plan& plan);  // Throws std::invalid_argument.

@@ -3,6 +3,7 @@
 
 #include "harness/chaos/observer.h"
 #include "harness/chaos/worker.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::harness {
 namespace {

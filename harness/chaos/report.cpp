@@ -6,7 +6,6 @@
 #include <map>
 
 #include "harness/checker/timeliness.h"
-#include "membership/view.h"
 
 namespace holdfast::harness {
 
@@ -24,7 +23,7 @@ bool fails_over(std::span<const ViewNote> views, Duration begin, Duration end) {
 }
 
 // Each key's last write during the absence, once for each victim that held the key at launch.
-uint64_t count_missed(const History& history, const Incident& absence, const Plan& plan) {
+uint64_t count_missed(const History& history, const Incident& absence, const core::View& view) {
   std::map<KeyIndex, const Record*> last_writes;
   for (const Record& record : history.records) {
     const Response& response = record.response;
@@ -36,12 +35,10 @@ uint64_t count_missed(const History& history, const Incident& absence, const Pla
     const Record*& last = last_writes[record.key];
     if (last == nullptr || last->response.version < response.version) last = &record;
   }
-  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
-  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
   uint64_t bytes = 0;
   for (const auto& [index, write] : last_writes) {
     const std::string& key = history.key(index);
-    for (const core::Member holder : view->range(layout->range_of(key)).holders) {
+    for (const core::Member holder : view.range(view.layout().range_of(key)).holders) {
       if (std::ranges::binary_search(absence.victims, holder.rank)) {
         bytes += key.size() + write->request.value.size;
       }
@@ -105,8 +102,8 @@ void Report::measure_absences(const History& history) {
   for (const Strike& strike : script.strikes) {
     const Incident absence = strike.incident(Time(timeline.start));
     if (strike.loses_memory() || absence.victims.empty()) continue;
-    missed_bytes +=
-        plan.sample == 1 ? count_missed(history, absence, plan) : estimate_missed(absence, *this);
+    missed_bytes += plan.sample == 1 ? count_missed(history, absence, *script.view)
+                                     : estimate_missed(absence, *this);
   }
 }
 

@@ -8,7 +8,7 @@ namespace holdfast::harness {
 namespace {
 
 double megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
-Duration p99(const Tick& tick) { return tick.latencies.quantile(0.99); }
+Duration p99(const Tick& tick) { return tick.latency(0.99); }
 
 std::string times(double figure, double base) {
   return base > 0 && figure > 0 ? fmt::format(" ({:.2f} times)", figure / base) : "";
@@ -122,7 +122,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["fault_stall_ms"] = milliseconds(report.struck.stall);
   json["small_stall_ms"] = milliseconds(report.struck.small_stall);
   json["calm_stall_ms"] = milliseconds(report.calm.stall);
-  json["calm_p50_ms"] = milliseconds(report.calm.latencies.quantile(0.5));
+  json["calm_p50_ms"] = milliseconds(report.calm.latency(0.5));
   json["calm_p99_ms"] = milliseconds(p99(report.calm));
   json["repair_p99_ms"] = milliseconds(p99(report.repair));
   json["settled_repair_p99_ms"] = milliseconds(p99(report.settled_repair));

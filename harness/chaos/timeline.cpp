@@ -1,13 +1,11 @@
 #include "harness/chaos/timeline.h"
 
 #include <algorithm>
-#include <cmath>
 #include <stdexcept>
 
 namespace holdfast::harness {
 namespace {
 
-constexpr double kBucketsPerDoubling = 8;
 constexpr size_t kMostViolations = 20;
 
 template <class T>
@@ -15,34 +13,7 @@ void append(std::vector<T>& items, const std::vector<T>& more) {
   items.insert(items.end(), more.begin(), more.end());
 }
 
-template <class Key>
-void add_count(std::vector<std::pair<Key, uint64_t>>& counts, const Key& key, uint64_t count) {
-  auto entry = std::ranges::lower_bound(counts, key, {}, &std::pair<Key, uint64_t>::first);
-  if (entry == counts.end() || entry->first != key) entry = counts.insert(entry, {key, 0});
-  entry->second += count;
-}
-
 }  // namespace
-
-void Latencies::add(Duration latency) {
-  const double doublings = std::log2(std::max<int64_t>(latency.count(), 1));
-  add_count(counts_, static_cast<uint8_t>(std::min(doublings * kBucketsPerDoubling, 255.0)), 1);
-}
-
-void Latencies::merge(const Latencies& other) {
-  for (const auto& [bucket, count] : other.counts_) add_count(counts_, bucket, count);
-}
-
-Duration Latencies::quantile(double share) const {
-  double left = 0;
-  for (const auto& [bucket, count] : counts_) left += share * static_cast<double>(count);
-  for (const auto& [bucket, count] : counts_) {
-    const double part = left / static_cast<double>(count);
-    if (part <= 1) return Duration(std::llround(std::exp2((bucket + part) / kBucketsPerDoubling)));
-    left -= static_cast<double>(count);
-  }
-  return {};
-}
 
 void Tick::merge(const Tick& other) {
   calls += other.calls;
@@ -69,7 +40,11 @@ void Findings::merge(const Findings& other) {
 }
 
 void Timeline::count_events(const std::vector<std::pair<std::string, uint64_t>>& more) {
-  for (const auto& [name, count] : more) add_count(events, name, count);
+  for (const auto& [name, count] : more) {
+    auto entry = std::ranges::lower_bound(events, std::pair(name, uint64_t{0}));
+    if (entry == events.end() || entry->first != name) entry = events.insert(entry, {name, 0});
+    entry->second += count;
+  }
 }
 
 void Timeline::merge(const Timeline& other) {

@@ -6,21 +6,10 @@
 
 #include "harness/chaos/costs.h"
 #include "harness/checker/checker.h"
+#include "harness/load/histogram.h"
 #include "wire/stats.h"
 
 namespace holdfast::harness {
-
-// Latencies, in eight buckets for each doubling.
-class Latencies {
- public:
-  void add(Duration latency);
-  void merge(const Latencies& other);
-  [[nodiscard]] Duration quantile(double share) const;  // 0 if there are none.
-  HOLDFAST_FIELDS(counts_)
-
- private:
-  std::vector<std::pair<uint8_t, uint64_t>> counts_;  // Sorted by bucket.
-};
 
 // What some ranks saw in one step of the load.
 struct Tick {
@@ -33,8 +22,11 @@ struct Tick {
   Duration slowest{};
   Duration stall{};        // The longest from a call's first try to an answer.
   Duration small_stall{};  // The same, without the calls that move blocks.
-  Latencies latencies;     // Of small calls, from when they were due.
+  Histogram latencies;     // Of small calls, from when they were due.
 
+  [[nodiscard]] Duration latency(double share) const {
+    return std::chrono::ceil<Duration>(latencies.quantile(share));
+  }
   void merge(const Tick& other);
   HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest, stall,
                   small_stall, latencies)
@@ -91,11 +83,11 @@ struct Timeline {
   std::vector<Tick> ticks;
   std::vector<ViewNote> views;
   Findings findings;
-  uint64_t held_bytes = 0;  // One copy, when the load began.
-  uint64_t lost_bytes = 0;  // What the ranks that died held.
-  std::vector<std::pair<std::string, uint64_t>> events;
-  std::vector<std::string> troubles;  // Ranks that crashed or hung unasked.
-  Costs costs;                        // Saved in a file of its own.
+  uint64_t held_bytes = 0;                               // One copy, when the load began.
+  uint64_t lost_bytes = 0;                               // What the ranks that died held.
+  std::vector<std::pair<std::string, uint64_t>> events;  // Sorted by name.
+  std::vector<std::string> troubles;                     // Ranks that crashed or hung unasked.
+  Costs costs;                                           // Saved in a file of its own.
 
   void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
   void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);

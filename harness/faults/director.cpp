@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "harness/history/history_file.h"
-#include "tools/system/cores.h"
+#include "harness/load/resources.h"
 
 namespace holdfast::harness {
 
@@ -95,7 +95,7 @@ void Director::begin(const Strike& strike, Incident& incident) {
   const auto is_here = [&](core::Rank rank) { return job_->is_local(rank); };
   if (strike.fault.kind != FaultKind::kSaturate || std::ranges::none_of(strike.ranks, is_here))
     return;
-  for (const size_t cores = tools::allowed_cores().size(); computing_.size() < cores;) {
+  for (const size_t cores = allowed_cores().size(); computing_.size() < cores;) {
     computing_.emplace_back([](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
       }

@@ -36,7 +36,8 @@ void visit_entries(const std::filesystem::path& path,
     if (length > rest.size()) return;
     if (!take(rest.substr(0, length))) {
       throw std::runtime_error(
-          fmt::format("{:?} is damaged at byte {}", path.string(), bytes.size() - rest.size()));
+          fmt::format("{:?} is damaged at byte {}, or was written by another version of holdfast",
+                      path.string(), bytes.size() - rest.size()));
     }
   }
 }

@@ -6,6 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "holdfast/result.h"
+
 namespace holdfast::harness {
 namespace {
 
@@ -50,6 +52,17 @@ Response Response::of(const core::Outcome& outcome, Time end) {
           .number = outcome.number,
           .value = Fingerprint::of(outcome.value),
           .ticket = outcome.ticket,
+          .end = end};
+}
+
+Response Response::of(const Result& result, Time end) {
+  static_assert(HOLDFAST_CLOSED == static_cast<int>(Status::kLast));
+  if (result.status() > holdfast::Status::kClosed) result.check();
+  return {.status = static_cast<Status>(result.status()),
+          .version = result.version(),
+          .number = result.number(),
+          .value = Fingerprint::of(result.value()),
+          .ticket = result.ticket(),
           .end = end};
 }
 

@@ -9,6 +9,10 @@
 
 #include "wire/call.h"
 
+namespace holdfast {
+class Result;
+}
+
 namespace holdfast::harness {
 
 using core::Duration;
@@ -51,6 +55,7 @@ struct Response {
   Time end = core::kNever;  // Read after the call returned; kNever if it did not.
 
   static Response of(const core::Outcome& outcome, Time end);
+  static Response of(const Result& result, Time end);  // Throws if a history has no such status.
   HOLDFAST_FIELDS(status, version, number, value, ticket)
 };
 

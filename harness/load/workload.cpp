@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 #include <stdexcept>
 
@@ -14,7 +13,6 @@ namespace {
 using core::Op;
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr int kStampCountBits = 40;
 constexpr size_t kRememberedVersions = 4096;
 
 // The second word ties the stamp to its key and size. Later words step on from it, which the
@@ -23,6 +21,18 @@ constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
 
 uint64_t seal(std::string_view key, uint64_t stamp, size_t size) {
   return XXH3_64bits_withSeed(key.data(), key.size(), stamp ^ Random::mix(size));
+}
+
+// Whether all that follows the stamp steps on from `word`.
+bool steps_from(uint64_t word, std::string_view bytes) {
+  uint64_t differences = 0;
+  size_t offset = kWordBytes;
+  for (; offset + kWordBytes <= bytes.size(); offset += kWordBytes, word += kWordStep) {
+    uint64_t found = 0;
+    std::memcpy(&found, bytes.data() + offset, kWordBytes);
+    differences |= found ^ word;
+  }
+  return differences == 0 && std::memcmp(bytes.data() + offset, &word, bytes.size() - offset) == 0;
 }
 
 }  // namespace
@@ -67,9 +77,7 @@ void fill_value(std::span<char> bytes, std::string_view key, uint64_t stamp) {
 }
 
 core::Value make_value(std::string_view key, uint64_t stamp, size_t size) {
-  std::string bytes(size, '\0');
-  fill_value(bytes, key, stamp);
-  return core::Value::copy_of(bytes);
+  return core::Value::written_by(size, [&](char* bytes) { fill_value({bytes, size}, key, stamp); });
 }
 
 uint64_t stamp_of(std::string_view bytes) {
@@ -79,16 +87,11 @@ uint64_t stamp_of(std::string_view bytes) {
 }
 
 bool is_valid_value(std::string_view bytes, std::string_view key) {
-  if (bytes.size() < kStampBytes) return false;
-  uint64_t word = seal(key, stamp_of(bytes), bytes.size());
-  uint64_t differences = 0;
-  size_t offset = kWordBytes;
-  for (; offset + kWordBytes <= bytes.size(); offset += kWordBytes, word += kWordStep) {
-    uint64_t found = 0;
-    std::memcpy(&found, bytes.data() + offset, kWordBytes);
-    differences |= found ^ word;
-  }
-  return differences == 0 && std::memcmp(bytes.data() + offset, &word, bytes.size() - offset) == 0;
+  return bytes.size() >= kStampBytes && steps_from(seal(key, stamp_of(bytes), bytes.size()), bytes);
+}
+
+bool is_whole_value(std::string_view bytes) {
+  return bytes.size() >= kStampBytes && steps_from(stamp_of(bytes.substr(kWordBytes)), bytes);
 }
 
 Workload::Workload(WorkloadOptions options, uint64_t seed, uint32_t client)
@@ -132,7 +135,7 @@ core::Call Workload::put(uint64_t index) {
   return call;
 }
 
-core::Call Workload::next() {
+std::pair<Op, uint64_t> Workload::choose() {
   const Mix& mix = options_.mix;
   const std::array<std::pair<Op, double>, 7> weights = {{{Op::kGet, mix.get},
                                                          {Op::kPut, mix.put},
@@ -144,18 +147,18 @@ core::Call Workload::next() {
   double total = 0;
   for (const auto& [op, weight] : weights) total += weight;
   double draw = random_.fraction() * total;
-  core::Call call;
+  Op chosen = Op::kGet;
   for (const auto& [op, weight] : weights) {
-    if (weight > 0 && draw >= 0) call.op = op;
+    if (weight > 0 && draw >= 0) chosen = op;
     draw -= weight;
   }
+  return {chosen, chosen == Op::kAdd ? random_.below(options_.counters) : zipf_.draw(random_)};
+}
 
-  if (call.op == Op::kAdd) {
-    call.key = counter(random_.below(options_.counters));
-    call.argument = 1 + random_.below(9);
-    return call;
-  }
-  call.key = key(zipf_.draw(random_));
+core::Call Workload::next() {
+  const auto [op, index] = choose();
+  if (op == Op::kAdd) return {.op = op, .key = counter(index), .argument = 1 + random_.below(9)};
+  core::Call call{.op = op, .key = key(index)};
   if (call.op == Op::kPut || call.op == Op::kPutIf) call.value = value_for(call.key);
   if (call.op == Op::kPutIf || call.op == Op::kEraseIf || call.op == Op::kWait) {
     if (const auto known = versions_.find(call.key); known != versions_.end()) {

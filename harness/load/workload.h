@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cmath>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,8 @@ class Random {
   uint64_t next() { return mix(state_ += 0x9e3779b97f4a7c15); }
   uint64_t below(uint64_t bound) { return (static_cast<__uint128_t>(next()) * bound) >> 64; }
   double fraction() { return static_cast<double>(next() >> 11) * 0x1p-53; }  // In [0, 1).
+  // Seconds until the next of events that come at random, `rate` a second.
+  double gap(double rate) { return -std::log1p(-fraction()) / rate; }
   static constexpr uint64_t mix(uint64_t bits) {
     bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
     bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
@@ -43,9 +46,11 @@ class Zipf {
 // A stamped value names its key, its size and the write that made it, and the rest follows from
 // those, so a reader can check it alone. `stamp` should be unique in the run.
 inline constexpr size_t kStampBytes = 16;
+inline constexpr int kStampCountBits = 40;  // Below the client's number, a count of its writes.
 void fill_value(std::span<char> bytes, std::string_view key, uint64_t stamp);
 core::Value make_value(std::string_view key, uint64_t stamp, size_t size);
 bool is_valid_value(std::string_view bytes, std::string_view key);
+bool is_whole_value(std::string_view bytes);  // Of whichever key.
 uint64_t stamp_of(std::string_view bytes);
 
 // The relative frequency of each call.
@@ -78,6 +83,8 @@ class Workload {
   Workload(WorkloadOptions options, uint64_t seed, uint32_t client);
 
   core::Call next();
+  // The kind of the next call and its key's index, for a client that keeps its own buffers.
+  std::pair<core::Op, uint64_t> choose();
   core::Call put(uint64_t index);  // Of one key, to load it.
   // Remembers the version, for later conditional writes and waits. The memory is bounded.
   void observe(std::string_view key, const core::Outcome& outcome);

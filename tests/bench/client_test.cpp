@@ -57,7 +57,8 @@ class FakeStore : public Target {
 };
 
 Client filled_client(Flaw flaw) {
-  Client client(std::make_unique<FakeStore>(flaw), {.keys = 20, .value_bytes = 5000}, 0);
+  Client client(std::make_unique<FakeStore>(flaw),
+                {.keys = 20, .min_value_bytes = 5000, .max_value_bytes = 5000}, 0);
   EXPECT_EQ(client.fill(1).puts, 20);
   return client;
 }
@@ -93,29 +94,17 @@ TEST(Client, FailedCallsAreNotThroughput) {
 TEST(Client, OpenLoopChargesAStallToEveryCallThatWasDue) {
   Client client = filled_client(Flaw::kStalls);
   const Tally tally = client.open_loop(Clock::now() + 100ms, 5000);
-  EXPECT_GT(tally.latency.quantile_us(0.5), 10'000);
-}
-
-TEST(ValuePattern, RefusesAValueThatIsPiecedTogether) {
-  const ValuePattern pattern(10'000);
-  std::string first;
-  std::string second;
-  pattern.fill(first, {1, 2, 3});
-  pattern.fill(second, {1, 2, 4});
-  EXPECT_EQ(pattern.check(second), (Stamp{1, 2, 4}));
-  EXPECT_FALSE(pattern.check(first.substr(0, 5000) + second.substr(5000)));
-  EXPECT_FALSE(pattern.check(first.substr(0, 5000)));
-  EXPECT_FALSE(pattern.check(first.replace(4096, 4096, first.substr(0, 4096))));
+  EXPECT_GT(tally.latency.quantile(0.5), 10ms);
 }
 
 TEST(Histogram, QuantilesAreAtMostTwoPercentHigh) {
-  Histogram odd;
-  Histogram even;
+  harness::Histogram odd;
+  harness::Histogram even;
   for (int us = 1; us <= 100'000; ++us) (us % 2 == 0 ? even : odd).add(us * 1us);
-  odd.merge(nlohmann::json(even).get<Histogram>());
+  odd.merge(nlohmann::json(even).get<harness::Histogram>());
   for (const double share : {0.001, 0.5, 0.99, 1.0}) {
-    EXPECT_GE(odd.quantile_us(share), share * 100'000);
-    EXPECT_LE(odd.quantile_us(share), share * 102'000);
+    EXPECT_GE(odd.quantile(share), share * 100ms);
+    EXPECT_LE(odd.quantile(share), share * 102ms);
   }
 }
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "membership/view.h"
-
 namespace holdfast::harness {
 namespace {
 
@@ -62,8 +60,8 @@ TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
 
 TEST(Report, CountsOnlyTheLastWriteOfEachKeyThatAPausedRankHolds) {
   const Plan plan{.faults = {"pause:node=1@5+2"}, .seconds = 10};
-  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
-  const core::ViewPtr view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  const core::ViewPtr view = Script(plan).view;
+  const core::Layout* layout = &view->layout();
   const auto key_where = [&](bool paused_node_holds_it) {
     for (int number = 1000;; ++number) {
       std::string key = std::to_string(number);
@@ -87,14 +85,14 @@ TEST(Report, CountsOnlyTheLastWriteOfEachKeyThatAPausedRankHolds) {
 }
 
 TEST(Latencies, QuantilesAreWithinAFewPercent) {
-  Latencies odd;
-  Latencies all;
+  Tick odd;
+  Tick all;
   for (int microseconds = 1; microseconds <= 10'000; ++microseconds) {
-    (microseconds % 2 == 0 ? all : odd).add(Duration(microseconds));
+    (microseconds % 2 == 0 ? all : odd).latencies.add(Duration(microseconds));
   }
   all.merge(odd);
-  EXPECT_NEAR(all.quantile(0.5).count(), 5000, 100);
-  EXPECT_NEAR(all.quantile(0.99).count(), 9900, 700);
+  EXPECT_NEAR(all.latency(0.5).count(), 5000, 100);
+  EXPECT_NEAR(all.latency(0.99).count(), 9900, 700);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <string>
@@ -36,6 +37,8 @@ class Process {
  private:
   pid_t id_ = 0;  // 0 once it has been waited for.
 };
+
+inline std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 // Feeds `input` to a program and waits for it. Throws std::runtime_error if it fails.
 void run_tool(Launch launch, const std::string& input);

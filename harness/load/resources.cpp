@@ -1,0 +1,39 @@
+#include "harness/load/resources.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <fstream>
+
+#include "tools/system/files.h"
+
+namespace holdfast::harness {
+
+std::vector<int> allowed_cores() {
+  cpu_set_t set;
+  tools::checked(sched_getaffinity(0, sizeof set, &set), "cannot list this process's cores");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+core::Duration processor_time(pid_t process) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    throw std::runtime_error(fmt::format("process {} is not running", process));
+  }
+  return std::chrono::seconds(time.tv_sec) + core::Duration(time.tv_nsec / 1000);
+}
+
+uint64_t private_bytes(pid_t process) {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
+  return (resident - shared) * getpagesize();
+}
+
+}  // namespace holdfast::harness

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <vector>
+
+#include "wire/types.h"
+
+// What the kernel gives a process, and what it has used.
+namespace holdfast::harness {
+
+std::vector<int> allowed_cores();  // Those that this thread may run on.
+core::Duration processor_time(pid_t process = getpid());
+uint64_t private_bytes(pid_t process = getpid());  // Without the files that it maps.
+
+}  // namespace holdfast::harness
