@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "harness/bench/store.h"
+#include "harness/bench/store_target.h"
 
 namespace holdfast::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/chaos_report.h"
 #include "cli/command.h"
 #include "cli/shape_options.h"
-#include "harness/chaos/gather.h"
+#include "harness/chaos/records.h"
 #include "harness/load/resources.h"
 
 namespace holdfast::cli {
@@ -17,23 +17,23 @@ struct Options {
   bool loopback = false;
   bool quiet = false;
   fs::path out;
-  fs::path workshop;  // Set in the ranks that `chaos` starts.
+  fs::path files;  // Set in the ranks that `chaos` starts.
   ReportOptions report;
 };
 
-int work(const fs::path& workshop) {
+int work(const fs::path& files) {
   const uint64_t held = harness::private_bytes();
   Store store = Store::open().value();
   const uint64_t opening_bytes = std::max(harness::private_bytes(), held) - held;
   const char* restarts = secure_getenv("HOLDFAST_RESTARTS");
   const core::Incarnation life{
       static_cast<uint32_t>(restarts != nullptr ? std::stoul(restarts) : 0)};
-  harness::Worker({workshop}, store, life).run(opening_bytes);
+  harness::Worker({files}, store, life).run(opening_bytes);
   return 0;
 }
 
 int chaos(Options& options) {
-  if (!options.workshop.empty()) return work(options.workshop);
+  if (!options.files.empty()) return work(options.files);
   if (!options.out.empty()) harness::prepare_to_save(options.out, options.machine.first_node);
   harness::Machine& machine = options.machine;
   machine.worker = {tools::own_program(), "chaos", "--worker"};
@@ -98,7 +98,7 @@ Action declare(CLI::App& app) {
   app.add_option("--out", options->out, "Keep the records in this directory, for `holdfast check`");
   app.add_flag("--quiet", options->quiet, "Show no progress");
   options->report.declare(app);
-  app.add_option("--worker", options->workshop)->group("");
+  app.add_option("--worker", options->files)->group("");
   declare_load(app, options->plan);
   declare_machines(app, *options);
   app.footer(

@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "harness/chaos/report.h"
+#include "harness/chaos/report/report.h"
 #include "tools/system/files.h"
 
 namespace holdfast::cli {

@@ -3,7 +3,7 @@
 
 #include "cli/chaos_report.h"
 #include "cli/command.h"
-#include "harness/chaos/gather.h"
+#include "harness/chaos/records.h"
 
 namespace holdfast::cli {
 namespace {

@@ -87,10 +87,10 @@ class DemoJob {
     harness::Plan chaos{.shape = plan_.shape};
     for (const auto& [fault, story] : plan_.faults) chaos.faults.push_back(fault);
     start_ = Clock::now();
-    director_.schedule(harness::Script(chaos).strikes, harness::wall_time(),
-                       [this](const harness::Strike& strike, bool is_over) {
+    director_.schedule(harness::Script(chaos).faults, harness::wall_time(),
+                       [this](const harness::PlannedFault& planned, bool is_over) {
                          say("** {}", is_over ? "the paused node wakes"
-                                              : plan_.faults.at(to_string(strike.fault)));
+                                              : plan_.faults.at(to_string(planned.fault)));
                        });
   }
 

@@ -37,7 +37,7 @@ Run::Run(Plan plan, TargetFactory make_target, uint32_t rank, uint32_t size,
          std::vector<pid_t> servers)
     : plan_(std::move(plan)),
       make_target_(std::move(make_target)),
-      team_(make_target_(), rank, size),
+      coordinator_(make_target_(), rank, size),
       client_(make_target_(), plan_.load(), rank),
       processes_(rank == 0 ? std::move(servers) : std::vector<pid_t>{}) {
   processes_.push_back(getpid());
@@ -55,18 +55,18 @@ Run::Run(Plan plan, TargetFactory make_target, uint32_t rank, uint32_t size,
 }
 
 void Run::fill() {
-  weigh("empty_mb");
-  record("fill", client_.fill(team_.size()), plan_.value_bytes);
-  weigh("filled_mb");
+  measure_memory("empty_mb");
+  record("fill", client_.fill(coordinator_.size()), plan_.value_bytes);
+  measure_memory("filled_mb");
 }
 
 void Run::measure(double rate_alone) {
   std::optional<Client> blocks;
   if (plan_.blocks_per_second > 0) {
-    blocks.emplace(make_target_(), plan_.blocks(team_.size()), team_.rank());
-    record("block_fill", blocks->fill(team_.size()), plan_.block_bytes);
+    blocks.emplace(make_target_(), plan_.blocks(coordinator_.size()), coordinator_.rank());
+    record("block_fill", blocks->fill(coordinator_.size()), plan_.block_bytes);
   }
-  const auto warm_up_start = team_.start_together();
+  const auto warm_up_start = coordinator_.start_together();
   const auto start = warm_up_start + length_of(plan_.warm_up_seconds);
   auto block_tally = std::async(blocks ? std::launch::async : std::launch::deferred, [&] {
     return blocks->open_loop(start + length_of(plan_.seconds), plan_.blocks_per_second);
@@ -82,13 +82,13 @@ void Run::measure(double rate_alone) {
   record("load", tally, plan_.value_bytes);
   if (blocks) record("blocks", block_tally.get(), plan_.block_bytes);
   report_["load"]["core_percent_per_rank"] =
-      100 * sum(tally.cpu_seconds / tally.seconds) / team_.size();
+      100 * sum(tally.cpu_seconds / tally.seconds) / coordinator_.size();
   if (plan_.mode == "compute") {
     const double rate_beside = sum(static_cast<double>(work_done_) / tally.seconds);
     report_["load"]["slowdown_percent"] = 100 * (1 - rate_beside / sum(rate_alone));
     report_["load"].erase("cpu_us_per_call");
   }
-  weigh("end_mb");
+  measure_memory("end_mb");
 }
 
 Tally Run::apply_load(Clock::time_point start, double seconds) {
@@ -108,8 +108,8 @@ Tally Run::apply_load(Clock::time_point start, double seconds) {
   return {.seconds = seconds};
 }
 
-void Run::weigh(const char* name) {
-  team_.start_together();
+void Run::measure_memory(const char* name) {
+  coordinator_.start_together();
   uint64_t bytes = 0;
   for (const pid_t process : processes_) bytes += harness::private_bytes(process);
   report_["memory"][name] = sum(static_cast<double>(bytes)) / 1e6;
@@ -117,13 +117,13 @@ void Run::weigh(const char* name) {
 
 void Run::record(const char* name, const Tally& mine, size_t value_bytes) {
   Tally total;
-  for (const nlohmann::json& part : team_.gather(mine)) total.merge(part.get<Tally>());
+  for (const nlohmann::json& part : coordinator_.gather(mine)) total.merge(part.get<Tally>());
   problems_ += total.errors + total.wrong;
   report_[name] = summarize(total, value_bytes);
 }
 
 int Run::finish() const {
-  if (team_.rank() != 0) return 0;
+  if (coordinator_.rank() != 0) return 0;
   plan_.json ? fmt::print("{}\n", report_.dump()) : print_table(report_);
   return problems_ == 0 ? 0 : 1;
 }
@@ -136,7 +136,7 @@ double Run::cpu_seconds() const {
 
 double Run::sum(double mine) {
   double total = 0;
-  for (const nlohmann::json& part : team_.gather(mine)) total += part.get<double>();
+  for (const nlohmann::json& part : coordinator_.gather(mine)) total += part.get<double>();
   return total;
 }
 

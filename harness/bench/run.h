@@ -4,8 +4,8 @@
 
 #include <vector>
 
+#include "harness/bench/coordinator.h"
 #include "harness/bench/plan.h"
-#include "harness/bench/team.h"
 
 namespace holdfast::bench {
 
@@ -23,13 +23,13 @@ class Run {
   // Applies the plan's load. `rate_alone` is work_rate(), if the mode is compute.
   void measure(double rate_alone = 0);
   // Reports the private memory of all processes, as `name`.
-  void weigh(const char* name);
+  void measure_memory(const char* name);
   // Sums every client's tally, and reports it as `name`.
   void record(const char* name, const Tally& mine, size_t value_bytes);
   // On client 0, prints the report and returns 1 if a call failed or an answer was wrong.
   [[nodiscard]] int finish() const;
 
-  [[nodiscard]] Team& team() { return team_; }
+  [[nodiscard]] Coordinator& coordinator() { return coordinator_; }
   [[nodiscard]] Report& report() { return report_; }
 
  private:
@@ -39,7 +39,7 @@ class Run {
 
   Plan plan_;
   TargetFactory make_target_;
-  Team team_;
+  Coordinator coordinator_;
   Client client_;
   std::vector<pid_t> processes_;
   uint64_t work_done_ = 0;

@@ -12,44 +12,44 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-std::string effort_text(const Effort& effort) {
+std::string usage_text(const Usage& usage) {
   return fmt::format("{:.0f} messages/s, {:.1f} KB/s, {:.2f}% of a core",
-                     effort.per_second(effort.messages), effort.per_second(effort.bytes) / 1e3,
-                     100 * effort.core_share());
+                     usage.per_second(usage.messages), usage.per_second(usage.bytes) / 1e3,
+                     100 * usage.core_share());
 }
 
-std::string efforts_text(const Efforts& efforts) {
-  return fmt::format("{}; the busiest {}; at most {:.2f}%", effort_text(efforts.total),
-                     effort_text(efforts.most_messages), 100 * efforts.most_processor.core_share());
+std::string summary_text(const UsageSummary& summary) {
+  return fmt::format("{}; the busiest {}; at most {:.2f}%", usage_text(summary.total),
+                     usage_text(summary.most_messages), 100 * summary.most_processor.core_share());
 }
 
-Json effort_json(const Effort& effort) {
-  return {{"messages_per_second", effort.per_second(effort.messages)},
-          {"bytes_per_second", effort.per_second(effort.bytes)},
-          {"core_share", effort.core_share()}};
+Json usage_json(const Usage& usage) {
+  return {{"messages_per_second", usage.per_second(usage.messages)},
+          {"bytes_per_second", usage.per_second(usage.bytes)},
+          {"core_share", usage.core_share()}};
 }
 
-Json efforts_json(const Efforts& efforts) {
-  return {{"mean", effort_json(efforts.total)},
-          {"most_messages", effort_json(efforts.most_messages)},
-          {"most_processor", effort_json(efforts.most_processor)}};
+Json summary_json(const UsageSummary& summary) {
+  return {{"mean", usage_json(summary.total)},
+          {"most_messages", usage_json(summary.most_messages)},
+          {"most_processor", usage_json(summary.most_processor)}};
 }
 
 }  // namespace
 
-double Effort::per_second(uint64_t count) const {
+double Usage::per_second(uint64_t count) const {
   return length > Duration{} ? static_cast<double>(count) / milliseconds(length) * 1e3 : 0;
 }
 
-void Efforts::merge(const Efforts& other) {
+void UsageSummary::merge(const UsageSummary& other) {
   total.length += other.total.length;
   total.processor += other.total.processor;
   total.messages += other.total.messages;
   total.bytes += other.total.bytes;
-  most_messages = std::ranges::max(other.most_messages, most_messages, {}, [](const Effort& each) {
+  most_messages = std::ranges::max(other.most_messages, most_messages, {}, [](const Usage& each) {
     return each.per_second(each.messages);
   });
-  most_processor = std::ranges::max(other.most_processor, most_processor, {}, &Effort::core_share);
+  most_processor = std::ranges::max(other.most_processor, most_processor, {}, &Usage::core_share);
 }
 
 void Costs::merge(const Costs& other) {
@@ -77,10 +77,10 @@ std::vector<std::pair<std::string, std::string>> to_rows(const Costs& costs) {
                              static_cast<double>(costs.bytes_beyond_data) / 1e6, costs.sockets)},
       {"Race", fmt::format("{} won and {} lost, the last after {}", costs.race_winners,
                            costs.race_losers, to_text(costs.race))},
-      {"Idle rank", efforts_text(costs.idle)},
-      {"Calm rank", efforts_text(costs.calm)}};
+      {"Idle rank", summary_text(costs.idle)},
+      {"Calm rank", summary_text(costs.calm)}};
   for (size_t index = 0; index < costs.struck.size(); ++index) {
-    rows.emplace_back(fmt::format("In fault {}", index + 1), efforts_text(costs.struck[index]));
+    rows.emplace_back(fmt::format("In fault {}", index + 1), summary_text(costs.struck[index]));
   }
   return rows;
 }
@@ -93,10 +93,10 @@ void to_json(Json& json, const Costs& costs) {
           {"race_ms", milliseconds(costs.race)},
           {"race_winners", costs.race_winners},
           {"race_losers", costs.race_losers},
-          {"idle", efforts_json(costs.idle)},
-          {"calm", efforts_json(costs.calm)},
+          {"idle", summary_json(costs.idle)},
+          {"calm", summary_json(costs.calm)},
           {"faults", Json::array()}};
-  for (const Efforts& efforts : costs.struck) json["faults"].push_back(efforts_json(efforts));
+  for (const UsageSummary& summary : costs.struck) json["faults"].push_back(summary_json(summary));
 }
 
 }  // namespace holdfast::harness

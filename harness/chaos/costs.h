@@ -10,7 +10,7 @@
 namespace holdfast::harness {
 
 // What a rank's process, worker included, did in some time.
-struct Effort {
+struct Usage {
   core::Duration length{};
   core::Duration processor{};
   uint64_t messages = 0;
@@ -21,14 +21,14 @@ struct Effort {
   HOLDFAST_FIELDS(length, processor, messages, bytes)
 };
 
-// The efforts of many ranks in one phase of a run.
-struct Efforts {
-  Effort total;
-  Effort most_messages;
-  Effort most_processor;
+// The usage of many ranks in one phase of a run.
+struct UsageSummary {
+  Usage total;
+  Usage most_messages;
+  Usage most_processor;
 
-  void add(const Effort& effort) { merge({effort, effort, effort}); }
-  void merge(const Efforts& other);
+  void add(const Usage& usage) { merge({usage, usage, usage}); }
+  void merge(const UsageSummary& other);
   HOLDFAST_FIELDS(total, most_messages, most_processor)
 };
 
@@ -39,9 +39,9 @@ struct Costs {
   uint64_t opening_bytes = 0;      // The most that opening the store added to a process.
   uint64_t bytes_beyond_data = 0;  // The most that a process held at any time, less its data.
   uint64_t sockets = 0;
-  Efforts idle;
-  Efforts calm;
-  std::vector<Efforts> struck;  // The first seconds of each fault.
+  UsageSummary idle;
+  UsageSummary calm;
+  std::vector<UsageSummary> struck;  // The first seconds of each fault.
   // All ranks wait for one key and then race one put_if. Timed from the start of the key's put.
   core::Duration race{};
   uint64_t race_winners = 0;

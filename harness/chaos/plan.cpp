@@ -142,25 +142,26 @@ Script::Script(const Plan& plan) {
   view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
   copies = layout->copies();
   probes = find_probes(*layout);
-  for (const std::string& text : plan.faults) strikes.push_back({parse_fault(text)});
-  for (const std::string& text : plan.outside_faults) strikes.push_back({parse_fault(text), true});
-  std::ranges::stable_sort(strikes, {}, [](const Strike& strike) { return strike.fault.at; });
-  require(strikes.empty() || plan.shape.nodes > 1, "faults need a job of several nodes");
+  for (const std::string& text : plan.faults) faults.push_back({parse_fault(text)});
+  for (const std::string& text : plan.outside_faults) faults.push_back({parse_fault(text), true});
+  std::ranges::stable_sort(faults, {},
+                           [](const PlannedFault& planned) { return planned.fault.at; });
+  require(faults.empty() || plan.shape.nodes > 1, "faults need a job of several nodes");
 
   std::vector<bool> spared(plan.shape.nodes, true);
-  for (auto strike = strikes.begin(); strike != strikes.end(); ++strike) {
+  for (auto planned = faults.begin(); planned != faults.end(); ++planned) {
     std::vector<core::NodeId> gone;
-    for (const Strike& earlier : std::span(strikes.begin(), strike)) {
+    for (const PlannedFault& earlier : std::span(faults.begin(), planned)) {
       const Incident incident = earlier.incident({});
-      if (!incident.victims.empty() && incident.end > Time(strike->fault.at)) {
+      if (!incident.victims.empty() && incident.end > Time(planned->fault.at)) {
         gone.insert(gone.end(), earlier.nodes.begin(), earlier.nodes.end());
       }
     }
-    const uint64_t seed = Random::mix(plan.seed) + (strike - strikes.begin());
-    strike->nodes = choose(strike->fault.victims, *layout, view->council(), gone, seed);
-    strike->ranks = plan.shape.ranks_of(strike->nodes);
-    if (strike->fault.victims.choice == Victims::Choice::kAll) continue;
-    for (const core::NodeId node : strike->nodes) spared[node.value] = false;
+    const uint64_t seed = Random::mix(plan.seed) + (planned - faults.begin());
+    planned->nodes = choose(planned->fault.victims, *layout, view->council(), gone, seed);
+    planned->ranks = plan.shape.ranks_of(planned->nodes);
+    if (planned->fault.victims.choice == Victims::Choice::kAll) continue;
+    for (const core::NodeId node : planned->nodes) spared[node.value] = false;
   }
   const auto node = static_cast<uint32_t>(std::ranges::find(spared, true) - spared.begin());
   observer = {node % plan.shape.nodes * plan.shape.ranks_per_node};

@@ -34,8 +34,8 @@ struct Plan {
   double probe_rate = 20;  // Calls a second on each range.
   uint64_t sample = 1;     // The history holds one key in this many.
   double start_at = 0;     // Unix time. If 0, the load starts once every rank has its data stored.
-  bool costs = false;      // Whether to measure what a rank uses, which takes a prelude.
-  static constexpr Duration kPrelude = std::chrono::seconds(11);
+  bool costs = false;      // Whether to measure what a rank uses, idle and under load.
+  static constexpr Duration kPrelude = std::chrono::seconds(11);  // What that adds before the load.
 
   void validate() const;  // Throws std::invalid_argument.
 
@@ -58,10 +58,10 @@ Plan plan_from_json_text(std::string_view text);
 
 // What follows from a plan and the job's layout.
 struct Script {
-  std::vector<Strike> strikes;   // By time.
-  std::vector<uint32_t> probes;  // For each range, the number of a key that falls in it.
-  core::Rank observer;           // Records the views. If any rank is spared, this one is.
-  core::ViewPtr view;            // At launch.
+  std::vector<PlannedFault> faults;  // By time.
+  std::vector<uint32_t> probes;      // For each range, the number of a key that falls in it.
+  core::Rank observer;  // Records the views. It is one that no fault strikes, if possible.
+  core::ViewPtr view;   // At launch.
   uint32_t copies = 0;
 
   explicit Script(const Plan& plan);  // Throws std::invalid_argument.

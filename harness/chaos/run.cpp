@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "harness/chaos/gather.h"
-#include "harness/chaos/ledger_index.h"
-#include "harness/chaos/worker.h"
+#include "harness/chaos/records.h"
+#include "harness/chaos/worker/ledger_index.h"
+#include "harness/chaos/worker/worker.h"
 
 namespace holdfast::harness {
 namespace {
@@ -19,12 +19,12 @@ constexpr Duration kEndPatience = 15min;  // For the audit and close, which have
 class ChaosRun {
  public:
   ChaosRun(const Plan& plan, const Machine& machine)
-      : plan_(plan), machine_(machine), script_(plan), workshop_{scratch_.path()} {
+      : plan_(plan), machine_(machine), script_(plan), files_{scratch_.path()} {
     const uint32_t nodes = machine.nodes == 0 ? plan.shape.nodes : machine.nodes;
     for (uint32_t node = 0; node < nodes; ++node)
       timeline().nodes.push_back(machine.first_node + node);
     timeline().plan = to_json_text(plan);
-    tools::write_all(tools::create_file(workshop_.plan()), timeline().plan);
+    tools::write_all(tools::create_file(files_.plan()), timeline().plan);
   }
 
   Evidence run() {
@@ -34,7 +34,7 @@ class ChaosRun {
     await_end();
     director_.reset();
     machine_.progress("gathering the records");
-    gather(workshop_, script_, ranks_, evidence_);
+    gather(files_, script_, ranks_, evidence_);
     return std::move(evidence_);
   }
 
@@ -50,13 +50,13 @@ class ChaosRun {
     } else {
       obstacle = Network::why_unavailable();
     }
-    for (const Strike& strike : script_.strikes) {
-      if (!obstacle || strike.outside) continue;
-      if (needs_own_network(strike.fault.kind)) {
+    for (const PlannedFault& planned : script_.faults) {
+      if (!obstacle || planned.outside) continue;
+      if (needs_own_network(planned.fault.kind)) {
         throw std::runtime_error(fmt::format("{} drops packets, which cannot be done here: {}",
-                                             to_string(strike.fault), *obstacle));
+                                             to_string(planned.fault), *obstacle));
       }
-      if (strike.fault.kind == FaultKind::kPowerLoss) {
+      if (planned.fault.kind == FaultKind::kPowerLoss) {
         machine_.progress(
             "packets cannot be dropped here, so a node that loses power is stopped "
             "instead, and its kernel still acknowledges packets");
@@ -72,8 +72,8 @@ class ChaosRun {
                               .environment = machine_.environment,
                               .first_node = machine_.first_node,
                               .local_nodes = machine_.nodes};
-    write_ledger_index(plan_, workshop_.ledger());
-    options.command.push_back(workshop_.directory);
+    write_ledger_index(plan_, files_.ledger());
+    options.command.push_back(files_.directory);
     options.environment["HOLDFAST_COPIES"] = plan_.copies == 0 ? "" : std::to_string(plan_.copies);
     options.environment["HOLDFAST_LINKS"] = plan_.links == 0 ? "" : std::to_string(plan_.links);
     machine_.progress(fmt::format("starting {} of {} ranks",
@@ -86,20 +86,18 @@ class ChaosRun {
 
   void await_start() {
     for (const core::Rank rank : ranks_) {
-      while (!workshop_.marked(rank, "start")) {
+      while (!files_.marked(rank, "start")) {
         poll();
         if (!timeline().troubles.empty()) {
           throw std::runtime_error(timeline().troubles.front() + " before the load began");
         }
       }
-      timeline().opening =
-          std::max(timeline().opening, *workshop_.marked(rank, "opened") - launched_);
-      timeline().loading =
-          std::max(timeline().loading, *workshop_.marked(rank, "loaded") - launched_);
+      timeline().opening = std::max(timeline().opening, *files_.marked(rank, "opened") - launched_);
+      timeline().loading = std::max(timeline().loading, *files_.marked(rank, "loaded") - launched_);
     }
     timeline().costs.last_launch = launched_.time_since_epoch();
     timeline().costs.last_opening = (launched_ + timeline().opening).time_since_epoch();
-    start_ = *workshop_.marked(ranks_.front(), "start");
+    start_ = *files_.marked(ranks_.front(), "start");
     timeline().start = start_.time_since_epoch();
     machine_.progress(
         fmt::format("opened in {}, data stored by {}; the load starts at Unix time {:.3f}",
@@ -112,11 +110,11 @@ class ChaosRun {
   }
 
   void play_script() {
-    director_->schedule(script_.strikes, start_, [this](const Strike& strike, bool is_over) {
+    director_->schedule(script_.faults, start_, [this](const PlannedFault& planned, bool is_over) {
       std::vector<uint32_t> numbers;
-      for (const core::NodeId node : strike.nodes) numbers.push_back(node.value);
+      for (const core::NodeId node : planned.nodes) numbers.push_back(node.value);
       machine_.progress(fmt::format(
-          "{:6.2f} s  {} {}", elapsed(), to_string(strike.fault),
+          "{:6.2f} s  {} {}", elapsed(), to_string(planned.fault),
           is_over ? "is over" : fmt::format("strikes node {}", fmt::join(numbers, ","))));
     });
     while (director_->faults_remain() || wall_time() < start_ + plan_.length()) poll();
@@ -146,7 +144,7 @@ class ChaosRun {
   const Script script_;
   tools::Interrupts interrupts_;  // Outlasts the director, so that Ctrl-C leaves no files behind.
   tools::ScratchDirectory scratch_;
-  Workshop workshop_;
+  RunFiles files_;
   std::vector<core::Rank> ranks_;
   std::optional<Director> director_;
   Time launched_;

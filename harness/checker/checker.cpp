@@ -95,8 +95,8 @@ void check_scans(const std::string& key, const KeyOrder& order, std::span<const 
 
 Verdict check(const History& history, const Limits& limits) {
   Verdict verdict{.calls = history.records.size(), .keys = history.keys().size()};
-  const Health health(history.incidents, limits.grace);
-  check_deadlines(history, health, limits, verdict);
+  const IncidentIndex incident_index(history.incidents, limits.grace);
+  check_deadlines(history, incident_index, limits, verdict);
   const std::vector<Listing> listings = check_listings(history, verdict);
 
   std::vector<std::pair<KeyIndex, size_t>> by_key;
@@ -111,7 +111,7 @@ Verdict check(const History& history, const Limits& limits) {
     for (calls.clear(); next != by_key.end() && next->first == index; ++next) {
       calls.push_back(history.records[next->second]);
     }
-    check_stalls(key, calls, health, limits, verdict);
+    check_stalls(key, calls, incident_index, limits, verdict);
     fold_settles(key, calls, verdict);
     for (auto& [unused, request, response] : calls) {
       response.end = widened(response.end, history.clock_uncertainty);

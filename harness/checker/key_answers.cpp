@@ -31,7 +31,7 @@ int64_t amount_of(const Record* add) {
 
 }  // namespace
 
-// A write must suit the state before it.
+// A write's condition must have held in the state before it.
 void KeyOrder::check_transition(const State* before, const State& state) {
   if (state.write == nullptr) return;
   const Request& request = state.write->request;

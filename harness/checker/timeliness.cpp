@@ -32,26 +32,26 @@ std::pair<Duration, const Record*> longest_outage(std::span<const Record* const>
 
 }  // namespace
 
-Health::Health(std::span<const Incident> incidents, Duration grace) : grace_(grace) {
+IncidentIndex::IncidentIndex(std::span<const Incident> incidents, Duration grace) : grace_(grace) {
   for (const Incident& incident : incidents) {
     for (const core::Rank rank : incident.victims) incidents_[rank].push_back(&incident);
   }
   for (auto& [rank, own] : incidents_) std::ranges::sort(own, {}, &Incident::begin);
 }
 
-std::span<const Incident* const> Health::incidents_of(core::Rank rank) const {
+std::span<const Incident* const> IncidentIndex::incidents_of(core::Rank rank) const {
   const auto found = incidents_.find(rank);
   if (found == incidents_.end()) return {};
   return found->second;
 }
 
-bool Health::is_healthy(core::Rank rank, Time begin, Time end) const {
+bool IncidentIndex::is_healthy(core::Rank rank, Time begin, Time end) const {
   return std::ranges::none_of(incidents_of(rank), [&](const Incident* incident) {
     return incident->begin <= end && begin - grace_ <= incident->end;
   });
 }
 
-Duration Health::time_running(core::Rank rank, Time begin, Time end) const {
+Duration IncidentIndex::time_running(core::Rank rank, Time begin, Time end) const {
   Duration running{};
   for (const Incident* incident : incidents_of(rank)) {
     if (!incident->stopped || incident->end <= begin || incident->begin >= end) continue;
@@ -61,8 +61,8 @@ Duration Health::time_running(core::Rank rank, Time begin, Time end) const {
   return running + (end - begin);
 }
 
-void check_deadlines(const History& history, const Health& health, const Limits& limits,
-                     Verdict& verdict) {
+void check_deadlines(const History& history, const IncidentIndex& incident_index,
+                     const Limits& limits, Verdict& verdict) {
   // A call that never returned was under way for as long as its process went on making others.
   absl::flat_hash_map<core::Member, Time> last_call;
   for (const Record& call : history.records) {
@@ -72,7 +72,7 @@ void check_deadlines(const History& history, const Health& health, const Limits&
   for (const Record& call : history.records) {
     const auto& [key, request, response] = call;
     const Time end = call.returned() ? response.end : last_call[request.client];
-    const Duration took = health.time_running(request.client.rank, request.begin, end);
+    const Duration took = incident_index.time_running(request.client.rank, request.begin, end);
     if (request.op != Op::kWait) verdict.slowest_call = std::max(verdict.slowest_call, took);
     if (took - limits.call > (request.op == Op::kWait ? request.timeout : Duration{})) {
       verdict.report(Flaw::kOverdue, history.key(key),
@@ -81,12 +81,12 @@ void check_deadlines(const History& history, const Health& health, const Limits&
   }
 }
 
-void check_stalls(const std::string& key, std::span<const Record> calls, const Health& health,
-                  const Limits& limits, Verdict& verdict) {
+void check_stalls(const std::string& key, std::span<const Record> calls,
+                  const IncidentIndex& incident_index, const Limits& limits, Verdict& verdict) {
   std::vector<const Record*> healthy;
   for (const Record& call : calls) {
-    if (call.returned() &&
-        health.is_healthy(call.request.client.rank, call.request.begin, call.response.end)) {
+    if (call.returned() && incident_index.is_healthy(call.request.client.rank, call.request.begin,
+                                                     call.response.end)) {
       verdict.healthy_errors += is_error(call.response.status) ? 1 : 0;
       if (call.request.op != Op::kWait) healthy.push_back(&call);
     }

@@ -7,9 +7,9 @@
 namespace holdfast::harness {
 
 // Whom the incidents touched, and when.
-class Health {
+class IncidentIndex {
  public:
-  Health(std::span<const Incident> incidents, Duration grace);
+  IncidentIndex(std::span<const Incident> incidents, Duration grace);
 
   [[nodiscard]] bool is_healthy(core::Rank rank, Time begin, Time end) const;
   [[nodiscard]] Duration time_running(core::Rank rank, Time begin, Time end) const;
@@ -26,10 +26,10 @@ constexpr bool is_error(core::Status status) {
 }
 
 // P4, over a whole history.
-void check_deadlines(const History& history, const Health& health, const Limits& limits,
-                     Verdict& verdict);
+void check_deadlines(const History& history, const IncidentIndex& incident_index,
+                     const Limits& limits, Verdict& verdict);
 // P5 and the stall, for one key's calls as they were recorded.
-void check_stalls(const std::string& key, std::span<const Record> calls, const Health& health,
-                  const Limits& limits, Verdict& verdict);
+void check_stalls(const std::string& key, std::span<const Record> calls,
+                  const IncidentIndex& incident_index, const Limits& limits, Verdict& verdict);
 
 }  // namespace holdfast::harness

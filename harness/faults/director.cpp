@@ -34,13 +34,13 @@ void undo(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes, 
   }
 }
 
-bool Strike::loses_memory() const {
+bool PlannedFault::loses_memory() const {
   return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPowerLoss;
 }
 
-Incident Strike::incident(Time start) const {
+Incident PlannedFault::incident(Time start) const {
   return {.label = to_string(fault),
-          // Computing is what a healthy rank does.
+          // A rank that computes is healthy, so "saturate" has no victims.
           .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
           .stopped = loses_memory() || fault.kind == FaultKind::kPause,
           .begin = start + fault.at,
@@ -61,18 +61,19 @@ Director::Director(tools::JobOptions options, bool own_network) {
   }
 }
 
-void Director::schedule(const std::vector<Strike>& strikes, Time start, const Announce& announce) {
-  for (const Strike& strike : strikes) {
-    Incident& incident = incidents_.emplace_back(strike.incident(start));
+void Director::schedule(const std::vector<PlannedFault>& faults, Time start,
+                        const Announce& announce) {
+  for (const PlannedFault& planned : faults) {
+    Incident& incident = incidents_.emplace_back(planned.incident(start));
     std::erase_if(incident.victims, [&](core::Rank rank) { return !living_.contains(rank); });
     agenda_.emplace(incident.begin, [=, this, &incident] {
-      begin(strike, incident);
-      announce(strike, false);
+      begin(planned, incident);
+      announce(planned, false);
     });
-    if (strike.is_for_good() || strike.outside) continue;
+    if (planned.is_for_good() || planned.outside) continue;
     agenda_.emplace(incident.end, [=, this, &incident] {
-      end(strike, incident);
-      announce(strike, true);
+      end(planned, incident);
+      announce(planned, true);
     });
   }
 }
@@ -85,15 +86,15 @@ std::vector<tools::Exit> Director::poll(Duration timeout) {
   return std::exchange(exits_, {});
 }
 
-void Director::begin(const Strike& strike, Incident& incident) {
-  if (strike.loses_memory() || strike.is_for_good()) {
+void Director::begin(const PlannedFault& planned, Incident& incident) {
+  if (planned.loses_memory() || planned.is_for_good()) {
     for (const core::Rank rank : incident.victims) living_.erase(rank);
   }
-  if (strike.outside) return;
+  if (planned.outside) return;
   incident.begin = wall_time();
-  apply(*job_, strike.fault.kind, strike.nodes, network_.get());
+  apply(*job_, planned.fault.kind, planned.nodes, network_.get());
   const auto is_here = [&](core::Rank rank) { return job_->is_local(rank); };
-  if (strike.fault.kind != FaultKind::kSaturate || std::ranges::none_of(strike.ranks, is_here))
+  if (planned.fault.kind != FaultKind::kSaturate || std::ranges::none_of(planned.ranks, is_here))
     return;
   for (const size_t cores = allowed_cores().size(); computing_.size() < cores;) {
     computing_.emplace_back([](const std::stop_token& stop) {
@@ -103,11 +104,11 @@ void Director::begin(const Strike& strike, Incident& incident) {
   }
 }
 
-void Director::end(const Strike& strike, Incident& incident) {
-  undo(*job_, strike.fault.kind, strike.nodes, network_.get());
-  if (strike.fault.kind == FaultKind::kSaturate) stop_computing();
+void Director::end(const PlannedFault& planned, Incident& incident) {
+  undo(*job_, planned.fault.kind, planned.nodes, network_.get());
+  if (planned.fault.kind == FaultKind::kSaturate) stop_computing();
   incident.end = wall_time();
-  if (!strike.loses_memory()) return;
+  if (!planned.loses_memory()) return;
   reap({});  // The deaths that we caused.
   living_.insert(incident.victims.begin(), incident.victims.end());
 }

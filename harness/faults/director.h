@@ -20,7 +20,7 @@ void undo(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes,
           Network* network = nullptr);
 
 // A fault, with its victims chosen.
-struct Strike {
+struct PlannedFault {
   Fault fault;
   bool outside = false;  // Somebody else applies it.
   std::vector<core::NodeId> nodes;
@@ -34,12 +34,12 @@ struct Strike {
 // Runs a job, applies its faults on time, and tells the deaths that it caused from the others.
 class Director {
  public:
-  using Announce = std::function<void(const Strike& strike, bool is_over)>;
+  using Announce = std::function<void(const PlannedFault& planned, bool is_over)>;
 
   // With `own_network`, the calling thread and those that it starts later can reach the ranks.
   Director(tools::JobOptions options, bool own_network);
 
-  void schedule(const std::vector<Strike>& strikes, Time start, const Announce& announce);
+  void schedule(const std::vector<PlannedFault>& faults, Time start, const Announce& announce);
   // Waits up to `timeout`, and begins or ends the faults that are due. Returns the ranks that ended
   // with no fault to blame. Throws std::runtime_error on Ctrl-C.
   std::vector<tools::Exit> poll(Duration timeout);
@@ -52,8 +52,8 @@ class Director {
   [[nodiscard]] tools::Job& job() { return *job_; }
 
  private:
-  void begin(const Strike& strike, Incident& incident);
-  void end(const Strike& strike, Incident& incident);
+  void begin(const PlannedFault& planned, Incident& incident);
+  void end(const PlannedFault& planned, Incident& incident);
   void reap(Duration timeout);
 
   tools::Interrupts interrupts_;

@@ -42,7 +42,7 @@ struct Request {
   Time begin;          // Read before the call was made.
 
   static Request of(core::Member client, const core::Call& call, Time begin);
-  HOLDFAST_FIELDS(client, op, audit, argument, value, timeout)  // Files keep times apart.
+  HOLDFAST_FIELDS(client, op, audit, argument, value, timeout)  // Files add the time.
 };
 
 // What it got back.

@@ -2,7 +2,7 @@
 // mishandle. Stalls are for bench/faults.py: these tests must also pass on a busy machine.
 #include <gtest/gtest.h>
 
-#include "harness/chaos/report.h"
+#include "harness/chaos/report/report.h"
 #include "harness/chaos/run.h"
 #include "tests/chaos/blocks.h"
 

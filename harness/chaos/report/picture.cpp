@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "harness/chaos/report.h"
+#include "harness/chaos/report/report.h"
 
 namespace holdfast::harness {
 namespace {
@@ -130,8 +130,8 @@ std::string to_svg(const Report& report) {
                            report.plan.shape.ranks(), report.plan.shape.nodes,
                            to_text(report.verdict.stall), report.verdict.healthy_errors,
                            report.verdict.ok() ? "every promise kept" : "A PROMISE BROKEN"));
-  for (int index = 0; const Strike& strike : report.script.strikes) {
-    picture.fault(strike.fault, 48 + 14 * (index++ % 2), bottom);
+  for (int index = 0; const PlannedFault& planned : report.script.faults) {
+    picture.fault(planned.fault, 48 + 14 * (index++ % 2), bottom);
   }
   for (int index = 0; const Panel& panel : panels)
     picture.panel(panel, kTop + kPanelStep * index++);

@@ -1,8 +1,8 @@
 // The final audit. Ranks draw their shares from counters, so it does not matter which have died.
 #include <fmt/core.h>
 
-#include "harness/chaos/ledger_index.h"
-#include "harness/chaos/worker.h"
+#include "harness/chaos/worker/ledger_index.h"
+#include "harness/chaos/worker/worker.h"
 
 namespace holdfast::harness {
 namespace {
@@ -19,7 +19,7 @@ void Worker::audit() {
   // By then every rank's last call has ended.
   caller_.work_until(start_ + plan_.length() + Limits{}.call);
   const auto draw = [&](std::string_view counter, uint64_t shares) -> uint64_t {
-    const auto number = audit_failed_ ? 0 : draw_number(counter, wall_time() + kAuditPatience);
+    const auto number = audit_failed_ ? 0 : take_number(counter, wall_time() + kAuditPatience);
     audit_failed_ |= number == 0;
     return static_cast<uint64_t>(number) <= shares ? number : 0;
   };
@@ -31,7 +31,7 @@ void Worker::audit() {
   // The history checks the answers for the keys that it holds. For the others, the writers left
   // notes on this machine, whether or not they still live.
   if (plan_.sample == 1) return;
-  const auto notes = tools::files_below(workshop_.directory, {kAcknowledgedExtension});
+  const auto notes = tools::files_below(files_.directory, {kAcknowledgedExtension});
   const std::string counter = fmt::format("audit/{}", notes.front().stem().string());
   while (const uint64_t share = draw(counter, notes.size())) audit_writes(notes[share - 1]);
 }
@@ -43,7 +43,7 @@ void Worker::audit_share(core::RangeId range) {
   for (uint64_t index = range.value; index < others; index += plan_.shape.ranks()) {
     audit_key(key_beside_ledger(index), 1, count);
   }
-  for (const uint32_t index : read_ledger_index(workshop_.ledger(), range)) {
+  for (const uint32_t index : read_ledger_index(files_.ledger(), range)) {
     audit_key(ledger_.key(index), kEntriesInFlight, count);
   }
   caller_.work_down_to(0);
@@ -89,7 +89,7 @@ void Worker::audit_writes(const std::filesystem::path& file) {
   caller_.work_down_to(0);
 }
 
-// One key that stays unusable ends this rank's part, which leaves the audit short.
+// A rank stops at the first key that stays unusable. The report then finds too few keys audited.
 void Worker::audit_key(std::string key, size_t window,
                        std::function<void(const Response&)> answered) {
   if (audit_failed_) return;

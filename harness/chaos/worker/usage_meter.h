@@ -8,10 +8,10 @@
 namespace holdfast::harness {
 
 // Asks the kernel what this process has used.
-class Meter {
+class UsageMeter {
  public:
   // Since the last reading. The store's count of messages so far is given.
-  Effort read(uint64_t messages);
+  Usage read(uint64_t messages);
   [[nodiscard]] size_t sockets() const { return sent_.size(); }
 
  private:

@@ -1,11 +1,11 @@
-#include "harness/chaos/worker.h"
+#include "harness/chaos/worker/worker.h"
 
 #include <fmt/core.h>
 
 #include <cstring>
 
-#include "harness/chaos/ledger_index.h"
-#include "harness/chaos/observer.h"
+#include "harness/chaos/worker/ledger_index.h"
+#include "harness/chaos/worker/observer.h"
 
 namespace holdfast::harness {
 namespace {
@@ -26,34 +26,34 @@ void require_success(const core::Call& call, const Response& response) {
 
 }  // namespace
 
-std::string Workshop::stem(core::Member process) const {
+std::string RunFiles::stem(core::Member process) const {
   return directory / fmt::format("rank-{}-{}", process.rank.value, process.incarnation.value);
 }
 
-// A link appears whole or not at all, so its target can carry the time.
-void Workshop::mark(core::Rank rank, std::string_view stage, Time time) const {
+// The time is the target of a symbolic link, as a reader never sees half of that.
+void RunFiles::mark(core::Rank rank, std::string_view stage, Time time) const {
   std::filesystem::create_symlink(std::to_string(time.time_since_epoch().count()),
                                   fmt::format("{}.{}", stem({rank}), stage));
 }
 
-std::optional<Time> Workshop::marked(core::Rank rank, std::string_view stage) const {
+std::optional<Time> RunFiles::marked(core::Rank rank, std::string_view stage) const {
   std::error_code error;
   const auto target =
       std::filesystem::read_symlink(fmt::format("{}.{}", stem({rank}), stage), error);
   return error ? std::nullopt : std::optional(Time(Duration(std::stoll(target))));
 }
 
-Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
-    : workshop_(std::move(workshop)),
+Worker::Worker(RunFiles files, Store& store, core::Incarnation incarnation)
+    : files_(std::move(files)),
       store_(store),
-      plan_(plan_from_json_text(tools::read_file(workshop_.plan()))),
+      plan_(plan_from_json_text(tools::read_file(files_.plan()))),
       script_(plan_),
       self_{{static_cast<uint32_t>(store.rank())}, incarnation},
       client_(incarnation.value * plan_.shape.ranks() + self_.rank.value),
-      caller_(store, plan_, self_, workshop_.stem(self_)),
-      block_caller_(store, plan_, self_, workshop_.stem(self_) + "-blocks"),
-      samples_(workshop_.stem(self_) + std::string(kSamplesExtension)),
-      costs_(workshop_.stem(self_) + std::string(kCostsExtension)),
+      caller_(store, plan_, self_, files_.stem(self_)),
+      block_caller_(store, plan_, self_, files_.stem(self_) + "-blocks"),
+      samples_(files_.stem(self_) + std::string(kSamplesExtension)),
+      costs_(files_.stem(self_) + std::string(kCostsExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),
       hot_(plan_.hot(), plan_.seed + 2, client_),
@@ -61,17 +61,17 @@ Worker::Worker(Workshop workshop, Store& store, core::Incarnation incarnation)
 
 void Worker::run(uint64_t opening_bytes) {
   if (self_.incarnation.value == 0) {
-    workshop_.mark(self_.rank, "opened", wall_time());
+    files_.mark(self_.rank, "opened", wall_time());
     store_share();
-    workshop_.mark(self_.rank, "loaded", wall_time());
-    workshop_.mark(self_.rank, "start", agree_on_start());
+    files_.mark(self_.rank, "loaded", wall_time());
+    files_.mark(self_.rank, "start", agree_on_start());
   }
-  start_ = workshop_.marked(self_.rank, "start").value();
-  if (plan_.costs && self_.incarnation.value == 0) rest_and_race(opening_bytes);
+  start_ = files_.marked(self_.rank, "start").value();
+  if (plan_.costs && self_.incarnation.value == 0) measure_idling_and_race(opening_bytes);
   {
     std::optional<Observer> observer;
     if (self_ == core::Member{script_.observer}) {
-      observer.emplace(store_, plan_, self_, start_, workshop_.views(), caller_.history());
+      observer.emplace(store_, plan_, self_, start_, files_.views(), caller_.history());
     }
     offer_load();
   }
@@ -90,7 +90,7 @@ void Worker::store_share() {
     store(blocks_.put(index), 1);
   }
   const core::RangeId own_range{self_.rank.value};
-  for (const uint32_t index : read_ledger_index(workshop_.ledger(), own_range)) {
+  for (const uint32_t index : read_ledger_index(files_.ledger(), own_range)) {
     store(ledger_.put(index), kEntriesInFlight);
   }
   store(probe_put(own_range.value), 1);
@@ -103,17 +103,17 @@ void Worker::store(core::Call put, size_t window) {
   caller_.keep_within(window);
 }
 
-// Counts from 1; 0 if the counter could not be reached.
-int64_t Worker::draw_number(std::string_view counter, Time give_up) {
+// Adds 1 to a counter that all ranks share. Returns the sum, or 0 if the store did not answer.
+int64_t Worker::take_number(std::string_view counter, Time give_up) {
   const std::string key = fmt::format("{}{}", kControlPrefix, counter);
   return caller_.run({.op = Op::kAdd, .key = key, .argument = 1}, give_up).number;
 }
 
-// The last rank to have stored its share names the time.
+// The last rank to have stored its data sets the time at which the load starts.
 Time Worker::agree_on_start() {
   const Time give_up = wall_time() + kStartPatience;
   const std::string key = fmt::format("{}start", kControlPrefix);
-  if (draw_number("loaded", give_up) == plan_.shape.ranks()) {
+  if (take_number("loaded", give_up) == plan_.shape.ranks()) {
     const Time soonest = wall_time() + 500ms + 500us * plan_.shape.ranks() +
                          (plan_.costs ? Plan::kPrelude : Duration{});
     const Time asked(Duration(std::llround(plan_.start_at * 1e6)));

@@ -1,4 +1,4 @@
-#include "harness/chaos/report.h"
+#include "harness/chaos/report/report.h"
 
 #include <fmt/format.h>
 
@@ -22,7 +22,8 @@ bool fails_over(std::span<const ViewNote> views, Duration begin, Duration end) {
   return false;
 }
 
-// Each key's last write during the absence, once for each victim that held the key at launch.
+// The bytes that the victims missed: each key's last write while they were away, once for each
+// victim that held the key at launch.
 uint64_t count_missed(const History& history, const Incident& absence, const core::View& view) {
   std::map<KeyIndex, const Record*> last_writes;
   for (const Record& record : history.records) {
@@ -70,7 +71,7 @@ Report::Report(const History& history, Timeline merged)
 
 void Report::measure_load() {
   const Duration step = plan.tick();
-  const Duration calm_end = script.strikes.empty() ? plan.length() : script.strikes[0].fault.at;
+  const Duration calm_end = script.faults.empty() ? plan.length() : script.faults[0].fault.at;
   const int64_t window = std::max<int64_t>(1s / step, 1);
   const auto per_second = [&](uint64_t count, int64_t ticks) {
     return static_cast<double>(count) / milliseconds(step * ticks) * 1e3;
@@ -99,9 +100,9 @@ void Report::measure_load() {
 }
 
 void Report::measure_absences(const History& history) {
-  for (const Strike& strike : script.strikes) {
-    const Incident absence = strike.incident(Time(timeline.start));
-    if (strike.loses_memory() || absence.victims.empty()) continue;
+  for (const PlannedFault& planned : script.faults) {
+    const Incident absence = planned.incident(Time(timeline.start));
+    if (planned.loses_memory() || absence.victims.empty()) continue;
     missed_bytes += plan.sample == 1 ? count_missed(history, absence, *script.view)
                                      : estimate_missed(absence, *this);
   }
@@ -109,12 +110,12 @@ void Report::measure_absences(const History& history) {
 
 void Report::measure_views() {
   std::vector<Incident> incidents;
-  for (const Strike& strike : script.strikes) {
-    // A freeze of the whole job excuses no suspension.
-    if (strike.nodes.size() < plan.shape.nodes) incidents.push_back(strike.incident({}));
+  for (const PlannedFault& planned : script.faults) {
+    // Nobody should be suspended when the whole job freezes, so its ranks count as healthy.
+    if (planned.nodes.size() < plan.shape.nodes) incidents.push_back(planned.incident({}));
   }
-  const Health health(incidents, Limits{}.grace);
-  const Duration last_fault = script.strikes.empty() ? Duration{} : script.strikes.back().fault.at;
+  const IncidentIndex incident_index(incidents, Limits{}.grace);
+  const Duration last_fault = script.faults.empty() ? Duration{} : script.faults.back().fault.at;
   fewest_copies = timeline.views.empty() ? 0 : script.copies;
   for (const ViewNote& view : timeline.views) {
     fewest_copies = std::min(fewest_copies, view.fewest_copies);
@@ -124,7 +125,7 @@ void Report::measure_views() {
       full_copies = std::max(view.at - last_fault, Duration{});
     }
     healthy_suspensions += std::ranges::count_if(view.newly_suspended, [&](core::Rank rank) {
-      return health.is_healthy(rank, Time(view.at), Time(view.at));
+      return incident_index.is_healthy(rank, Time(view.at), Time(view.at));
     });
   }
 }

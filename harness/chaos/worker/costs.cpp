@@ -1,8 +1,8 @@
-// What a worker does for --costs: a rest and a race before the load, and readings during it.
+// What a worker does for --costs: idle time and a race before the load, then readings.
 #include <fmt/core.h>
 
-#include "harness/chaos/observer.h"
-#include "harness/chaos/worker.h"
+#include "harness/chaos/worker/observer.h"
+#include "harness/chaos/worker/worker.h"
 #include "harness/load/resources.h"
 
 namespace holdfast::harness {
@@ -19,7 +19,7 @@ constexpr Duration kFaultWindow = 3s;
 
 }  // namespace
 
-void Worker::rest_and_race(uint64_t opening_bytes) {
+void Worker::measure_idling_and_race(uint64_t opening_bytes) {
   Costs costs{.opening_bytes = opening_bytes};
   caller_.work_until(start_ - kRestBegins);
   meter_.read(own_stats(store_).messages_sent);
@@ -42,18 +42,19 @@ void Worker::rest_and_race(uint64_t opening_bytes) {
 
 void Worker::write_costs() {
   const core::Stats stats = own_stats(store_);
-  const Effort effort = meter_.read(stats.messages_sent);
+  const Usage usage = meter_.read(stats.messages_sent);
   const uint64_t held = private_bytes();
   Costs costs{.bytes_beyond_data = held - std::min(held, stats.memory_bytes),
               .sockets = meter_.sockets()};
   const Duration end = wall_time() - start_;
-  const Duration begin = end - effort.length;
-  // Not the reading that spans the prelude or a pause, nor the rush of calls after one.
-  if (begin > Duration{} && effort.length > kCostsInterval / 2 && effort.length < kFaultWindow) {
-    if (script_.strikes.empty() || end < script_.strikes.front().fault.at) costs.calm.add(effort);
-    for (const Strike& strike : script_.strikes) {
-      Efforts& struck = costs.struck.emplace_back();
-      if (end > strike.fault.at && end < strike.fault.at + kFaultWindow) struck.add(effort);
+  const Duration begin = end - usage.length;
+  // Skips a reading that is too long, as it spans the time before the load or a pause, and one that
+  // is too short, as it holds the calls that had waited for a pause to end.
+  if (begin > Duration{} && usage.length > kCostsInterval / 2 && usage.length < kFaultWindow) {
+    if (script_.faults.empty() || end < script_.faults.front().fault.at) costs.calm.add(usage);
+    for (const PlannedFault& planned : script_.faults) {
+      UsageSummary& struck = costs.struck.emplace_back();
+      if (end > planned.fault.at && end < planned.fault.at + kFaultWindow) struck.add(usage);
     }
   }
   costs_.append(costs);

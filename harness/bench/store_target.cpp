@@ -1,9 +1,9 @@
-#include "harness/bench/store.h"
+#include "harness/bench/store_target.h"
 
 #include <cstdlib>
 #include <vector>
 
-#include "harness/bench/calls.h"
+#include "harness/bench/each_call.h"
 #include "harness/bench/run.h"
 #include "holdfast/store.h"
 

@@ -1,4 +1,4 @@
-#include "harness/chaos/observer.h"
+#include "harness/chaos/worker/observer.h"
 
 #include <algorithm>
 #include <set>

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "harness/chaos/report.h"
+#include "harness/chaos/report/report.h"
 
 namespace holdfast::harness {
 namespace {
@@ -67,16 +67,16 @@ std::string to_text(const Report& report) {
   row("Load", fmt::format("{:.0f} calls/s for {} s; {} not made",
                           static_cast<double>(report.whole.calls) / plan.seconds, plan.seconds,
                           findings.shed_calls));
-  for (const Strike& strike : report.script.strikes) {
+  for (const PlannedFault& planned : report.script.faults) {
     const bool stopped_instead =
-        strike.fault.kind == FaultKind::kPowerLoss && !timeline.drops_packets;
-    row("Fault", fmt::format("{}, on {} ranks{}", to_string(strike.fault), strike.ranks.size(),
-                             strike.outside    ? ", applied from outside"
+        planned.fault.kind == FaultKind::kPowerLoss && !timeline.drops_packets;
+    row("Fault", fmt::format("{}, on {} ranks{}", to_string(planned.fault), planned.ranks.size(),
+                             planned.outside   ? ", applied from outside"
                              : stopped_instead ? ", with no packets dropped"
                                                : ""));
   }
   row("Calm", stall_line(report.calm));
-  if (!report.script.strikes.empty()) {
+  if (!report.script.faults.empty()) {
     row("After faults", stall_line(report.struck));
     row("Requests",
         fmt::format("peak {:.0f}/s, calm {:.0f}/s{}", report.peak_requests_per_second,

@@ -1,4 +1,4 @@
-#include "harness/bench/team.h"
+#include "harness/bench/coordinator.h"
 
 #include <fmt/core.h>
 
@@ -11,10 +11,10 @@ namespace holdfast::bench {
 using namespace std::chrono_literals;
 using WallClock = std::chrono::system_clock;
 
-Team::Team(std::unique_ptr<Target> target, uint32_t rank, uint32_t size)
+Coordinator::Coordinator(std::unique_ptr<Target> target, uint32_t rank, uint32_t size)
     : target_(std::move(target)), rank_(rank), size_(size) {}
 
-std::vector<nlohmann::json> Team::gather(const nlohmann::json& mine) {
+std::vector<nlohmann::json> Coordinator::gather(const nlohmann::json& mine) {
   const auto key_of = [round = ++round_](uint32_t rank) {
     return fmt::format("team/{}/{}", round, rank);
   };
@@ -24,7 +24,7 @@ std::vector<nlohmann::json> Team::gather(const nlohmann::json& mine) {
   return all;
 }
 
-Clock::time_point Team::start_together() {
+Clock::time_point Coordinator::start_together() {
   gather(nullptr);
   const std::string key = fmt::format("team/{}/start", round_);
   if (rank_ == 0) put(key, (WallClock::now() + 200ms).time_since_epoch().count());
@@ -34,13 +34,13 @@ Clock::time_point Team::start_together() {
   return start;
 }
 
-void Team::put(const std::string& key, const nlohmann::json& value) {
+void Coordinator::put(const std::string& key, const nlohmann::json& value) {
   const std::string text = value.dump();
   target_->put(0, key, text);
   answer();
 }
 
-nlohmann::json Team::await(const std::string& key) {
+nlohmann::json Coordinator::await(const std::string& key) {
   for (const auto end = Clock::now() + 10min; Clock::now() < end;) {
     target_->get(0, key);
     if (const auto text = answer()) return nlohmann::json::parse(*text);
@@ -49,7 +49,7 @@ nlohmann::json Team::await(const std::string& key) {
   throw std::runtime_error(fmt::format("no client put {} in 10 minutes: one has died", key));
 }
 
-std::optional<std::string> Team::answer() {
+std::optional<std::string> Coordinator::answer() {
   std::optional<Answer::Kind> kind;
   std::string bytes;
   while (!kind) {

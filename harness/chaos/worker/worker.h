@@ -2,14 +2,14 @@
 
 #include <filesystem>
 
-#include "harness/chaos/caller.h"
-#include "harness/chaos/meter.h"
+#include "harness/chaos/worker/caller.h"
+#include "harness/chaos/worker/usage_meter.h"
 #include "harness/history/entry_file.h"
 
 namespace holdfast::harness {
 
 // The files through which the workers of one machine and their launcher talk.
-struct Workshop {
+struct RunFiles {
   std::filesystem::path directory;
 
   [[nodiscard]] std::filesystem::path plan() const { return directory / "plan.json"; }
@@ -18,7 +18,8 @@ struct Workshop {
   // Add an extension to get one of the process's files.
   [[nodiscard]] std::string stem(core::Member process) const;
 
-  // Notes that a rank has come to a stage, and at what time.
+  // Records when a rank reached a stage of its start, for the launcher and for a restart of the
+  // rank.
   void mark(core::Rank rank, std::string_view stage, Time time) const;
   [[nodiscard]] std::optional<Time> marked(core::Rank rank, std::string_view stage) const;
 };
@@ -28,7 +29,7 @@ inline constexpr std::string_view kSamplesExtension = ".samples";
 // One rank of a chaos run: stores its share of the data, offers the load, and helps to audit.
 class Worker {
  public:
-  Worker(Workshop workshop, Store& store, core::Incarnation incarnation);
+  Worker(RunFiles files, Store& store, core::Incarnation incarnation);
   void run(uint64_t opening_bytes);  // The memory that opening the store took.
 
  private:
@@ -38,7 +39,7 @@ class Worker {
   void store_share();
   void store(core::Call put, size_t window);
   Time agree_on_start();
-  int64_t draw_number(std::string_view counter, Time give_up);
+  int64_t take_number(std::string_view counter, Time give_up);
 
   // In load.cpp.
   void offer_load();
@@ -50,8 +51,8 @@ class Worker {
   core::Call probe_put(uint64_t range);
   void write_sample(uint32_t index);
 
-  // In prelude.cpp.
-  void rest_and_race(uint64_t opening_bytes);
+  // In costs.cpp.
+  void measure_idling_and_race(uint64_t opening_bytes);
   void write_costs();
 
   // In audit.cpp.
@@ -61,7 +62,7 @@ class Worker {
   void audit_key(std::string key, size_t window, std::function<void(const Response&)> answered);
   [[nodiscard]] std::string key_beside_ledger(uint64_t index) const;
 
-  Workshop workshop_;
+  RunFiles files_;
   Store& store_;
   const Plan plan_;
   const Script script_;
@@ -72,7 +73,7 @@ class Worker {
   Caller block_caller_;
   EntryFile samples_;
   EntryFile costs_;
-  Meter meter_;
+  UsageMeter meter_;
   Workload ledger_;
   Workload blocks_;
   Workload hot_;

@@ -1,5 +1,5 @@
 // The file holds 32-bit words: where each range's entries start, where the last ends, the entries.
-#include "harness/chaos/ledger_index.h"
+#include "harness/chaos/worker/ledger_index.h"
 
 #include <fstream>
 

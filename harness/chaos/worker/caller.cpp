@@ -1,4 +1,4 @@
-#include "harness/chaos/caller.h"
+#include "harness/chaos/worker/caller.h"
 
 #include <fmt/core.h>
 
@@ -44,16 +44,16 @@ Caller::Caller(Store& store, const Plan& plan, core::Member self, const std::str
 
 void Caller::expect(std::vector<Incident> incidents) {
   incidents_ = std::move(incidents);
-  health_ = Health(incidents_, Limits{}.grace);
+  incident_index_ = IncidentIndex(incidents_, Limits{}.grace);
 }
 
-void Caller::start(Errand errand) {
-  if (flights_.size() >= kMostInFlight) {
+void Caller::start(Operation operation) {
+  if (pending_.size() >= kMostInFlight) {
     const std::scoped_lock lock(sample_mutex_);
     ++findings().shed_calls;
     return;
   }
-  flights_.emplace(++last_tag_, Flight{std::move(errand), core::kNever});
+  pending_.emplace(++last_tag_, Pending{std::move(operation), core::kNever});
   waiting_.emplace(Time{}, last_tag_);
 }
 
@@ -64,7 +64,7 @@ void Caller::work_until(Time deadline) {
 }
 
 void Caller::work_down_to(size_t in_flight) {
-  while (flights_.size() > in_flight) step(wall_time() + 1s);
+  while (pending_.size() > in_flight) step(wall_time() + 1s);
 }
 
 Response Caller::run(core::Call call, Time retry_until) {
@@ -80,13 +80,13 @@ void Caller::step(Time deadline) {
   std::vector<Call> calls;
   for (const Time now = wall_time(); !waiting_.empty() && waiting_.begin()->first <= now;) {
     const uint64_t tag = waiting_.extract(waiting_.begin()).mapped();
-    calls.push_back(prepare(flights_.at(tag)).tagged(tag));
+    calls.push_back(prepare(pending_.at(tag)).tagged(tag));
   }
   if (!calls.empty()) queue_.submit(calls).check();
 
   if (!waiting_.empty()) deadline = std::min(deadline, waiting_.begin()->first);
   const Duration patience = std::max(deadline - wall_time(), Duration{});
-  if (flights_.size() == waiting_.size()) return std::this_thread::sleep_for(patience);
+  if (pending_.size() == waiting_.size()) return std::this_thread::sleep_for(patience);
   const Result collected = queue_.collect(results_, patience);
   if (collected.status() != Status::kTimeout) collected.check();
   const Time now = wall_time();
@@ -94,77 +94,78 @@ void Caller::step(Time deadline) {
   results_.clear();
 }
 
-Call Caller::prepare(Flight& flight) {
-  const core::Call& call = flight.errand.call;
-  flight.request = flight.ticket ? Request{self_, Op::kSettle, false, *flight.ticket}
-                                 : Request::of(self_, call, {});
-  flight.request.audit = flight.errand.audit;
-  flight.request.begin = wall_time();
-  flight.first_begin = std::min(flight.first_begin, flight.request.begin);
-  if (plan_.records(call.key)) flight.record = history_.begin(call.key, flight.request);
-  return flight.ticket ? Call::settle(*flight.ticket) : to_public(call);
+Call Caller::prepare(Pending& pending) {
+  const core::Call& call = pending.operation.call;
+  pending.request = pending.ticket ? Request{self_, Op::kSettle, false, *pending.ticket}
+                                   : Request::of(self_, call, {});
+  pending.request.audit = pending.operation.audit;
+  pending.request.begin = wall_time();
+  pending.first_begin = std::min(pending.first_begin, pending.request.begin);
+  if (plan_.records(call.key)) pending.record = history_.begin(call.key, pending.request);
+  return pending.ticket ? Call::settle(*pending.ticket) : to_public(call);
 }
 
 void Caller::receive(const Result& result, Time now) {
-  Flight& flight = flights_.at(result.tag());
+  Pending& pending = pending_.at(result.tag());
   // The workers' calls are valid and the job is open, so any later status is a fault of the store.
   if (result.status() > Status::kFull) result.check();
   const Response response = Response::of(result, now);
-  if (flight.record != 0) history_.end(flight.record, response);
-  verify(flight, result, response);
-  if (flight.errand.due != Time{}) measure(flight, response);
+  if (pending.record != 0) history_.end(pending.record, response);
+  verify(pending, result, response);
+  if (pending.operation.due != Time{}) measure(pending, response);
 
   const bool is_unknown = response.status == core::Status::kUnknown;
   const bool failed = is_error(response.status) || response.status == core::Status::kCancelled;
-  if (is_unknown && !flight.ticket) flight.ticket = response.ticket;
-  if (!is_error(response.status)) flight.ticket.reset();
-  const Time give_up =
-      flight.ticket ? std::max(flight.errand.retry_until, flight.first_begin + kSettlePatience)
-                    : flight.errand.retry_until;
+  if (is_unknown && !pending.ticket) pending.ticket = response.ticket;
+  if (!is_error(response.status)) pending.ticket.reset();
+  const Time give_up = pending.ticket ? std::max(pending.operation.retry_until,
+                                                 pending.first_begin + kSettlePatience)
+                                      : pending.operation.retry_until;
   if (failed && now < give_up) {
     waiting_.emplace(now + kRetryPause, result.tag());
     return;
   }
-  const Errand errand = std::move(flights_.extract(result.tag()).mapped().errand);
-  if (errand.done) errand.done(errand.call, response);
+  const Operation operation = std::move(pending_.extract(result.tag()).mapped().operation);
+  if (operation.done) operation.done(operation.call, response);
 }
 
-// The history's checker sees to the keys that are recorded, but for the bytes of their values.
-void Caller::verify(const Flight& flight, const Result& result, const Response& response) {
+// Checks what the history's checker cannot: a value's bytes, and keys that are not recorded.
+void Caller::verify(const Pending& pending, const Result& result, const Response& response) {
   const auto report = [&](Flaw flaw, std::string_view what) {
-    findings().add({flaw, flight.errand.call.key,
-                    fmt::format("{} {}", describe({{}, flight.request, response}), what)});
+    findings().add({flaw, pending.operation.call.key,
+                    fmt::format("{} {}", describe({{}, pending.request, response}), what)});
   };
-  const std::string& key = flight.errand.call.key;
+  const std::string& key = pending.operation.call.key;
   if (key.starts_with(kControlPrefix)) return;
   const bool is_valid =
       result.value().size() <= sizeof(int64_t) || is_valid_value(result.value(), key);
   const std::scoped_lock lock(sample_mutex_);
   if (!is_valid) report(Flaw::kWrong, "returned bytes that nobody wrote there");
-  if (flight.record != 0) return;
+  if (pending.record != 0) return;
   if (response.status == core::Status::kNotFound && !key.starts_with(kBurstPrefix)) {
-    report(flight.errand.audit ? Flaw::kLost : Flaw::kStale, "missed a key that is never erased");
+    report(pending.operation.audit ? Flaw::kLost : Flaw::kStale,
+           "missed a key that is never erased");
   }
-  if (flight.errand.due != Time{} && result.ok() && core::is_write(flight.request.op)) {
-    acknowledged_.end(acknowledged_.begin(key, flight.request), response);
+  if (pending.operation.due != Time{} && result.ok() && core::is_write(pending.request.op)) {
+    acknowledged_.end(acknowledged_.begin(key, pending.request), response);
     ++findings().unrecorded_writes;
   }
 }
 
-void Caller::measure(const Flight& flight, const Response& response) {
-  const core::Call& call = flight.errand.call;
+void Caller::measure(const Pending& pending, const Response& response) {
+  const core::Call& call = pending.operation.call;
   const std::scoped_lock lock(sample_mutex_);
   Tick& tick = sample_.tick;
   if (!is_error(response.status)) ++tick.calls;
   if (response.status == core::Status::kOk) tick.written_bytes += call.value.size();
-  if (!health_.is_healthy(self_.rank, flight.first_begin, response.end)) return;
+  if (!incident_index_.is_healthy(self_.rank, pending.first_begin, response.end)) return;
   if (is_error(response.status) || response.status == core::Status::kFull) ++tick.errors;
   if (call.op == Op::kWait) return;
-  tick.slowest = std::max(tick.slowest, response.end - flight.request.begin);
-  tick.stall = std::max(tick.stall, response.end - flight.first_begin);
+  tick.slowest = std::max(tick.slowest, response.end - pending.request.begin);
+  tick.stall = std::max(tick.stall, response.end - pending.first_begin);
   if (std::max<size_t>(call.value.size(), response.value.size) < core::kLargeValueBytes) {
-    tick.small_stall = std::max(tick.small_stall, response.end - flight.first_begin);
-    tick.latencies.add(response.end - flight.errand.due);
+    tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);
+    tick.latencies.add(response.end - pending.operation.due);
   }
 }
 

@@ -12,9 +12,9 @@ namespace holdfast::bench {
 // Keeps the clients of a run in step, through the store that they measure, so that a run needs
 // nothing else to span machines. Every client makes the same calls in the same order. They throw
 // if the store fails or a client stays away.
-class Team {
+class Coordinator {
  public:
-  Team(std::unique_ptr<Target> target, uint32_t rank, uint32_t size);
+  Coordinator(std::unique_ptr<Target> target, uint32_t rank, uint32_t size);
 
   [[nodiscard]] uint32_t rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <future>
 
-#include "harness/chaos/observer.h"
-#include "harness/chaos/worker.h"
+#include "harness/chaos/worker/observer.h"
+#include "harness/chaos/worker/worker.h"
 
 namespace holdfast::harness {
 namespace {
@@ -63,7 +63,7 @@ class Schedule {
 
 void Worker::offer_load() {
   std::vector<Incident> incidents;
-  for (const Strike& strike : script_.strikes) incidents.push_back(strike.incident(start_));
+  for (const PlannedFault& planned : script_.faults) incidents.push_back(planned.incident(start_));
   // A restarted rank is healthy no sooner than it has opened.
   if (self_.incarnation.value > 0) incidents.push_back({{}, {self_.rank}, true, {}, wall_time()});
   caller_.expect(incidents);
@@ -145,10 +145,10 @@ void Worker::probe(uint64_t turn, Time due) {
 bool Worker::bursts_at(Time due) const {
   const uint32_t seats = plan_.shape.ranks_per_node;
   if ((due - start_) / kBurstInterval % seats != self_.rank.value % seats) return false;
-  return std::ranges::any_of(script_.strikes, [&](const Strike& strike) {
-    const Incident incident = strike.incident(start_);
-    return strike.fault.kind == FaultKind::kSaturate && incident.begin <= due &&
-           due < incident.end && std::ranges::binary_search(strike.ranks, self_.rank);
+  return std::ranges::any_of(script_.faults, [&](const PlannedFault& planned) {
+    const Incident incident = planned.incident(start_);
+    return planned.fault.kind == FaultKind::kSaturate && incident.begin <= due &&
+           due < incident.end && std::ranges::binary_search(planned.ranks, self_.rank);
   });
 }
 

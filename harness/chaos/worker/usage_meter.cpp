@@ -1,4 +1,4 @@
-#include "harness/chaos/meter.h"
+#include "harness/chaos/worker/usage_meter.h"
 
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -9,7 +9,7 @@
 
 namespace holdfast::harness {
 
-Effort Meter::read(uint64_t messages) {
+Usage UsageMeter::read(uint64_t messages) {
   const Time now = wall_time();
   const Duration processor = processor_time() - processor_;
   const uint64_t bytes = read_sockets();
@@ -19,7 +19,7 @@ Effort Meter::read(uint64_t messages) {
 }
 
 // Misses what a socket sent between the last reading and being closed.
-uint64_t Meter::read_sockets() {
+uint64_t UsageMeter::read_sockets() {
   std::map<ino_t, uint64_t> before = std::exchange(sent_, {});
   uint64_t bytes = 0;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {

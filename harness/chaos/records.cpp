@@ -1,4 +1,4 @@
-#include "harness/chaos/gather.h"
+#include "harness/chaos/records.h"
 
 #include <fmt/format.h>
 
@@ -42,18 +42,18 @@ void add_costs(const fs::path& directory, Costs& costs) {
 
 }  // namespace
 
-void gather(const Workshop& workshop, const Script& script, std::span<const core::Rank> ranks,
+void gather(const RunFiles& files, const Script& script, std::span<const core::Rank> ranks,
             Evidence& evidence) {
   Timeline& timeline = evidence.timeline;
-  load(workshop.directory, evidence.history);
-  add_costs(workshop.directory, timeline.costs);
-  if (fs::exists(workshop.views())) timeline.views = read_entries<ViewNote>(workshop.views());
+  load(files.directory, evidence.history);
+  add_costs(files.directory, timeline.costs);
+  if (fs::exists(files.views())) timeline.views = read_entries<ViewNote>(files.views());
   for (const core::Rank rank : ranks) {
-    const auto deaths = std::ranges::count_if(script.strikes, [&](const Strike& strike) {
-      return strike.loses_memory() && std::ranges::binary_search(strike.ranks, rank);
+    const auto deaths = std::ranges::count_if(script.faults, [&](const PlannedFault& planned) {
+      return planned.loses_memory() && std::ranges::binary_search(planned.ranks, rank);
     });
     for (core::Incarnation life; life.value <= deaths; life = life.next()) {
-      const fs::path file = workshop.stem({rank, life}) + std::string(kSamplesExtension);
+      const fs::path file = files.stem({rank, life}) + std::string(kSamplesExtension);
       if (!fs::exists(file)) continue;
       const core::Stats last = add_samples(file, life.value == 0, timeline);
       timeline.count_events(last.events);

@@ -1,4 +1,4 @@
-#include "harness/bench/calls.h"
+#include "harness/bench/each_call.h"
 
 #include <fmt/core.h>
 
@@ -21,7 +21,7 @@ void require(bool holds, std::string_view what) {
 template <class Function>
 uint64_t time_repeats(Run& run, const char* name, Seconds seconds, Function call) {
   Tally tally{.seconds = seconds.count()};
-  const auto start = run.team().start_together();
+  const auto start = run.coordinator().start_together();
   for (auto now = start; now < start + seconds;) {
     call();
     const auto before = std::exchange(now, Clock::now());
@@ -36,7 +36,7 @@ uint64_t time_repeats(Run& run, const char* name, Seconds seconds, Function call
 void time_wait(Store& store, Run& run) {
   constexpr int kRounds = 50;
   Tally tally{.seconds = 1};
-  const auto start = run.team().start_together();
+  const auto start = run.coordinator().start_together();
   for (int round = 1; round <= kRounds; ++round) {
     const std::string key = fmt::format("calls/go/{}", round);
     if (store.rank() == 0) {
@@ -55,8 +55,8 @@ void time_wait(Store& store, Run& run) {
 // Rank 0 does `job`, which handles `keys` keys, while the others serve.
 template <class Function>
 void time_once(Run& run, const char* name, uint64_t keys, Function job) {
-  const auto start = run.team().start_together();
-  if (run.team().rank() != 0) return;
+  const auto start = run.coordinator().start_together();
+  if (run.coordinator().rank() != 0) return;
   job();
   const double seconds = Seconds(Clock::now() - start).count();
   run.report()[name] = {{"seconds", seconds}, {"keys_per_s", static_cast<double>(keys) / seconds}};
@@ -102,15 +102,15 @@ void time_each_call(Store& store, const Plan& plan, Run& run) {
   const uint64_t adds =
       time_repeats(run, "add_to_one_counter", seconds, [&] { store.add("calls/count").check(); });
   store.add("calls/count", -static_cast<int64_t>(adds)).check();
-  run.team().start_together();
+  run.coordinator().start_together();
   require(store.add("calls/count", 0).check().number() == 0, "adds were lost or doubled");
 
   time_wait(store, run);
   time_whole_store_calls(store, plan.load().keys, run);
   // Freed memory goes back to the system once it has been idle for a second or two.
-  run.team().start_together();
+  run.coordinator().start_together();
   std::this_thread::sleep_for(Seconds(plan.seconds));
-  run.weigh("erased_mb");
+  run.measure_memory("erased_mb");
 }
 
 }  // namespace holdfast::bench

@@ -13,13 +13,13 @@
 
 namespace holdfast::harness {
 
-// One call, from its first try to its last.
-struct Errand {
+// A call, with its retries.
+struct Operation {
   core::Call call;
   Time due{};          // If set, the call is part of the load, and is measured.
   Time retry_until{};  // An unknown write is settled first, so that it happens at most once.
   bool audit = false;
-  // Gets the last answer. It may start other errands.
+  // Gets the last answer. It may start other operations.
   std::function<void(const core::Call&, const Response&)> done;
 };
 
@@ -29,14 +29,14 @@ class Caller {
   // `stem` is the path of this process's files, without an extension.
   Caller(Store& store, const Plan& plan, core::Member self, const std::string& stem);
 
-  void start(Errand errand);
-  // Hands over answers until `deadline`, or until at most `in_flight` errands are left.
+  void start(Operation operation);
+  // Hands over answers until `deadline`, or until at most `in_flight` operations are left.
   void work_until(Time deadline);
   void work_down_to(size_t in_flight);
   Response run(core::Call call, Time retry_until);
-  // Empties half of a full window at a time, so that the calls that refill it share packets.
+  // If `window` calls are pending, waits for half of them, so that the next ones share packets.
   void keep_within(size_t window) {
-    if (flights_.size() >= window) work_down_to(window / 2);
+    if (pending_.size() >= window) work_down_to(window / 2);
   }
 
   // Calls are measured as a healthy rank's unless one of these touches this rank.
@@ -47,19 +47,19 @@ class Caller {
   HistoryWriter& history() { return history_; }
 
  private:
-  struct Flight {
-    Errand errand;
+  struct Pending {
+    Operation operation;
     Time first_begin;
     Request request;                 // Of the try under way.
     uint64_t record = 0;             // Its number in the history, if it is recorded.
     std::optional<uint64_t> ticket;  // While an unknown write is being settled.
   };
 
-  Call prepare(Flight& flight);
+  Call prepare(Pending& pending);
   void step(Time deadline);
   void receive(const Result& result, Time now);
-  void verify(const Flight& flight, const Result& result, const Response& response);
-  void measure(const Flight& flight, const Response& response);
+  void verify(const Pending& pending, const Result& result, const Response& response);
+  void measure(const Pending& pending, const Response& response);
 
   const Plan& plan_;
   core::Member self_;
@@ -67,9 +67,9 @@ class Caller {
   HistoryWriter history_;
   HistoryWriter acknowledged_;  // The load's writes that the history leaves out, for the audit.
   std::vector<Incident> incidents_;
-  Health health_{{}, {}};
+  IncidentIndex incident_index_{{}, {}};
 
-  absl::flat_hash_map<uint64_t, Flight> flights_;
+  absl::flat_hash_map<uint64_t, Pending> pending_;
   std::multimap<Time, uint64_t> waiting_;  // Tags to send, and when.
   uint64_t last_tag_ = 0;
   std::vector<Result> results_;
