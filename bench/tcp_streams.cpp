@@ -11,8 +11,6 @@
 namespace holdfast::bench {
 namespace {
 
-constexpr std::string_view kKey = "stream";
-
 void send_until_closed(Descriptor descriptor, const std::vector<std::string>& values) {
   for (size_t next = 0;; ++next) {
     const std::string& value = values[next % values.size()];
@@ -21,22 +19,23 @@ void send_until_closed(Descriptor descriptor, const std::vector<std::string>& va
   }
 }
 
-Tally receive(Descriptor descriptor, size_t value_bytes, Clock::time_point start,
+Tally receive(Descriptor descriptor, const ValuePattern& pattern, Clock::time_point start,
               Clock::time_point end) {
   Tally tally{.seconds = std::chrono::duration<double>(end - start).count()};
-  std::string value(value_bytes, '\0');
+  std::string value(pattern.size(), '\0');
   for (auto now = Clock::now(); now < end; now = Clock::now()) {
     checked(recv(descriptor.get(), value.data(), value.size(), MSG_WAITALL), "recv");
-    if (!harness::is_valid_value(value, kKey)) ++tally.wrong;
+    if (!pattern.check(value)) ++tally.wrong;
     if (now >= start) ++tally.gets;
   }
   return tally;
 }
 
 Tally run_streams(const Plan& plan) {
+  const ValuePattern pattern(plan.value_bytes);
   std::vector<std::vector<std::string>> values(plan.clients);
-  for (uint64_t key = 0; key < std::max<uint64_t>(plan.load().keys, plan.clients); ++key) {
-    harness::fill_value(values[key % plan.clients].emplace_back(plan.value_bytes, '\0'), kKey, key);
+  for (uint32_t key = 0; key < std::max<uint64_t>(plan.load().keys, plan.clients); ++key) {
+    pattern.fill(values[key % plan.clients].emplace_back(), {.key = key});
   }
 
   const Descriptor listener(checked(socket(AF_INET, SOCK_STREAM, 0), "socket"));
@@ -55,7 +54,7 @@ Tally run_streams(const Plan& plan) {
     senders.push_back(
         std::async(std::launch::async, send_until_closed, std::move(sending), std::cref(share)));
     receivers.push_back(std::async(std::launch::async, receive, std::move(receiving),
-                                   plan.value_bytes, start, start + length_of(plan.seconds)));
+                                   std::cref(pattern), start, start + length_of(plan.seconds)));
   }
   Tally total;
   for (auto& receiver : receivers) total.merge(receiver.get());

@@ -10,7 +10,6 @@ namespace holdfast::bench {
 namespace {
 
 using namespace std::chrono_literals;
-using harness::kStampCountBits;
 
 // Under Zipf 0.99 these take three fifths of the calls, and their table stays in the cache.
 constexpr uint64_t kKeysCheckedForAge = 4096;
@@ -25,7 +24,7 @@ Client::Client(std::unique_ptr<Target> target, const harness::WorkloadOptions& l
                uint32_t writer)
     : target_(std::move(target)),
       keys_(load.keys),
-      value_bytes_(load.max_value_bytes),
+      pattern_(load.max_value_bytes),
       writer_(writer),
       workload_(load, random_.next(), writer),
       floors_(std::min(keys_, kKeysCheckedForAge)) {}
@@ -81,7 +80,7 @@ Tally Client::bursts(Clock::time_point start, Clock::time_point end, Nanoseconds
 // Bounds the client's own memory. A call that has to wait for room is still timed from when it
 // was due.
 size_t Client::most_pending() const {
-  return std::clamp<size_t>((size_t{16} << 20) / value_bytes_, 4, 1024);
+  return std::clamp<size_t>((size_t{16} << 20) / pattern_.size(), 4, 1024);
 }
 
 uint32_t Client::take_slot(uint64_t key, Clock::time_point due) {
@@ -93,7 +92,7 @@ uint32_t Client::take_slot(uint64_t key, Clock::time_point due) {
   free_slots_.pop_back();
   Slot& slot = slots_[index];
   slot.key_name = workload_.key(key);
-  slot.key = key;
+  slot.key = static_cast<uint32_t>(key);
   slot.due = due;
   return index;
 }
@@ -103,8 +102,7 @@ void Client::start_put(uint32_t index, uint64_t number) {
   slot.is_put = true;
   slot.put_number = number;
   slot.floor = oldest_open_put_;
-  slot.value.resize(value_bytes_);
-  harness::fill_value(slot.value, slot.key_name, uint64_t{writer_} << kStampCountBits | number);
+  pattern_.fill(slot.value, {slot.key, writer_, number});
   target_->put(index, slot.key_name, slot.value);
 }
 
@@ -153,15 +151,11 @@ void Client::finish(const Answer& answer) {
 
 const char* Client::fault_in(const Slot& slot, const Answer& answer) const {
   if (answer.kind == Answer::Kind::kMissing) return "the key is missing";
-  if (answer.bytes.size() != value_bytes_) return "the value is damaged";
-  if (!harness::is_valid_value(answer.bytes, slot.key_name)) {
-    return harness::is_whole_value(answer.bytes) ? "the value is another key's"
-                                                 : "the value is damaged";
-  }
-  const uint64_t stamp = harness::stamp_of(answer.bytes);
-  const uint64_t number = stamp % (uint64_t{1} << kStampCountBits);
-  const bool ordered = stamp >> kStampCountBits == writer_ || number == 0;
-  if (ordered && number < slot.floor) return "the value is older than an acknowledged put";
+  const std::optional<Stamp> stamp = pattern_.check(answer.bytes);
+  if (!stamp) return "the value is damaged";
+  if (stamp->key != slot.key) return "the value is another key's";
+  const bool ordered = stamp->writer == writer_ || stamp->number == 0;
+  if (ordered && stamp->number < slot.floor) return "the value is older than an acknowledged put";
   return nullptr;
 }
 

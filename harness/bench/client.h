@@ -7,6 +7,7 @@
 
 #include "harness/bench/tally.h"
 #include "harness/bench/target.h"
+#include "harness/bench/value_pattern.h"
 #include "harness/load/workload.h"
 
 namespace holdfast::bench {
@@ -33,7 +34,7 @@ class Client {
   struct Slot {
     std::string key_name;
     std::string value;
-    uint64_t key = 0;
+    uint32_t key = 0;
     uint64_t put_number = 0;  // 0 for a get and for the first fill.
     bool is_put = false;
     uint64_t floor = 0;  // See floors_.
@@ -53,7 +54,7 @@ class Client {
 
   std::unique_ptr<Target> target_;
   uint64_t keys_;
-  size_t value_bytes_;
+  ValuePattern pattern_;
   uint32_t writer_;
   harness::Random random_{std::random_device{}()};
   harness::Workload workload_;

@@ -20,7 +20,7 @@ void Plan::declare(CLI::App& app) {
   const auto add_size = [&](const char* name, size_t& bytes, const char* help) {
     app.add_option(name, bytes, help)
         ->transform(CLI::AsSizeValue(false).description(""))
-        ->check(CLI::Range(harness::kStampBytes, core::kMaxValueBytes));
+        ->check(CLI::Range(sizeof(Stamp), core::kMaxValueBytes));
   };
   app.add_option("--mode", mode,
                  "closed: a fixed number in flight; open: a fixed rate; burst: all ranks at once; "

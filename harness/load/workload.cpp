@@ -13,6 +13,7 @@ namespace {
 using core::Op;
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
+constexpr int kStampCountBits = 40;
 constexpr size_t kRememberedVersions = 4096;
 
 // The second word ties the stamp to its key and size. Later words step on from it, which the
@@ -21,18 +22,6 @@ constexpr uint64_t kWordStep = 0x9e3779b97f4a7c15;
 
 uint64_t seal(std::string_view key, uint64_t stamp, size_t size) {
   return XXH3_64bits_withSeed(key.data(), key.size(), stamp ^ Random::mix(size));
-}
-
-// Whether all that follows the stamp steps on from `word`.
-bool steps_from(uint64_t word, std::string_view bytes) {
-  uint64_t differences = 0;
-  size_t offset = kWordBytes;
-  for (; offset + kWordBytes <= bytes.size(); offset += kWordBytes, word += kWordStep) {
-    uint64_t found = 0;
-    std::memcpy(&found, bytes.data() + offset, kWordBytes);
-    differences |= found ^ word;
-  }
-  return differences == 0 && std::memcmp(bytes.data() + offset, &word, bytes.size() - offset) == 0;
 }
 
 }  // namespace
@@ -87,11 +76,16 @@ uint64_t stamp_of(std::string_view bytes) {
 }
 
 bool is_valid_value(std::string_view bytes, std::string_view key) {
-  return bytes.size() >= kStampBytes && steps_from(seal(key, stamp_of(bytes), bytes.size()), bytes);
-}
-
-bool is_whole_value(std::string_view bytes) {
-  return bytes.size() >= kStampBytes && steps_from(stamp_of(bytes.substr(kWordBytes)), bytes);
+  if (bytes.size() < kStampBytes) return false;
+  uint64_t word = seal(key, stamp_of(bytes), bytes.size());
+  uint64_t differences = 0;
+  size_t offset = kWordBytes;
+  for (; offset + kWordBytes <= bytes.size(); offset += kWordBytes, word += kWordStep) {
+    uint64_t found = 0;
+    std::memcpy(&found, bytes.data() + offset, kWordBytes);
+    differences |= found ^ word;
+  }
+  return differences == 0 && std::memcmp(bytes.data() + offset, &word, bytes.size() - offset) == 0;
 }
 
 Workload::Workload(WorkloadOptions options, uint64_t seed, uint32_t client)

@@ -46,11 +46,9 @@ class Zipf {
 // A stamped value names its key, its size and the write that made it, and the rest follows from
 // those, so a reader can check it alone. `stamp` should be unique in the run.
 inline constexpr size_t kStampBytes = 16;
-inline constexpr int kStampCountBits = 40;  // Below the client's number, a count of its writes.
 void fill_value(std::span<char> bytes, std::string_view key, uint64_t stamp);
 core::Value make_value(std::string_view key, uint64_t stamp, size_t size);
 bool is_valid_value(std::string_view bytes, std::string_view key);
-bool is_whole_value(std::string_view bytes);  // Of whichever key.
 uint64_t stamp_of(std::string_view bytes);
 
 // The relative frequency of each call.

@@ -97,6 +97,18 @@ TEST(Client, OpenLoopChargesAStallToEveryCallThatWasDue) {
   EXPECT_GT(tally.latency.quantile(0.5), 10ms);
 }
 
+TEST(ValuePattern, RefusesAValueThatIsPiecedTogether) {
+  const ValuePattern pattern(10'000);
+  std::string first;
+  std::string second;
+  pattern.fill(first, {1, 2, 3});
+  pattern.fill(second, {1, 2, 4});
+  EXPECT_EQ(pattern.check(second), (Stamp{1, 2, 4}));
+  EXPECT_FALSE(pattern.check(first.substr(0, 5000) + second.substr(5000)));
+  EXPECT_FALSE(pattern.check(first.substr(0, 5000)));
+  EXPECT_FALSE(pattern.check(first.replace(4096, 4096, first.substr(0, 4096))));
+}
+
 TEST(Histogram, QuantilesAreAtMostTwoPercentHigh) {
   harness::Histogram odd;
   harness::Histogram even;

@@ -41,15 +41,6 @@ TEST(StampedValue, ShowsAnyChange) {
   }
 }
 
-TEST(StampedValue, RefusesAValueThatIsPiecedTogether) {
-  std::string first(make_value("key", 3, 10'000).bytes());
-  const std::string second(make_value("key", 4, 10'000).bytes());
-  EXPECT_TRUE(is_valid_value(second, "key"));
-  EXPECT_FALSE(is_valid_value(first.substr(0, 5000) + second.substr(5000), "key"));
-  EXPECT_FALSE(is_valid_value(first.substr(0, 5000), "key"));
-  EXPECT_FALSE(is_valid_value(first.replace(4096, 4096, first.substr(0, 4096)), "key"));
-}
-
 TEST(Workload, RepeatsForASeedFollowsItsMixAndNeverRepeatsAValue) {
   const WorkloadOptions options{.keys = 50, .mix = {.get = 1, .put = 2, .add = 1}};
   Workload first(options, 7, 0);
