@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "harness/load/resources.h"
-#include "net/clock.h"
-#include "net/rank.h"
+#include "rank/rank.h"
+#include "runtime/clock.h"
 #include "tools/system/files.h"
 #include "tools/system/process.h"
 

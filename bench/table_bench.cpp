@@ -9,9 +9,9 @@
 #include <fstream>
 #include <random>
 
+#include "base/block_pool.h"
+#include "base/checksum.h"
 #include "storage/table.h"
-#include "wire/block_pool.h"
-#include "wire/checksum.h"
 #include "wire/frame.h"
 #include "wire/message.h"
 

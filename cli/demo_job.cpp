@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "api/failure.h"
 #include "cli/demo_rank.h"
 #include "cli/guest.h"
-#include "client/failure.h"
+#include "guest/attach.h"
 #include "harness/chaos/plan.h"
-#include "net/rank.h"
 #include "tools/status/health.h"
 
 namespace holdfast::cli {

@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "client/translate.h"
+#include "api/translate.h"
 
 namespace holdfast::cli {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "client/failure.h"
-#include "client/translate.h"
+#include "api/failure.h"
+#include "api/translate.h"
 
 namespace holdfast::cli {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "membership/view.h"
-#include "net/endpoint.h"
+#include "membership/view/view.h"
+#include "runtime/endpoint.h"
 #include "wire/codec.h"
 
 namespace CLI {

@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "net/rank.h"
+#include "guest/attach.h"
 #include "tools/system/shown.h"
 
 namespace holdfast::cli {

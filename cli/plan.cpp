@@ -10,9 +10,9 @@
 #include <set>
 
 #include "cli/command.h"
-#include "client/setting.h"
-#include "client/topology.h"
-#include "client/topology_hosts.h"
+#include "config/setting.h"
+#include "config/topology/host_lists.h"
+#include "config/topology/topology.h"
 #include "kademlia/copies.h"
 #include "kademlia/digits.h"
 #include "kademlia/odds.h"

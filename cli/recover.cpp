@@ -9,11 +9,11 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "client/topology_hosts.h"
-#include "membership/announcements.h"
-#include "net/directory.h"
-#include "net/rank.h"
-#include "net/restart_notes.h"
+#include "config/topology/host_lists.h"
+#include "directory/directory.h"
+#include "directory/restart_notes.h"
+#include "guest/attach.h"
+#include "membership/view/announcements.h"
 
 namespace holdfast::cli {
 namespace {

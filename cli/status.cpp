@@ -7,7 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
-#include "net/rank.h"
+#include "guest/attach.h"
 #include "tools/status/health.h"
 
 namespace holdfast::cli {

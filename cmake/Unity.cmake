@@ -13,8 +13,8 @@ endfunction()
 # Files that must stay apart: they set xxHash's macros, or share a private name with a neighbour.
 # A shared function name may compile, and call the neighbour's overload.
 set_source_files_properties(
-  src/wire/checksum.cpp src/wire/hash_kernel_avx2.cpp
-  src/client/erase_prefix.cpp
-  src/membership/joins.cpp src/net/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
+  src/base/checksum.cpp src/base/hash_kernel_avx2.cpp
+  src/api/erase_prefix.cpp
+  src/membership/lifecycle/joins.cpp src/guest/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
   tools/status/health.cpp tools/status/health_text.cpp sim/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

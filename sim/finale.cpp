@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "membership/seating.h"
+#include "membership/view/seating.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.h"
 #include "harness/checker/checker.h"
 #include "replication/replica.h"
 #include "sim/describe.h"
-#include "wire/checksum.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/types.h"
 #include "sim/dice.h"
-#include "wire/types.h"
 
 namespace holdfast::sim {
 

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <fmt/ranges.h>
 
+#include "base/checksum.h"
 #include "sim/describe.h"
-#include "wire/checksum.h"
 
 namespace holdfast::sim {
 namespace {

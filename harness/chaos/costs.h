@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::harness {
 

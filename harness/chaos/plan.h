@@ -6,7 +6,7 @@
 
 #include "harness/faults/director.h"
 #include "harness/load/workload.h"
-#include "membership/view.h"
+#include "membership/view/view.h"
 
 namespace holdfast::harness {
 

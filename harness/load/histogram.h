@@ -3,7 +3,7 @@
 #include <chrono>
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::harness {
 

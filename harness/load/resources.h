@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 // What the kernel gives a process, and what it has used.
 namespace holdfast::harness {

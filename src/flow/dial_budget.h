@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::core {
 

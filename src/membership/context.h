@@ -4,10 +4,10 @@
 #include <random>
 #include <string_view>
 
-#include "membership/congestion.h"
-#include "membership/view.h"
-#include "wire/deadlines.h"
-#include "wire/memory_reserve.h"
+#include "base/memory_reserve.h"
+#include "flow/congestion.h"
+#include "flow/deadlines.h"
+#include "membership/view/view.h"
 #include "wire/message.h"
 #include "wire/stats.h"
 
@@ -30,8 +30,6 @@ struct Settings {
   // All nodes share the job's directory, so a Recovery lists every restart.
   bool restarts_on_record = true;
 };
-
-using CallId = uint64_t;
 
 // Everything that leaves the protocol. No method may call back into it.
 class Host {

@@ -1,17 +1,17 @@
 #include "membership/membership.h"
 
-#include "membership/closer.h"
-#include "membership/comebacks.h"
-#include "membership/council.h"
-#include "membership/heartbeats.h"
-#include "membership/inquiries.h"
-#include "membership/joins.h"
-#include "membership/petitions.h"
-#include "membership/recoveries.h"
-#include "membership/restoring.h"
-#include "membership/roll_call.h"
-#include "membership/spread.h"
-#include "membership/witness.h"
+#include "membership/council/council.h"
+#include "membership/council/council_client.h"
+#include "membership/council/view_broadcast.h"
+#include "membership/detector/heartbeats.h"
+#include "membership/detector/suspicions.h"
+#include "membership/detector/witness.h"
+#include "membership/lifecycle/closer.h"
+#include "membership/lifecycle/joins.h"
+#include "membership/lifecycle/readmission.h"
+#include "membership/lifecycle/recoveries.h"
+#include "membership/lifecycle/roll_call.h"
+#include "membership/view/restoring.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -24,9 +24,10 @@ class Membership::Roles {
   Roles(Context& context, Router& router, std::function<void(const ViewNews&)> on_view)
       : context_(context),
         tell_owner_(std::move(on_view)),
-        spread_(context, router, [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
-        proposer_(context, acceptor_, [this](const Change& change) { spread_.decide(change); }),
-        petitions_(context, router, council_) {}
+        broadcast_(context, router,
+                   [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
+        proposer_(context, acceptor_, [this](const Change& change) { broadcast_.decide(change); }),
+        council_client_(context, router, council_) {}
 
  private:
   struct EarlyBallot {
@@ -42,14 +43,14 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
-    patience_.on_view(news);
+    timeouts_.on_view(news);
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
-      inquiries_.on_view();
-      comebacks_.on_view();
+      suspicions_.on_view();
+      readmission_.on_view();
       closer_.on_view();
-      petitions_.on_view();
-      steward_.on_view(standings_changed);
+      council_client_.on_view();
+      upkeep_.on_view(standings_changed);
       council_.on_view(standings_changed);
     }
     recoveries_.on_view();
@@ -74,7 +75,7 @@ class Membership::Roles {
   void tell_stranded(Member from, Epoch epoch, const MembershipMessage& message) {
     context_.count("abandoned_view_refused");
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
-      spread_.update(from, heartbeat->address, epoch);
+      broadcast_.update(from, heartbeat->address, epoch);
     } else if (std::holds_alternative<FetchView>(message)) {
       handle(from, epoch, FetchView{});
     }
@@ -83,12 +84,12 @@ class Membership::Roles {
   void handle(Member from, Epoch epoch, Heartbeat&& heartbeat) {
     if (from.incarnation < context_.view->state(from.rank).incarnation) {
       context_.count("replaced_process_told");
-      return spread_.update(from, heartbeat.address, epoch);
+      return broadcast_.update(from, heartbeat.address, epoch);
     }
     if (!context_.view->is_current(from))
-      return spread_.fetch_from_stranger(from, heartbeat.address);
+      return broadcast_.fetch_from_stranger(from, heartbeat.address);
     heartbeats_.on_heartbeat(from, heartbeat);
-    spread_.inform(from, epoch);
+    broadcast_.inform(from, epoch);
   }
 
   void handle(Member from, Epoch /*epoch*/, Probe&& probe) {
@@ -98,30 +99,30 @@ class Membership::Roles {
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
     const Time sent = time_of(answer.stamp);
     context_.congestion.note(context_.now - sent, context_.now);
-    inquiries_.on_probe_answer(from, sent);
+    suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
-    vigils_.on_probe_answer(from, sent);
-    steward_.on_probe_answer(from, sent);
+    node_death_check_.on_probe_answer(from, sent);
+    upkeep_.on_probe_answer(from, sent);
     recoveries_.on_probe_answer(from, sent);
     roll_call_.on_answer(from, answer.finished);
   }
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
-    if (!active() || !context_.view->is_up(from)) return spread_.inform(from, epoch);
+    if (!active() || !context_.view->is_up(from)) return broadcast_.inform(from, epoch);
     witness_.on_ask(from, ask);
-    if (ask.hears_nobody) inquiries_.open(from, Doubt::kDeaf);
+    if (ask.hears_nobody) suspicions_.open(from, Doubt::kDeaf);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, Testimony&& testimony) {
-    inquiries_.on_testimony(testimony);
+    suspicions_.on_testimony(testimony);
   }
 
   void handle(Member from, Epoch epoch, Petition&& petition) {
-    spread_.inform(from, epoch);
+    broadcast_.inform(from, epoch);
     // Requests of different eras are never merged: those of an abandoned view could not be told
     // apart.
     if (active() && petition.epoch.era == context_.view->epoch().era) {
-      petitions_.on_petition(std::move(petition));
+      council_client_.on_petition(std::move(petition));
     }
   }
 
@@ -133,7 +134,7 @@ class Membership::Roles {
       early_ = {from, epoch, std::forward<Ask>(ask)};
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
-      spread_.inform(from, epoch);
+      broadcast_.inform(from, epoch);
     } else if (acceptor_.heeds(from, view)) {
       context_.send(from, acceptor_.answer(ask));
     }
@@ -146,19 +147,19 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, Decided&& decided) {
-    if (trusts(from, decided.epoch)) spread_.on_decided(from, decided);
+    if (trusts(from, decided.epoch)) broadcast_.on_decided(from, decided);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, Nudge&& /*nudge*/) {}
 
   void handle(Member from, Epoch epoch, FetchView&& /*fetch*/) {
     const View& view = *context_.view;
-    if (view.is_current(from)) spread_.update(from, view.state(from.rank).address, epoch);
+    if (view.is_current(from)) broadcast_.update(from, view.state(from.rank).address, epoch);
   }
 
   void handle(Member from, Epoch epoch, ViewUpdate&& update) {
     // A view that had to be fetched has probably missed the next rank too.
-    if (trusts(from, epoch) && spread_.on_update(epoch, std::move(update)) && active())
+    if (trusts(from, epoch) && broadcast_.on_update(epoch, std::move(update)) && active())
       heartbeats_.beat();
   }
 
@@ -172,19 +173,19 @@ class Membership::Roles {
 
   void on_loaded(CallId id, const Call& call) {
     if (auto report = decode_value<LoadReport>(call.value))
-      petitions_.request({.loads = {*report}});
+      council_client_.request({.loads = {*report}});
     context_.host.complete(id, {active() ? Status::kOk : Status::kClosed, 0, 0,
                                 encode_value(orders_for(context_.self.rank, *context_.view))});
   }
 
   void notice_own_absence() {
     if (due_ == kNever || context_.now <= due_) return;
-    if (!patience_.note_lateness(context_.now - due_)) return;
+    if (!timeouts_.note_lateness(context_.now - due_)) return;
     context_.count("listened_afresh");
     heartbeats_.listen_afresh();
-    inquiries_.listen_afresh();
+    suspicions_.listen_afresh();
     witness_.listen_afresh();
-    vigils_.listen_afresh();
+    node_death_check_.listen_afresh();
     council_.listen_afresh();
     recoveries_.listen_afresh();
   }
@@ -195,7 +196,7 @@ class Membership::Roles {
     // Deciding a view gives every role more to do.
     do {
       changed_ = false;
-      due_ = replaced() ? kNever : std::min({spread_.tick(), active() ? tick_roles() : kNever});
+      due_ = replaced() ? kNever : std::min({broadcast_.tick(), active() ? tick_roles() : kNever});
     } while (changed_);
     if (!active()) {
       joins_.end_all(Status::kClosed);
@@ -208,9 +209,9 @@ class Membership::Roles {
     return due_ = std::min(due_, closer_.tick());
   }
 
-  Time tick_vigils() {
+  Time tick_node_death_check() {
     Requests requests;
-    const Time next = vigils_.tick(requests.accusations);
+    const Time next = node_death_check_.tick(requests.accusations);
     if (!requests.accusations.empty())
       council_.on_requests(std::move(requests), context_.view->epoch());
     return next;
@@ -218,31 +219,31 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next = std::min({heartbeats_.tick(), inquiries_.tick(), witness_.tick(),
-                                comebacks_.tick(), joins_.tick(), petitions_.tick(), tick_vigils(),
-                                steward_.tick(), recoveries_.tick()});
+    const Time next = std::min({heartbeats_.tick(), suspicions_.tick(), witness_.tick(),
+                                readmission_.tick(), joins_.tick(), council_client_.tick(),
+                                tick_node_death_check(), upkeep_.tick(), recoveries_.tick()});
     return std::min(
         {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
 
   Context& context_;
   std::function<void(const ViewNews&)> tell_owner_;
-  Spread spread_;
+  ViewBroadcast broadcast_;
   Acceptor acceptor_;
   Proposer proposer_;
-  Steward steward_{context_};
-  Patience patience_{context_};
-  Vigils vigils_{context_, patience_};
-  Council council_{context_, proposer_, steward_, vigils_};
-  Petitions petitions_;
-  Heartbeats heartbeats_{context_, patience_, inquiries_};
-  Inquiries inquiries_{context_, patience_, heartbeats_, petitions_};
-  Witness witness_{context_, patience_};
-  Comebacks comebacks_{context_, petitions_};
+  CouncilUpkeep upkeep_{context_};
+  DetectorTimeouts timeouts_{context_};
+  NodeDeathCheck node_death_check_{context_, timeouts_};
+  Council council_{context_, proposer_, upkeep_, node_death_check_};
+  CouncilClient council_client_;
+  Heartbeats heartbeats_{context_, timeouts_, suspicions_};
+  Suspicions suspicions_{context_, timeouts_, heartbeats_, council_client_};
+  Witness witness_{context_, timeouts_};
+  Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
-  Joins joins_{context_, petitions_, recoveries_};
+  Joins joins_{context_, council_client_, recoveries_};
   RollCall roll_call_{context_};
-  Closer closer_{context_, petitions_, roll_call_};
+  Closer closer_{context_, council_client_, roll_call_};
   std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
   Time due_ = kNever;
   bool changed_ = true;
@@ -251,7 +252,7 @@ class Membership::Roles {
 Membership::Membership(Context& context, Router& router,
                        std::function<void(const ViewNews&)> on_view)
     : roles_(std::make_unique<Roles>(context, router, std::move(on_view))) {
-  roles_->comebacks_.on_view();
+  roles_->readmission_.on_view();
 }
 
 Membership::~Membership() = default;
@@ -260,10 +261,10 @@ void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;
   if (roles.context_.view->has_abandoned(epoch)) return;
   roles.heartbeats_.on_heard(from);
-  roles.inquiries_.on_heard(from);
+  roles.suspicions_.on_heard(from);
   roles.roll_call_.on_heard();
   if (epoch > roles.context_.view->epoch()) {
-    roles.spread_.want(from, epoch);
+    roles.broadcast_.want(from, epoch);
     roles.recoveries_.on_later_view(from, epoch);
     roles.changed_ = true;
   }
@@ -279,14 +280,14 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
   roles.changed_ = true;
   roles.closer_.on_link_lost(peer);
   if (!roles.active() || !roles.context_.view->is_current(peer)) return;
-  roles.petitions_.on_link_lost(peer.rank);
+  roles.council_client_.on_link_lost(peer.rank);
   if (loss == LinkLoss::kRefused) {
-    roles.inquiries_.on_refused(peer);
+    roles.suspicions_.on_refused(peer);
     roles.witness_.on_refused(peer);
     roles.roll_call_.on_refused(peer);
     roles.recoveries_.on_refused(peer);
   } else {
-    roles.inquiries_.on_broken(peer);
+    roles.suspicions_.on_broken(peer);
     roles.witness_.on_broken(peer);
   }
 }
@@ -304,15 +305,17 @@ void Membership::on_call(CallId id, Call&& call) {
 
 void Membership::promote(Promotion promotion) {
   roles_->changed_ = true;
-  roles_->petitions_.request({.promotions = {std::move(promotion)}});
+  roles_->council_client_.request({.promotions = {std::move(promotion)}});
 }
 
 void Membership::complain(Member follower) {
   roles_->changed_ = true;
-  roles_->inquiries_.open(follower, Doubt::kBlocks);
+  roles_->suspicions_.open(follower, Doubt::kBlocks);
 }
 
-void Membership::inform(Member peer, Epoch its_epoch) { roles_->spread_.inform(peer, its_epoch); }
+void Membership::inform(Member peer, Epoch its_epoch) {
+  roles_->broadcast_.inform(peer, its_epoch);
+}
 
 Time Membership::tick() { return roles_->tick(); }
 

@@ -6,7 +6,7 @@
 
 #include "kademlia/router.h"
 #include "membership/context.h"
-#include "membership/view_news.h"
+#include "membership/view/view_news.h"
 
 namespace holdfast::core {
 

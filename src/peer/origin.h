@@ -4,12 +4,12 @@
 
 #include <vector>
 
+#include "flow/deadline_margin.h"
+#include "flow/retry_budget.h"
+#include "flow/round_trips.h"
+#include "flow/window.h"
 #include "membership/membership.h"
-#include "peer/haste.h"
-#include "peer/retry_budget.h"
-#include "peer/round_trips.h"
 #include "peer/tickets.h"
-#include "peer/window.h"
 
 namespace holdfast::core {
 
@@ -25,7 +25,7 @@ class Origin {
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
   // The rank's timers have just run this much late.
-  void note_lateness(Duration late) { haste_.note_lateness(late, context_.now); }
+  void note_lateness(Duration late) { margin_.note_lateness(late, context_.now); }
   Time tick();
 
   // A number that no call of this process has.
@@ -93,8 +93,8 @@ class Origin {
   const Router& router_;
   Tickets tickets_;
   RetryBudget budget_;
-  Haste haste_;
-  Duration haste_applied_{};  // To due_at_.
+  DeadlineMargin margin_;
+  Duration margin_applied_{};  // To due_at_.
   RoundTrips round_trips_;
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;

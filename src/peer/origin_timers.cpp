@@ -1,5 +1,5 @@
 // When the origin sends a call again, and when it gives up.
-#include "membership/timing.h"
+#include "flow/timing.h"
 #include "peer/origin.h"
 
 namespace holdfast::core {
@@ -31,7 +31,7 @@ Duration Origin::patience(const Pending& pending) const {
 
 Time Origin::give_up_at(const Pending& pending) const {
   if (pending.deadline == kNever || !takes_window(pending.call.op)) return pending.deadline;
-  return pending.deadline - haste_applied_;
+  return pending.deadline - margin_applied_;
 }
 
 void Origin::retry_by(Pending& pending, Time time) {
@@ -48,7 +48,7 @@ void Origin::note_refusal(Pending& pending) {
 void Origin::note_answer(uint64_t number, Pending& pending, const Reply& reply) {
   const bool was_stuck = context_.now - pending.began > kPatience;
   budget_.withdraw(number);
-  haste_.note_answer();
+  margin_.note_answer();
   budget_.on_answer(std::exchange(pending.repeated, false) && was_stuck);
   const Op op = pending.call.op;
   if (is_user_call(op) && op != Op::kWait && !pending.call.value.large() &&
@@ -91,15 +91,15 @@ Time Origin::tick() {
   const Time now = context_.now;
   if (pending_.empty()) due_at_ = kNever;
   do {
-    const Duration haste = haste_.at(now);
-    if (std::exchange(haste_applied_, haste) < haste || now >= due_at_) run_due();
-  } while (haste_.at(now) > haste_applied_);
+    const Duration margin = margin_.at(now);
+    if (std::exchange(margin_applied_, margin) < margin || now >= due_at_) run_due();
+  } while (margin_.at(now) > margin_applied_);
   while (const std::optional<uint64_t> number = budget_.take(now)) {
     Pending& pending = pending_.at(*number);
     pending.repeated = true;
     send_again(*number, pending);
   }
-  return std::min({due_at_, budget_.due_at(), tickets_.tick(haste_applied_)});
+  return std::min({due_at_, budget_.due_at(), tickets_.tick(margin_applied_)});
 }
 
 // One tick ends all that is overdue, however much: a caller at its backstop takes only one more
@@ -157,7 +157,7 @@ void Origin::expire(uint64_t number, Pending& pending) {
   // A call that a window held back says only that the caller asked for too much.
   if (is_user_call(pending.call.op) && pending.call.op != Op::kWait && !pending.queued &&
       !pending.streaming && !pending.call.value.large()) {
-    haste_.note_expiry(round_trips_.overdue_after(), context_.now);
+    margin_.note_expiry(round_trips_.overdue_after(), context_.now);
   }
   if (!is_write(pending.call.op) || !pending.sent) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.

@@ -45,13 +45,13 @@ void Tickets::settle(CallId id, uint64_t ticket, Time began) {
   }
 }
 
-Time Tickets::tick(Duration haste) {
+Time Tickets::tick(Duration margin) {
   auto asker = askers_.begin();
-  for (; asker != askers_.end() && asker->deadline - haste <= context_.now; ++asker) {
+  for (; asker != askers_.end() && asker->deadline - margin <= context_.now; ++asker) {
     context_.host.complete(asker->id, {.status = Status::kUnknown, .ticket = asker->ticket});
   }
   askers_.erase(askers_.begin(), asker);
-  return askers_.empty() ? kNever : askers_.front().deadline - haste;
+  return askers_.empty() ? kNever : askers_.front().deadline - margin;
 }
 
 }  // namespace holdfast::core

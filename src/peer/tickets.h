@@ -20,7 +20,7 @@ class Tickets {
   // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
   // kUnknown would have the caller ask again for ever.
   void settle(CallId id, uint64_t ticket, Time began);
-  Time tick(Duration haste);
+  Time tick(Duration margin);
 
  private:
   struct Asker {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::core {
 

@@ -4,9 +4,9 @@
 #include <functional>
 #include <vector>
 
+#include "flow/timing.h"
 #include "kademlia/capacity.h"
 #include "membership/membership.h"
-#include "membership/timing.h"
 #include "replication/replier.h"
 
 namespace holdfast::core {

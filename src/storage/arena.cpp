@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/block_pool.h"
+#include "base/block_pool.h"
 
 namespace holdfast::core {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "wire/block_pool.h"
+#include "base/block_pool.h"
 
 namespace holdfast::core {
 namespace {

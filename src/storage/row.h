@@ -4,9 +4,9 @@
 
 #include <string_view>
 
-#include "wire/block_pool.h"
-#include "wire/types.h"
-#include "wire/value.h"
+#include "base/block_pool.h"
+#include "base/types.h"
+#include "base/value.h"
 
 namespace holdfast::core {
 

@@ -6,9 +6,9 @@
 #include <optional>
 #include <string_view>
 
+#include "base/types.h"
+#include "base/value.h"
 #include "storage/row.h"
-#include "wire/types.h"
-#include "wire/value.h"
 
 namespace holdfast::core {
 

@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "wire/types.h"
-#include "wire/value.h"
+#include "base/types.h"
+#include "base/value.h"
 
 namespace holdfast::core {
 
@@ -67,6 +67,8 @@ struct Authorship {
   uint64_t released = 0;  // As in Request.
   HOLDFAST_FIELDS(id, released)
 };
+
+using CallId = uint64_t;
 
 struct Call {
   Op op = Op::kGet;

@@ -5,8 +5,8 @@
 #include <limits>
 #include <string_view>
 
+#include "base/value.h"
 #include "wire/shapes.h"
-#include "wire/value.h"
 
 namespace holdfast::core {
 

@@ -4,8 +4,8 @@
 #include <bit>
 #include <string_view>
 
+#include "base/value.h"
 #include "wire/shapes.h"
-#include "wire/value.h"
 
 namespace holdfast::core {
 

@@ -1,6 +1,6 @@
 #include <cstring>
 
-#include "wire/checksum.h"
+#include "base/checksum.h"
 #include "wire/frame.h"
 
 namespace holdfast::core {

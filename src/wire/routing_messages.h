@@ -3,7 +3,7 @@
 #include <variant>
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::core {
 

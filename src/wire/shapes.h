@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 // The kinds of type that the encoder and the decoder know.
 namespace holdfast::core::shapes {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "wire/types.h"
+#include "base/types.h"
 
 namespace holdfast::core {
 

@@ -1,12 +1,12 @@
-#include "client/topology.h"
+#include "config/topology/topology.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <fstream>
 
-#include "client/topology_address.h"
-#include "client/topology_hosts.h"
+#include "config/topology/host_lists.h"
+#include "config/topology/slurm_address.h"
 #include "tools/system/files.h"
 
 namespace holdfast::core {

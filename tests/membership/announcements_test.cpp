@@ -1,4 +1,4 @@
-#include "membership/announcements.h"
+#include "membership/view/announcements.h"
 
 #include <gmock/gmock.h>
 

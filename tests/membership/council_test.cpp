@@ -117,7 +117,7 @@ TEST(SmallCouncil, WithoutAMajorityItSaysSoOnceAndCarriesOnWhenItReturns) {
   EXPECT_LT(job.run_until([&] { return job.all_agree_on({{2}}); }), 3s);
 }
 
-TEST(Petitions, ReachTheCouncilMergedAndOverFewLinks) {
+TEST(CouncilClient, ReachTheCouncilMergedAndOverFewLinks) {
   Troupe job(128, 8, 16, 128);
   job.run(300ms);
   const Rank leader = job.view().council().front().rank;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/view.h"
+#include "membership/view/view.h"
 
 namespace holdfast::core {
 

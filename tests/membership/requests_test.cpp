@@ -1,4 +1,4 @@
-#include "membership/requests.h"
+#include "membership/council/requests.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "membership/seating.h"
+#include "membership/view/seating.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include <random>
 #include <set>
 
-#include "membership/view.h"
+#include "membership/view/view.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,4 +1,4 @@
-#include "membership/view.h"
+#include "membership/view/view.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "peer/window.h"
+#include "flow/window.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "tests/client/job.h"
+#include "tests/api/job.h"
 #include "tests/command/shell.h"
 
 namespace holdfast::harness {

@@ -1,11 +1,11 @@
-// Restores under the search's storms. Ranks load their shares as client/restore.cpp does, and each
-// begins to use the keys as soon as its own view says that the restore is over.
+// Restores under the search's storms. Ranks load their shares as snapshot/restore.cpp does, and
+// each begins to use the keys as soon as its own view says that the restore is over.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "membership/restoring.h"
+#include "membership/view/restoring.h"
 #include "sim/aftermath.h"
 #include "sim/describe.h"
 #include "sim/invariants.h"

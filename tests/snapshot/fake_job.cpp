@@ -1,6 +1,6 @@
 #include "fake_job.h"
 
-#include "membership/restoring.h"
+#include "membership/view/restoring.h"
 #include "wire/codec.h"
 #include "wire/view_image.h"
 

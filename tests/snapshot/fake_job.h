@@ -8,8 +8,8 @@
 #include <mutex>
 #include <random>
 
-#include "client/snapshot_writer.h"
-#include "membership/view.h"
+#include "membership/view/view.h"
+#include "snapshot/writer.h"
 
 namespace holdfast::core {
 

@@ -1,5 +1,5 @@
 // Files that something else has a hold on, or that are no files.
-#include "storage/file.h"
+#include "snapshot/file.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <csignal>
 #include <thread>
 
-#include "net/directory.h"
+#include "directory/directory.h"
 #include "tools/system/files.h"
 
 namespace holdfast::core {

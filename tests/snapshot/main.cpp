@@ -4,9 +4,10 @@
 #include <fstream>
 #include <thread>
 
-#include "client/options.h"
-#include "client/restore.h"
+#include "config/options.h"
 #include "holdfast/store.h"
+#include "rank/rank.h"
+#include "snapshot/restore.h"
 
 namespace {
 

@@ -3,9 +3,10 @@
 #include <csignal>
 #include <future>
 
-#include "client/snapshot.h"
 #include "fake_job.h"
-#include "net/rank.h"
+#include "guest/attach.h"
+#include "rank/rank.h"
+#include "snapshot/save.h"
 #include "tools/launcher/job.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"

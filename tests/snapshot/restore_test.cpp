@@ -1,9 +1,9 @@
-#include "client/restore.h"
+#include "snapshot/restore.h"
 
 #include <gmock/gmock.h>
 
-#include "client/snapshot.h"
 #include "fake_job.h"
+#include "snapshot/save.h"
 
 namespace holdfast::core {
 namespace {

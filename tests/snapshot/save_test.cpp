@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "client/snapshot.h"
 #include "fake_job.h"
+#include "snapshot/save.h"
 
 namespace holdfast::core {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "wire/checksum.h"
+#include "base/checksum.h"
 #include "wire/frame.h"
 #include "wire/message.h"
 #include "wire/stats.h"

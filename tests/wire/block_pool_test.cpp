@@ -1,4 +1,4 @@
-#include "wire/block_pool.h"
+#include "base/block_pool.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -10,7 +10,7 @@
 #include <set>
 #include <thread>
 
-#include "wire/value.h"
+#include "base/value.h"
 
 namespace holdfast::core {
 namespace {

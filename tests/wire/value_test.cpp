@@ -1,12 +1,12 @@
-#include "wire/value.h"
+#include "base/value.h"
 
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
 #include <thread>
 
+#include "base/checksum.h"
 #include "random_item.h"
-#include "wire/checksum.h"
 
 namespace holdfast::core {
 namespace {

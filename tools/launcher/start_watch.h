@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "net/directory.h"
+#include "directory/directory.h"
 #include "tools/launcher/job.h"
 
 namespace holdfast::tools {

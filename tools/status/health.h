@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "membership/view.h"
-#include "net/endpoint.h"
+#include "membership/view/view.h"
+#include "runtime/endpoint.h"
 #include "wire/stats.h"
 
 // The answer to "is my data safe now?". docs/command.md describes its fields.

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "client/boundary.h"
+#include "api/boundary.h"
 #include "harness/chaos/timeline.h"
-#include "membership/view.h"
+#include "membership/view/view.h"
 
 namespace holdfast::harness {
 namespace {

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "api/failure.h"
+#include "api/process_exit.h"
+#include "base/memory_reserve.h"
+
+// What the files of the C API share.
+
+struct holdfast_store {
+  std::shared_ptr<holdfast::core::Session> session;
+};
+
+namespace holdfast::core {
+
+// Runs the body of a C function, so that no exception leaves it. A body with no result is OK.
+template <class Body>
+holdfast_result guarded(const Body& body) {
+  const InsideLibrary inside;
+  const ReserveAccess access(Need::kOptional);
+  try {
+    if constexpr (std::is_void_v<decltype(body())>) {
+      body();
+      return result_of(HOLDFAST_OK);
+    } else {
+      return body();
+    }
+  } catch (const std::exception&) {
+    return result_of_exception();
+  }
+}
+
+template <class T>
+T& required(T* pointer, const char* what) {
+  if (pointer == nullptr) {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT, std::string(what) + " is a null pointer");
+  }
+  return *pointer;
+}
+
+template <class T>
+std::span<T> required(T* first, size_t count, const char* what) {
+  if (count > 0) required(first, what);
+  return {first, count};
+}
+
+inline const std::shared_ptr<Session>& session_of(holdfast_store* store) {
+  if (store == nullptr) throw Failure(HOLDFAST_CLOSED, "the store is not open; open it first");
+  return store->session;
+}
+
+// For the project's own tools, which also make calls that the C API lacks.
+inline Endpoint& endpoint_of(holdfast_store* store) { return session_of(store)->endpoint(); }
+
+// Stores a new handle in *out, or null if `make` throws.
+template <class Handle, class Make>
+holdfast_result create(Handle** out, const Make& make) {
+  return guarded([&] {
+    required(out, "the place for the handle") = nullptr;
+    *out = make();
+  });
+}
+
+// In a forked child a handle is left alone: its threads and locks are the parent's.
+template <class Handle>
+void destroy(Handle* handle) {
+  if (handle != nullptr && !handle->session->forked()) delete handle;
+}
+
+inline holdfast_result counted(size_t size) {
+  holdfast_result result = result_of(HOLDFAST_OK);
+  result.size = size;
+  return result;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,177 @@
+// The C API: tasks, queues and cursors.
+#include <filesystem>
+#include <mutex>
+
+#include "api/boundary.h"
+#include "api/erase_prefix.h"
+#include "api/queue.h"
+#include "api/scanner.h"
+#include "api/task.h"
+#include "api/translate.h"
+#include "snapshot/save.h"
+
+using namespace holdfast::core;
+
+struct holdfast_task {
+  std::shared_ptr<Session> session;
+  std::unique_ptr<Task> task;
+};
+
+struct holdfast_queue {
+  std::shared_ptr<Session> session;
+  Queue queue{session};
+};
+
+struct holdfast_cursor {
+  std::shared_ptr<Session> session;
+  Scanner scanner;
+  std::mutex mutex{};
+  std::vector<Item> items{};
+  std::vector<holdfast_entry> entries{};
+};
+
+namespace {
+
+template <class Handle>
+Handle& usable(Handle* handle) {
+  required(handle, "the handle").session->check_not_forked();
+  return *handle;
+}
+
+std::string checked_prefix(const char* prefix, size_t size) {
+  if (size > kMaxKeyBytes) {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT,
+                  "the prefix is too long; a key has at most 1024 bytes");
+  }
+  const auto bytes = required(prefix, size, "the prefix");
+  return {bytes.begin(), bytes.end()};
+}
+
+}  // namespace
+
+holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls, size_t count,
+                               holdfast_task** task) {
+  return create(task, [&] {
+    const auto& session = session_of(store);
+    return new holdfast_task{session,
+                             start_batch(session, required(calls, count, "the array of calls"))};
+  });
+}
+
+holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix, size_t prefix_size,
+                                      holdfast_task** task) {
+  return create(task, [&] {
+    if (prefix_size == 0) {
+      throw Failure(HOLDFAST_INVALID_ARGUMENT,
+                    "the prefix is empty, which would erase every key; give at least one byte");
+    }
+    Session& session = *session_of(store);
+    auto job = [&session, text = checked_prefix(prefix, prefix_size)] {
+      return erase_prefix(session.endpoint(), session.size(), text);
+    };
+    return new holdfast_task{store->session, start_job(session, job)};
+  });
+}
+
+holdfast_result holdfast_snapshot(holdfast_store* store, const char* path, holdfast_task** task) {
+  return create(task, [&] {
+    if (required(path, "the path") == '\0') {
+      throw Failure(HOLDFAST_INVALID_ARGUMENT, "the path is empty; name a new directory");
+    }
+    Session& session = *session_of(store);
+    // Resolved now, as the caller may change its working directory while the job runs.
+    auto job = [&session, directory = std::filesystem::absolute(path)] {
+      return static_cast<int64_t>(take_snapshot(session.endpoint(), directory).keys);
+    };
+    return new holdfast_task{store->session, start_job(session, job)};
+  });
+}
+
+int holdfast_task_done(holdfast_task* task) {
+  return holdfast_task_wait(task, 0).status != HOLDFAST_TIMEOUT ? 1 : 0;
+}
+
+holdfast_result holdfast_task_wait(holdfast_task* task, double timeout) {
+  return guarded([&] {
+    const auto ended = [&](Duration slice) { return task->task->ended(slice); };
+    if (!usable(task).session->block(checked_timeout(timeout), ended)) {
+      return result_of(HOLDFAST_TIMEOUT);
+    }
+    holdfast_result result = result_of(HOLDFAST_OK);
+    result.number = task->task->outcome();
+    return result;
+  });
+}
+
+holdfast_result holdfast_task_results(holdfast_task* task, holdfast_result* results,
+                                      size_t capacity) {
+  return guarded([&] {
+    if (!usable(task).task->ended({})) return result_of(HOLDFAST_TIMEOUT);
+    return counted(task->task->take(required(results, capacity, "the array of results")));
+  });
+}
+
+void holdfast_task_free(holdfast_task* task) { destroy(task); }
+
+holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** queue) {
+  return create(queue, [&] { return new holdfast_queue{session_of(store)}; });
+}
+
+holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls, size_t count) {
+  return guarded([&] {
+    const Session::Work work(*required(queue, "the queue").session);
+    queue->queue.submit(work, required(calls, count, "the array of calls"));
+  });
+}
+
+holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results, size_t capacity,
+                                 double timeout) {
+  return guarded([&] {
+    const auto room = required(results, capacity, "the array of results");
+    if (room.empty()) throw Failure(HOLDFAST_INVALID_ARGUMENT, "give room for at least one result");
+    size_t count = 0;
+    const bool in_time =
+        usable(queue).session->block(checked_timeout(timeout), [&](Duration slice) {
+          queue->queue.wait_for(1, slice);
+          count = queue->queue.take(room);
+          return count > 0 || queue->queue.uncollected() == 0;
+        });
+    return in_time ? counted(count) : result_of(HOLDFAST_TIMEOUT);
+  });
+}
+
+void holdfast_queue_free(holdfast_queue* queue) { destroy(queue); }
+
+holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t prefix_size,
+                              holdfast_cursor** cursor) {
+  return create(cursor, [&] {
+    Session& session = *session_of(store);
+    const Session::Work work(session);
+    return new holdfast_cursor{store->session, Scanner(session.endpoint(), session.size(),
+                                                       checked_prefix(prefix, prefix_size))};
+  });
+}
+
+holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_entry** entries) {
+  return guarded([&] {
+    required(entries, "the place for the entries") = nullptr;
+    const Session::Work work(*usable(cursor).session);
+    const std::scoped_lock lock(cursor->mutex);
+    const Status status = cursor->scanner.step(cursor->items);
+    if (status == Status::kNotFound) return result_of(HOLDFAST_NOT_FOUND, "the scan is complete");
+    if (status == Status::kClosed) return result_of(HOLDFAST_CLOSED);
+    if (status != Status::kOk) {
+      return result_of(HOLDFAST_UNAVAILABLE,
+                       "some keys are unavailable, so the scan is not complete; try again, "
+                       "and if it lasts see `holdfast status`");
+    }
+    cursor->entries.clear();
+    for (const Item& item : cursor->items) {
+      cursor->entries.push_back({item.key.c_str(), item.key.size(), item.version});
+    }
+    *entries = cursor->entries.data();
+    return counted(cursor->entries.size());
+  });
+}
+
+void holdfast_cursor_free(holdfast_cursor* cursor) { destroy(cursor); }

@@ -1,0 +1,76 @@
+#include "api/failure.h"
+
+#include <array>
+#include <cstdio>
+#include <new>
+
+#include "base/errors.h"
+
+namespace holdfast::core {
+namespace {
+
+struct Words {
+  const char* name;
+  const char* message;
+};
+
+constexpr std::array<Words, HOLDFAST_INTERRUPTED + 1> kWords{{
+    {"ok", ""},
+    {"not found", "there is no such key"},
+    {"timeout", "the timeout passed first; wait again if there is time"},
+    {"conflict", "the key is at another version, and nothing changed; get it and decide again"},
+    {"unavailable",
+     "the key's holders gave no safe answer within 2 s, and nothing was written; try again, and if "
+     "it lasts see `holdfast status`"},
+    {"unknown", "the write may or may not have happened; pass its ticket to settle to find out"},
+    {"cancelled", "the write did not happen and never will; it is safe to repeat"},
+    {"full",
+     "a holder of the key has used up its memory budget, and nothing changed; erase keys, or start "
+     "the job with a larger HOLDFAST_MEMORY"},
+    {"invalid argument", "an argument is invalid"},
+    {"closed",
+     "the store is closed: this process closed or left it, the job ended, or a restart replaced "
+     "this rank; make calls between open and close"},
+    {"failed", "the system refused memory; free some, or lower HOLDFAST_MEMORY"},
+    {"interrupted", "the call was interrupted"},
+}};
+
+holdfast_result remembered(holdfast_status status, const std::exception& error) {
+  thread_local std::array<char, 2048> message;
+  std::snprintf(message.data(), message.size(), "%s", error.what());
+  return result_of(status, message.data());
+}
+
+}  // namespace
+
+Failure::Failure(holdfast_status status) : Failure(status, kWords[status].message) {}
+
+holdfast_result result_of(holdfast_status status) {
+  return result_of(status, kWords[status].message);
+}
+
+holdfast_result result_of(holdfast_status status, const char* message) {
+  return {.status = status, .message = message};
+}
+
+const char* name_of(holdfast_status status) {
+  return static_cast<size_t>(status) < kWords.size() ? kWords[status].name : "no such status";
+}
+
+holdfast_result result_of_exception() noexcept {
+  try {
+    throw;
+  } catch (const Failure& failure) {
+    return remembered(failure.status, failure);
+  } catch (const ForkedError& error) {
+    return remembered(HOLDFAST_CLOSED, error);
+  } catch (const std::invalid_argument& error) {
+    return remembered(HOLDFAST_INVALID_ARGUMENT, error);
+  } catch (const std::bad_alloc&) {
+    return result_of(HOLDFAST_FAILED);
+  } catch (const std::exception& error) {
+    return remembered(HOLDFAST_FAILED, error);
+  }
+}
+
+}  // namespace holdfast::core

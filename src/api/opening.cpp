@@ -1,0 +1,106 @@
+#include "api/opening.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "api/failure.h"
+#include "config/options.h"
+#include "kademlia/odds.h"
+#include "peer/peer.h"
+#include "snapshot/restore.h"
+
+namespace holdfast::core {
+namespace {
+
+// Drops the line rather than block the rank on a full pipe, or raise SIGPIPE on a closed one.
+void log_to_stderr(std::string_view event) {
+  pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&error, 1, 0) != 1 || error.revents != POLLOUT) return;
+  const std::string line = "holdfast: " + std::string(event) + '\n';
+  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, line.data(), line.size());
+}
+
+// The layers below report an interruption as one more reason why they could not start.
+template <class Start>
+auto noting_interruption(std::function<bool()>& interrupted, const Start& start) {
+  const auto seen = std::make_shared<std::atomic<bool>>(false);
+  if (interrupted) interrupted = [seen, ask = interrupted] { return *seen = ask(); };
+  try {
+    return start();
+  } catch (const std::exception&) {
+    if (*seen) throw Failure(HOLDFAST_INTERRUPTED);
+    throw;
+  }
+}
+
+// An all-gather has no timeout, so a rank with a bad setting must tell the others that it gives up.
+void share_verdict(const holdfast_options& options, char valid) {
+  if (options.all_gather == nullptr || options.size <= 0) return;
+  std::string all(options.size, 1);
+  all_gather_of(options)(&valid, all.data(), 1);
+  if (const size_t rank = all.find('\0'); valid != 0 && rank != std::string::npos) {
+    throw StartError("rank " + std::to_string(rank) + " has an invalid setting; see its error");
+  }
+}
+
+RankOptions agreed_options(const holdfast_options& given) {
+  RankOptions options;
+  try {
+    options = rank_options(given, process_environment);
+  } catch (const std::invalid_argument&) {
+    share_verdict(given, 0);
+    throw;
+  }
+  share_verdict(given, 1);
+  return options;
+}
+
+std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& restore) {
+  config.first_generation = restore.first_generation();
+  config.snapshot_id = restore.snapshot_id();
+  std::unique_ptr<LocalRank> rank;
+  try {
+    rank = open_rank(config);
+  } catch (const StartError&) {
+    // A rank that cannot read the snapshot disagrees with the others, which is only the symptom.
+    if (restore.problem().empty()) throw;
+    throw StartError(restore.problem());
+  }
+  restore.run(*rank, *rank->layout(),
+              {config.rank, rank->rejoined(), config.open_timeout, config.interrupted});
+  return rank;
+}
+
+}  // namespace
+
+std::shared_ptr<Session> open_session(const holdfast_options& given) {
+  RankOptions options = agreed_options(given);
+  RankConfig& config = options.config;
+  const auto writer = std::make_shared<SnapshotWriter>();
+  config.snapshot = [writer](const Peer& peer, RangeId range, std::string_view directory) {
+    return writer->answer(range, peer.view().range(range).generation, directory);
+  };
+  config.log = options.log ? log_to_stderr : +[](std::string_view /*event*/) {};
+
+  const std::function<bool()> interrupted = config.interrupted;
+  std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
+    return options.restore.empty() ? open_rank(config)
+                                   : open_restoring(config, Restore(options.restore));
+  });
+  if (config.rank == 0 && !rank->rejoined()) config.log(describe_survival(*rank->layout()));
+  auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
+  writer->start(session->endpoint());
+  return session;
+}
+
+std::shared_ptr<Session> attach_session(const holdfast_options& given) {
+  GuestConfig config = guest_options(given, process_environment);
+  const std::function<bool()> interrupted = config.interrupted;
+  return std::make_shared<Session>(
+      noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
+      interrupted);
+}
+
+}  // namespace holdfast::core

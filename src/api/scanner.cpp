@@ -1,0 +1,73 @@
+#include "api/scanner.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kWindowPages = 32;
+constexpr Duration kStepTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+// Touched only under the endpoint's lock: by its callbacks, and by the test given to drive.
+struct Scanner::Arrivals {
+  std::vector<std::pair<Position, Outcome>> pages;
+};
+
+Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix)
+    : endpoint_(endpoint), prefix_(std::move(prefix)), arrivals_(std::make_shared<Arrivals>()) {
+  for (uint32_t range = 0; range < ranges; ++range) unread_.push_back({range});
+}
+
+Status Scanner::step(std::vector<Item>& items) {
+  items.clear();
+  if (failure_ == Status::kOk) {
+    if (unread_.empty() && asked_ == 0) return Status::kNotFound;
+    ask_more();
+    take_arrivals(items);
+  }
+  return items.empty() ? std::exchange(failure_, Status::kOk) : Status::kOk;
+}
+
+void Scanner::ask_more() {
+  for (; asked_ < kWindowPages && !unread_.empty(); ++asked_) {
+    const Position position = unread_.front();
+    endpoint_.start({.op = Op::kScan,
+                     .key = prefix_,
+                     .value = position.key,
+                     .argument = position.from,
+                     .target = position.range},
+                    [arrivals = arrivals_, position](Outcome&& outcome) {
+                      arrivals->pages.emplace_back(position, std::move(outcome));
+                    });
+    unread_.pop_front();
+  }
+}
+
+void Scanner::take_arrivals(std::vector<Item>& items) {
+  std::vector<std::pair<Position, Outcome>> arrived;
+  endpoint_.drive(
+      [&] {
+        if (arrived.empty()) arrived.swap(arrivals_->pages);
+        return !arrived.empty();
+      },
+      kStepTimeout);
+  for (const auto& [position, outcome] : arrived) {
+    --asked_;
+    auto page = outcome.status == Status::kOk ? decode_value<Page>(outcome.value) : std::nullopt;
+    if (!page) {
+      failure_ = outcome.status == Status::kClosed ? Status::kClosed : Status::kUnavailable;
+      unread_.push_back(position);
+      continue;
+    }
+    std::ranges::move(page->items, std::back_inserter(items));
+    if (!page->last)
+      unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});
+  }
+}
+
+}  // namespace holdfast::core

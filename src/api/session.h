@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <future>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "holdfast/holdfast.h"
+#include "rank/rank.h"
+#include "snapshot/writer.h"
+
+namespace holdfast::core {
+
+using Clock = std::chrono::steady_clock;
+
+inline Duration time_until(Clock::time_point deadline) {
+  return std::chrono::ceil<Duration>(deadline - Clock::now());
+}
+
+// What every handle of one store shares: the endpoint, and the order in which it closes.
+class Session {
+ public:
+  // Counts work that close must let finish. Throws Failure once closing has begun.
+  class Work {
+   public:
+    explicit Work(Session& session);
+    // More of the same work, so it is allowed even if closing has begun since.
+    Work(const Work& other) : session_(other.session_) { ++session_.work_; }
+    ~Work() { --session_.work_; }
+
+   private:
+    Session& session_;
+  };
+
+  // A guest has no `writer`. `interrupted` may be empty.
+  Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
+          std::function<bool()> interrupted);
+  ~Session() { leave(); }
+
+  [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
+  [[nodiscard]] int rank() const { return rank_; }
+  [[nodiscard]] uint32_t size() const { return size_; }
+  [[nodiscard]] std::vector<Rank> down_ranks();
+  [[nodiscard]] bool closing() const { return closing_; }
+  // In a forked child the locks may be held by threads that did not come along.
+  [[nodiscard]] bool forked() const;
+  void check_not_forked() const;
+
+  // Repeats `wait_for(slice)` until it is true or `timeout` has passed, and returns it. Throws
+  // Failure if the user interrupts between slices.
+  bool block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const;
+  // Runs `job` on a thread of its own, as Work. It must end once its calls end kClosed.
+  std::shared_future<int64_t> spawn(std::function<int64_t()> job);
+
+  // If it fails, the rank goes on to hand its copies over, and leave() waits for that.
+  void close(Duration timeout);
+  // Hands this rank's copies over, and stops. With `interruptible`, the user can cut that short.
+  void leave(bool interruptible = false);
+  // The same without stopping, so that other threads can still make calls.
+  void hand_over(bool interruptible);
+
+ private:
+  [[nodiscard]] bool finish_work(Duration timeout) const;
+  bool wait_for_other_ranks(Clock::time_point deadline);
+  void begin_hand_over();
+  void stop();
+
+  std::unique_ptr<Endpoint> endpoint_;
+  std::shared_ptr<SnapshotWriter> writer_;
+  LocalRank* local_;  // The endpoint, unless this is a guest.
+  int rank_;
+  uint32_t size_;
+  std::function<bool()> interrupted_;
+  int process_;
+
+  std::atomic<bool> closing_ = false;
+  std::atomic<size_t> work_ = 0;
+  std::atomic<bool> leaving_ = false;
+  std::atomic<bool> handed_over_ = false;  // Or given up on that.
+  std::atomic<bool> stopped_ = false;
+  std::mutex mutex_;  // For jobs_, and held while stopping.
+  std::list<std::shared_future<int64_t>> jobs_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,137 @@
+#include "api/translate.h"
+
+#include <algorithm>
+#include <array>
+#include <new>
+
+#include "api/failure.h"
+
+namespace holdfast::core {
+namespace {
+
+static_assert(HOLDFAST_MAX_KEY_SIZE == kMaxKeyBytes && HOLDFAST_MAX_VALUE_SIZE == kMaxValueBytes);
+
+constexpr const char* kBadTimeout = "a timeout must be 0 or more seconds";
+
+constexpr std::array kOps{Op::kGet,     Op::kGet, Op::kPut,  Op::kPutIf, Op::kErase,
+                          Op::kEraseIf, Op::kAdd, Op::kWait, Op::kSettle};
+
+constexpr std::array kStatuses{HOLDFAST_OK,        HOLDFAST_NOT_FOUND,   HOLDFAST_TIMEOUT,
+                               HOLDFAST_CONFLICT,  HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN,
+                               HOLDFAST_CANCELLED, HOLDFAST_FULL,        HOLDFAST_INVALID_ARGUMENT,
+                               HOLDFAST_CLOSED};
+static_assert(kStatuses.size() == static_cast<size_t>(Status::kLast) + 1);
+
+bool stores_value(holdfast_op op) { return op == HOLDFAST_PUT || op == HOLDFAST_PUT_IF; }
+
+void copy_value(const Shape& shape, const Value& value, holdfast_result& result) {
+  result.size = value.size();
+  if (value.size() > shape.capacity) {
+    result.status = HOLDFAST_INVALID_ARGUMENT;
+    result.message = "the value is larger than the buffer; pass a buffer of the value's size";
+    return;
+  }
+  std::ranges::copy(value.bytes(), static_cast<char*>(shape.buffer));
+}
+
+void share_value(Value&& value, holdfast_result& result) {
+  const auto* owner = new (std::nothrow) Value(std::move(value));
+  if (owner == nullptr) {
+    result = tagged(result_of(HOLDFAST_FAILED), result.tag);
+    return;
+  }
+  result.owner = const_cast<Value*>(owner);
+  result.size = owner->size();
+  result.value = result.size > 0 ? owner->bytes().data() : "";
+}
+
+}  // namespace
+
+Duration checked_timeout(double seconds) {
+  if (const auto timeout = duration_of(seconds)) return *timeout;
+  throw Failure(HOLDFAST_INVALID_ARGUMENT, kBadTimeout);
+}
+
+void check_batch_size(size_t calls) {
+  if (calls > HOLDFAST_MAX_BATCH) {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT, "a batch has at most 131072 calls; split it");
+  }
+}
+
+const char* fault_in(const holdfast_call& call) {
+  if (static_cast<size_t>(call.op) >= kOps.size()) return "the call's op is not a holdfast_op";
+  if (call.op == HOLDFAST_SETTLE) return nullptr;
+  if (call.key_size == 0) return "the key is empty; a key has 1 to 1024 bytes";
+  if (call.key_size > kMaxKeyBytes) return "the key is too long; a key has 1 to 1024 bytes";
+  if (call.key == nullptr) return "the key is a null pointer";
+  if (stores_value(call.op) && call.value_size > kMaxValueBytes) {
+    return "the value is larger than 64 MiB (67108864 bytes); split it over several keys";
+  }
+  if (stores_value(call.op) && call.value == nullptr && call.value_size > 0) {
+    return "the value is a null pointer or, in Fortran, an array of the wrong or no known size";
+  }
+  if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
+    return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size";
+  }
+  if (call.op == HOLDFAST_WAIT && !duration_of(call.timeout)) return kBadTimeout;
+  return nullptr;
+}
+
+size_t bytes_to_copy(const holdfast_call& call) {
+  return stores_value(call.op) && call.value_size <= kMaxValueBytes ? call.value_size : 0;
+}
+
+Call translate(const holdfast_call& call) {
+  if (call.op == HOLDFAST_SETTLE) return {.op = Op::kSettle, .argument = call.ticket};
+  Call own{.op = kOps[call.op], .key = {call.key, call.key_size}};
+  if (stores_value(call.op)) {
+    const std::string_view bytes(static_cast<const char*>(call.value), call.value_size);
+    own.value = Value::or_refused(bytes.size(), [&] { return Value::copy_of(bytes); });
+  }
+  if (call.op == HOLDFAST_WAIT) own.timeout = checked_timeout(call.timeout);
+  if (call.op == HOLDFAST_ADD) own.argument = static_cast<uint64_t>(call.amount);
+  if (own.op == Op::kPutIf || own.op == Op::kEraseIf || own.op == Op::kWait) {
+    own.argument = call.version;
+  }
+  return own;
+}
+
+holdfast_status translate(Status status) { return kStatuses[static_cast<size_t>(status)]; }
+
+holdfast_result reported(const Shape& shape, holdfast_result result) {
+  const bool undecided = result.status == HOLDFAST_UNAVAILABLE || result.status == HOLDFAST_UNKNOWN;
+  if (shape.op == HOLDFAST_SETTLE && undecided) {
+    result = result_of(HOLDFAST_UNKNOWN);
+    result.ticket = shape.ticket;
+  }
+  return tagged(result, shape.tag);
+}
+
+holdfast_result translate(const Shape& shape, Outcome&& outcome) {
+  holdfast_result result = result_of(translate(outcome.status));
+  result.version = outcome.version;
+  result.number = outcome.number;
+  if (outcome.status == Status::kUnknown) result.ticket = outcome.ticket;
+  result = reported(shape, result);
+  if (outcome.status == Status::kInvalid) {
+    result.message =
+        shape.op == HOLDFAST_SETTLE
+            ? "this write's outcome can no longer be known (the ticket is too old, or not this "
+              "store's), or it was an invalid add; read the key"
+            : "add needs a value of 8 bytes and a sum that fits 64 bits; nothing changed";
+  }
+  if (outcome.status != Status::kOk) return result;
+  if (shape.op == HOLDFAST_GET_INTO) copy_value(shape, outcome.value, result);
+  if (shape.op == HOLDFAST_GET || shape.op == HOLDFAST_WAIT) {
+    share_value(std::move(outcome.value), result);
+  }
+  return result;
+}
+
+void release(holdfast_result& result) {
+  delete static_cast<Value*>(result.owner);
+  result.owner = nullptr;
+  result.value = nullptr;
+}
+
+}  // namespace holdfast::core

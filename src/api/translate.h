@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "base/user_input.h"
+#include "holdfast/holdfast.h"
+#include "wire/call.h"
+
+// Between the public calls and results, and the rank's own.
+namespace holdfast::core {
+
+// What is remembered of a public call until its outcome arrives.
+struct Shape {
+  explicit Shape(const holdfast_call& call)
+      : op(call.op),
+        buffer(call.buffer),
+        capacity(call.capacity),
+        ticket(call.ticket),
+        tag(call.tag) {}
+
+  holdfast_op op;
+  void* buffer;
+  size_t capacity;
+  uint64_t ticket;
+  uint64_t tag;
+};
+
+// The same, but throws Failure.
+Duration checked_timeout(double seconds);
+
+// Throws Failure.
+void check_batch_size(size_t calls);
+// Why the call is invalid, as a literal; null if it is valid.
+const char* fault_in(const holdfast_call& call);
+size_t bytes_to_copy(const holdfast_call& call);
+// Copies a valid call. A value that there is no memory for is left refused.
+Call translate(const holdfast_call& call);
+holdfast_status translate(Status status);
+// Copies the value to the caller's buffer, or makes the result own it.
+holdfast_result translate(const Shape& shape, Outcome&& outcome);
+// The result as that call reports it. A settle that found nothing out leaves its write unknown:
+// "unavailable" would say that the write never happened, and the caller would repeat it.
+holdfast_result reported(const Shape& shape, holdfast_result result);
+void release(holdfast_result& result);
+
+inline holdfast_result tagged(holdfast_result result, uint64_t tag) {
+  result.tag = tag;
+  return result;
+}
+
+}  // namespace holdfast::core

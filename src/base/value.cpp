@@ -1,0 +1,112 @@
+#include "base/value.h"
+
+#include <algorithm>
+#include <atomic>
+#include <new>
+#include <utility>
+
+#include "base/block_pool.h"
+#include "base/checksum.h"
+#include "base/memory_reserve.h"
+
+namespace holdfast::core {
+
+// Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
+struct Value::Block {
+  std::atomic<uint32_t> owners;
+  uint32_t checksum;
+  size_t size;
+  size_t kept;  // Less than `size` in a hollow value.
+  char* data;
+
+  static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
+
+  static Value make(size_t size, size_t kept, uint32_t checksum) {
+    const bool apart = kept >= BlockPool::kLeastBlockBytes;
+    auto* memory = static_cast<char*>(::operator new(sizeof(Block) + (apart ? 0 : kept)));
+    Value value;
+    value.block_ = new (memory) Block{1, checksum, size, 0, memory + sizeof(Block)};
+    if (apart) value.block_->data = pool().allocate(kept);
+    value.block_->kept = kept;
+    return value;
+  }
+};
+
+Value::Value(const Value& other) noexcept : block_(other.block_) {
+  if (block_ != nullptr) block_->owners.fetch_add(1, std::memory_order_relaxed);
+}
+
+Value::Value(Value&& other) noexcept : block_(std::exchange(other.block_, nullptr)) {}
+
+Value& Value::operator=(Value other) noexcept {
+  std::swap(block_, other.block_);
+  return *this;
+}
+
+Value::~Value() {
+  if (block_ == nullptr || block_->owners.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (block_->kept >= BlockPool::kLeastBlockBytes) Block::pool().free(block_->data, block_->kept);
+  ::operator delete(block_);
+}
+
+Value Value::copy_of(std::string_view bytes) {
+  if (bytes.size() <= kCacheStepBytes) {
+    return written_by(bytes.size(), [&](char* out) { std::ranges::copy(bytes, out); });
+  }
+  Value value = uninitialized(bytes.size(), 0);
+  RunningHash hash;
+  for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
+    const std::string_view step = bytes.substr(done, kCacheStepBytes);
+    std::ranges::copy(step, value.block_->data + done);
+    hash.add(step);
+  }
+  value.block_->checksum = static_cast<uint32_t>(hash.result());
+  return value;
+}
+
+Value Value::written_by(size_t size, absl::FunctionRef<void(char*)> write) {
+  Value value = uninitialized(size, 0);
+  if (size == 0) return value;
+  write(value.block_->data);
+  value.block_->checksum = checksum_of(value.bytes());
+  return value;
+}
+
+Value Value::uninitialized(size_t size, uint32_t checksum) {
+  return size == 0 && checksum == 0 ? Value() : Block::make(size, size, checksum);
+}
+
+Value Value::hollow(std::string_view head, size_t size) {
+  if (size <= head.size()) return copy_of(head);
+  Value value = Block::make(size, head.size(), checksum_of(head));
+  std::ranges::copy(head, value.block_->data);
+  return value;
+}
+
+Value Value::refused(size_t size) { return hollow({}, size); }
+
+Value Value::or_refused(size_t size, absl::FunctionRef<Value()> make) {
+  try {
+    const ReserveAccess access(Need::kOptional);
+    return make();
+  } catch (const std::bad_alloc&) {
+    return refused(size);
+  }
+}
+
+std::span<char> Value::writable() {
+  return block_ == nullptr ? std::span<char>() : std::span(block_->data, block_->kept);
+}
+
+std::string_view Value::bytes() const {
+  return block_ == nullptr ? std::string_view("") : std::string_view(block_->data, block_->kept);
+}
+
+size_t Value::size() const { return block_ == nullptr ? 0 : block_->size; }
+uint32_t Value::checksum() const { return block_ == nullptr ? 0 : block_->checksum; }
+bool Value::is_refused() const {
+  return block_ != nullptr && block_->kept == 0 && block_->size > 0;
+}
+bool Value::intact() const { return checksum_of(bytes()) == checksum(); }
+
+}  // namespace holdfast::core

@@ -1,0 +1,184 @@
+#include "bootstrap/bootstrap_member.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bootstrap/network.h"
+#include "runtime/address.h"
+#include "runtime/socket.h"
+
+namespace holdfast::core {
+
+BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
+    : start_(start), meeting_(std::move(meeting)), dial_order_(meeting_.addresses) {
+  const RankConfig& config = start.config;
+  registration_ = {.rank = {config.rank},
+                   .size = config.size,
+                   .copies = config.copies,
+                   .first_generation = config.first_generation,
+                   .snapshot_id = config.snapshot_id,
+                   // To share a communicator is to be of one job, whatever started it.
+                   .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
+                   .site = config.site,
+                   .machine = start.machine_facts(),
+                   .fixed = has_ip(start.station.identity.source),
+                   .process = start.process,
+                   .budget = config.fixed_budget()};
+  if (meeting_.host == host_name()) {
+    std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
+  }
+}
+
+std::vector<Attachment> BootstrapMember::attachments() const {
+  const Address& fixed = start_.station.identity.source;
+  const Meeting& meeting = start_.arranged ? *start_.arranged : meeting_;
+  std::vector<Attachment> found;
+  for (const Address& address : meeting.addresses) {
+    const size_t index = found.size();
+    const Interface leader{index < meeting.interfaces.size() ? meeting.interfaces[index] : "",
+                           address};
+    // On rank 0's own host, the rendezvous may resolve to loopback.
+    if (start_.arranged && start_.is_on_this_host(address)) {
+      found.push_back({Attachment::Kind::kDirect, fixed});
+    } else {
+      const Address routed = has_ip(fixed) ? Address{} : route_source(address);
+      found.push_back(attachment_to(leader, start_.interfaces, fixed, routed));
+    }
+  }
+  return found;
+}
+
+ViewPtr BootstrapMember::run() {
+  std::optional<Progress> progress = await_end();
+  if (!progress && tree_) {
+    // The parent and rank 0 have both gone. The job's record tells whether it was launched.
+    const auto job = start_.directory.read_job();
+    if (job && job->secret == secret()) progress = Progress{Progress::Stage::kLaunched};
+  }
+  if (!progress) return nullptr;
+  if (tree_) tree_->conclude(*progress);
+  if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
+  ViewPtr view = tree_ ? tree_->view() : nullptr;
+  missed_launch_ = !view;
+  return view;
+}
+
+// Registers again and again until the start has ended, or nobody is left to say that it has.
+std::optional<Progress> BootstrapMember::await_end() {
+  std::optional<Progress> end = await_parent({});
+  while (!end) {
+    std::optional<Progress> answer = register_once();
+    if (!answer) {
+      if (!parent_ && !heard_from_parent()) return std::nullopt;
+    } else if (answer->stage == Progress::Stage::kWaiting) {
+      start_.obstacle = answer->reason;
+      // The network of the last trial may have failed before it told of the parent's hang-up.
+      if (tree_ && answer->trial != tree_->trial()) start_.station.listener->set_paused(false);
+    } else if (answer->stage != Progress::Stage::kTaken) {
+      return answer;
+    } else if (contest(*answer)) {
+      continue;
+    } else {
+      return std::nullopt;
+    }
+    if (start_.expired()) start_.time_out();
+    end = await_parent(start_.scatter(start_.poll_interval()));
+  }
+  return end;
+}
+
+ChannelPtr BootstrapMember::reach_rank_zero() {
+  abandoned_ = true;
+  // A rendezvous is also the way back into a running job, whose rank 0 may have been restarted.
+  const Member zero = start_.arranged ? kAnyone : Member{};
+  for (auto address = dial_order_.begin(); address != dial_order_.end(); ++address) {
+    ChannelPtr channel = start_.dial(secret(), Purpose::kStart, zero, *address);
+    start_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
+                kAnswerTimeout);
+    if (channel->is_open()) {
+      std::rotate(dial_order_.begin(), address, address + 1);
+      abandoned_ = false;
+      return channel;
+    }
+    if (!channel->refused()) abandoned_ = false;
+    if (heard_from_parent()) return nullptr;
+  }
+  std::vector<std::string> tried;
+  std::ranges::transform(meeting_.addresses, std::back_inserter(tried), address_text);
+  start_.obstacle = fmt::format(
+      "rank 0 never arrived, or cannot be reached: it last announced itself on {:?}, and does not "
+      "answer at {}; check that it runs, and that HOLDFAST_ADDRESS is unset or names an interface "
+      "that all nodes share",
+      meeting_.host, fmt::join(tried, ", "));
+  return nullptr;
+}
+
+std::optional<Progress> BootstrapMember::register_once() {
+  const ChannelPtr channel = reach_rank_zero();
+  if (!channel) return std::nullopt;
+  Identity& identity = start_.station.identity;
+  identity.secret = secret();
+  identity.self = start_.launch_self;
+  registration_.attachments = attachments();
+  registration_.address = start_.address_behind(*channel);
+  channel->send(registration_);
+  start_.wait([&] { return channel->has_news() || heard_from_parent(); }, kAnswerTimeout);
+  return channel->take<Progress>().value_or(
+      Progress{.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}});
+}
+
+// Another process has registered as this rank. Returns whether it is dead and can be replaced.
+bool BootstrapMember::contest(const Progress& holder) {
+  switch (start_.probe(secret(), start_.launch_self, holder.address)) {
+    case StartContext::Presence::kAlive:
+      start_.reject_duplicate(holder.address);
+    case StartContext::Presence::kGone:
+      registration_.replaces = holder.process;
+      return !start_.expired();
+    default:
+      start_.obstacle = fmt::format(
+          "another process arrived as rank {}, and is silent at {}; end it, or start the job again",
+          start_.config.rank, address_text(holder.address));
+      return false;
+  }
+}
+
+bool BootstrapMember::heard_from_parent() const {
+  return (parent_ && parent_->has_news()) || start_.callers_have_news();
+}
+
+// Returns how the start ended, if the parent says so in time.
+std::optional<Progress> BootstrapMember::await_parent(Duration longest) {
+  while (start_.wait([&] { return heard_from_parent(); }, longest)) {
+    take_roster();
+    if (!parent_) continue;
+    if (auto progress = parent_->take<Progress>()) return progress;
+    if (parent_->has_news()) {
+      parent_.reset();
+      start_.station.listener->set_paused(false);
+    }
+  }
+  return std::nullopt;
+}
+
+void BootstrapMember::take_roster() {
+  const auto entry = std::ranges::find_if(start_.callers, &Channel::has_news);
+  if (entry == start_.callers.end()) return;
+  ChannelPtr caller = std::move(*entry);
+  start_.callers.erase(entry);
+  auto roster = caller->take<EncodedRoster>();
+  if (!roster) return;
+  const Trial trial = roster->trial;
+  if (tree_ && trial.leader == tree_->trial().leader && trial.number < tree_->trial().number)
+    return;
+  if (!tree_ || trial != tree_->trial()) {
+    prepared_ = tree_.emplace(start_, std::move(*roster)).prepare();
+  }
+  parent_ = std::move(caller);
+  parent_->send(prepared_);
+  // Ranks that hear of the launch before this one will dial it. They wait in the kernel.
+  start_.station.listener->set_paused(prepared_.stage == Progress::Stage::kReady);
+}
+
+}  // namespace holdfast::core

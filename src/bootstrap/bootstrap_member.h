@@ -1,0 +1,44 @@
+#pragma once
+
+#include "bootstrap/launch_tree.h"
+
+namespace holdfast::core {
+
+// Any other rank's side of a new job: it registers with rank 0, and waits for the roster.
+class BootstrapMember {
+ public:
+  BootstrapMember(StartContext& start, Meeting meeting);
+
+  [[nodiscard]] const Secret& secret() const { return meeting_.secret; }
+
+  // Returns view 0 once the job is launched, or null if rank 0 cannot be reached just now.
+  // Throws StartError.
+  ViewPtr run();
+  // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
+  [[nodiscard]] bool abandoned() const { return abandoned_; }
+  [[nodiscard]] bool has_reached_rank_zero() const { return has_ip(registration_.address); }
+  // Whether rank 0 has said that the job runs, and this process had no part in its launch.
+  [[nodiscard]] bool missed_launch() const { return missed_launch_; }
+
+ private:
+  [[nodiscard]] std::vector<Attachment> attachments() const;
+  std::optional<Progress> await_end();
+  ChannelPtr reach_rank_zero();
+  std::optional<Progress> register_once();
+  bool contest(const Progress& holder);
+  [[nodiscard]] bool heard_from_parent() const;
+  std::optional<Progress> await_parent(Duration longest);
+  void take_roster();
+
+  StartContext& start_;
+  Meeting meeting_;
+  std::vector<Address> dial_order_;  // Rank 0's addresses, the last that answered first.
+  Registration registration_;
+  bool abandoned_ = false;
+  bool missed_launch_ = false;
+  std::optional<LaunchTree> tree_;  // Of the latest trial.
+  ChannelPtr parent_;
+  Progress prepared_;  // How the tree's preparation went.
+};
+
+}  // namespace holdfast::core

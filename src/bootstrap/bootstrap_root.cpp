@@ -1,0 +1,282 @@
+#include "bootstrap/bootstrap_root.h"
+
+#include <fmt/format.h>
+
+#include "bootstrap/node_names.h"
+#include "runtime/address.h"
+#include "runtime/socket.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxAddresses = 8;
+constexpr Duration kReviewInterval = 100ms;
+constexpr int kMaxNamedRuns = 12;
+
+std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::to_string(copies); }
+
+}  // namespace
+
+BootstrapRoot::BootstrapRoot(StartContext& start)
+    : start_(start),
+      meeting_{.secret = start.arranged ? start.arranged->secret : random_secret(),
+               .host = host_name(),
+               .batch_job = config_.batch_job},
+      ranks_(config_.size),
+      machines_(config_.size) {
+  const Address& source = start.station.identity.source;
+  const uint16_t port = start.station.listener->port();
+  for (const Interface& interface :
+       has_ip(source) ? std::vector{interface_with(source, start.interfaces)} : start.interfaces) {
+    if (meeting_.addresses.size() == kMaxAddresses) break;
+    meeting_.addresses.push_back({interface.address.ip, port});
+    meeting_.interfaces.push_back(interface.name);
+  }
+  if (meeting_.addresses.empty()) {
+    throw StartError(fmt::format("{} has no network interface that is up", meeting_.host));
+  }
+  ranks_[0] = {.site = config_.site,
+               .address = {source.ip, port},
+               .fixed = has_ip(source),
+               .process = start.process,
+               .budget = config_.fixed_budget()};
+  machines_[0] = start.machine_facts();
+}
+
+ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
+  Identity& identity = start_.station.identity;
+  identity.secret = meeting_.secret;
+  identity.self = start_.launch_self;
+  start_.answer_callers = [this] { answer_callers(); };
+  start_.directory.write(meeting_);
+  for (bool complete = false; !complete;) {
+    start_.obstacle = describe_missing();
+    complete = start_.wait([&] { return arrived_ == config_.size || !meeting_.failure.empty(); },
+                           kReviewInterval);
+    check_meeting_is_ours();
+    if (called_off()) {
+      if (meeting_is_ours()) start_.directory.remove_meeting();
+      identity.secret = random_secret();
+      return nullptr;
+    }
+    if (!complete && start_.expired()) meeting_.failure = start_.timeout_text();
+    if (!meeting_.failure.empty()) fail(meeting_.failure);
+  }
+  return launch(is_over);
+}
+
+void BootstrapRoot::answer_callers() {
+  std::erase_if(start_.callers, [&](const ChannelPtr& caller) {
+    auto registration = caller->take<Registration>();
+    if (!registration) return caller->has_news();
+    caller->send(admit(std::move(*registration), *caller));
+    start_.station.reactor.send_all();
+    return true;
+  });
+}
+
+Progress BootstrapRoot::admit(Registration registration, const Channel& channel) {
+  // A rank of another job fails alone. Rank 0 may have been started by hand, and not know the job.
+  BatchJob& job = meeting_.batch_job;
+  if (!job.id.empty() && !job.admits(registration.batch_job)) {
+    return {Progress::Stage::kFailed, job.refusal_of(registration.batch_job)};
+  }
+  if (meeting_.failure.empty()) meeting_.failure = disagreement(registration);
+  if (!meeting_.failure.empty()) return {Progress::Stage::kFailed, meeting_.failure};
+
+  Registration& held = ranks_[registration.rank.value];
+  const Address local = local_address(channel.socket());
+  if (held.process != 0 && held.process != registration.process &&
+      held.process != registration.replaces) {
+    const Address& address = held.address;
+    const bool here = !held.fixed && start_.is_on_this_host(address);
+    return {
+        Progress::Stage::kTaken, {}, {here ? local.ip : address.ip, address.port}, held.process};
+  }
+  if (held.process == 0) ++arrived_;
+  held = std::move(registration);
+  machines_[held.rank.value] = std::move(held.machine);
+  if (job.id.empty()) job = held.batch_job;
+  const Address remote = remote_address(channel.socket());
+  if (!has_ip(reached_at_) && has_ip(remote) && !start_.is_on_this_host(remote)) {
+    reached_at_ = local;
+  }
+  return {.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}};
+}
+
+std::string BootstrapRoot::disagreement(const Registration& theirs) const {
+  const uint32_t rank = theirs.rank.value;
+  if (theirs.size != config_.size || rank >= config_.size) {
+    return fmt::format(
+        "rank {} has HOLDFAST_SIZE {}, but rank 0 has {}; give every rank the same, and each job "
+        "its own HOLDFAST_DIR",
+        rank, theirs.size, config_.size);
+  }
+  if (theirs.copies != config_.copies) {
+    return fmt::format(
+        "rank {} has HOLDFAST_COPIES {}, but rank 0 has {}; give every rank the same", rank,
+        copies_text(theirs.copies), copies_text(config_.copies));
+  }
+  if (theirs.snapshot_id != config_.snapshot_id ||
+      theirs.first_generation != config_.first_generation) {
+    return fmt::format(
+        "rank {} and rank 0 do not restore the same snapshot; give every rank the same "
+        "HOLDFAST_RESTORE, on a file system that all nodes share",
+        rank);
+  }
+  return {};
+}
+
+std::string BootstrapRoot::describe_missing() const {
+  std::string runs;
+  int count = 0;
+  for (uint32_t rank = 0; rank < config_.size && count <= kMaxNamedRuns; ++rank) {
+    if (ranks_[rank].process != 0) continue;
+    const uint32_t first = rank;
+    while (rank + 1 < config_.size && ranks_[rank + 1].process == 0) ++rank;
+    if (count++ > 0) runs += ", ";
+    if (count > kMaxNamedRuns) {
+      runs += "...";
+    } else {
+      runs += first == rank ? std::to_string(rank) : fmt::format("{}-{}", first, rank);
+    }
+  }
+  const uint32_t missing = config_.size - arrived_;
+  return fmt::format(
+      "{} {} never arrived ({} of {}); check that the launcher started every rank, with the same "
+      "HOLDFAST_DIR, on a node that can reach {}",
+      missing == 1 ? "rank" : "ranks", runs, missing, config_.size,
+      address_text(meeting_.addresses.front()));
+}
+
+// Two processes that both take themselves for rank 0 can publish at once. The later one stays.
+void BootstrapRoot::check_meeting_is_ours() {
+  const auto published = start_.directory.read_meeting();
+  if (!published || meeting_.batch_job.supersedes(published->batch_job)) {
+    start_.directory.write(meeting_);
+  } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
+    start_.reject_duplicate(published->addresses.front());
+  } else if (published->addresses.empty() && meeting_.failure.empty()) {
+    meeting_.failure = published->failure;  // The launcher has called the start off.
+  }
+}
+
+bool BootstrapRoot::meeting_is_ours() const {
+  const auto published = start_.directory.read_meeting();
+  return published && published->secret == meeting_.secret;
+}
+
+std::vector<Network> BootstrapRoot::networks() const {
+  std::vector<Interface> leaders;
+  for (const Address& address : meeting_.addresses) {
+    leaders.push_back(interface_with(address, start_.interfaces));
+  }
+  if (!has_ip(reached_at_)) {
+    // Every address of a host reaches its others. The best lets guests in from elsewhere.
+    std::ranges::stable_partition(leaders, &Interface::up);
+    Network network{leaders.front()};
+    for (const Registration& rank : ranks_) {
+      network.addresses.push_back(
+          {rank.fixed ? rank.address.ip : network.leader.address.ip, rank.address.port});
+    }
+    return {network};
+  }
+  if (start_.arranged) return {network_of(interface_with(reached_at_, start_.interfaces), 0)};
+  std::vector<Network> found;
+  for (size_t index = 0; index < leaders.size(); ++index) {
+    if (!is_loopback(leaders[index].address)) found.push_back(network_of(leaders[index], index));
+  }
+  return found;
+}
+
+// `index` is that of the ranks' attachments.
+Network BootstrapRoot::network_of(const Interface& leader, size_t index) const {
+  Network network{leader, {{leader.address.ip, ranks_[0].address.port}}};
+  for (uint32_t rank = 1; rank < config_.size; ++rank) {
+    const Registration& theirs = ranks_[rank];
+    const auto [kind, address] =
+        index < theirs.attachments.size() ? theirs.attachments[index] : Attachment{};
+    if (kind == Attachment::Kind::kNone) {
+      network.fault = theirs.fixed
+                          ? fmt::format("HOLDFAST_ADDRESS puts rank {} on another network, at {}",
+                                        rank, ip_text(theirs.address))
+                          : fmt::format("rank {}, on {:?}, is not on it", rank, theirs.site.node);
+      break;
+    }
+    if (kind == Attachment::Kind::kRouted && !network.routed) network.routed = Rank{rank};
+    network.addresses.push_back(
+        {has_ip(address) ? address.ip : leader.address.ip, theirs.address.port});
+  }
+  return network;
+}
+
+// Leaves every rank ready to run on the best network that connects them all.
+void BootstrapRoot::prepare_on_a_network() {
+  std::vector<Site> sites;
+  std::vector<uint64_t> budgets;
+  for (const Registration& rank : ranks_) {
+    sites.push_back(rank.site);
+    budgets.push_back(rank.budget);
+    if (!has_ip(reached_at_) || !rank.fixed || !is_loopback(rank.address)) continue;
+    fail(fmt::format(
+        "rank {} listens on the loopback address {}, but the job spans several hosts; unset "
+        "HOLDFAST_ADDRESS, or name an interface that all nodes share",
+        rank.rank.value, ip_text(rank.address)));
+  }
+  std::vector<Network> all = networks();
+  const std::vector<Network*> order = trial_order(all);
+  Trial trial{start_.process};
+  for (Network* network : order) {
+    trial.last = ++trial.number == order.size();
+    const Roster roster{name_machines(sites, machines_, network->addresses), network->addresses,
+                        budgets};
+    Progress progress = tree_.emplace(start_, EncodedRoster{trial, encode_value(roster)}).prepare();
+    if (progress.stage == Progress::Stage::kReady) {
+      if (network != &all.front() && config_.log) {
+        config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
+                                describe_faults({all.data(), network})));
+      }
+      return;
+    }
+    if (progress.stage == Progress::Stage::kFailed) fail(std::move(progress.reason));
+    network->fault = std::move(progress.reason);
+    if (start_.expired()) break;
+  }
+  fail(fmt::format(
+      "no network connects all ranks: not {}; if they all still run, set HOLDFAST_ADDRESS to an "
+      "interface that all nodes share, and HOLDFAST_PORTS to ports that no firewall blocks",
+      describe_faults(all)));
+}
+
+ViewPtr BootstrapRoot::launch(IsOver is_over) {
+  start_.obstacle =
+      "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
+  prepare_on_a_network();
+  // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
+  // processes that have come this far in one directory, only one is granted the record.
+  JobRecord record = record_of(meeting_.secret, *tree_->view());
+  record.origin = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
+  const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
+    return !old || is_over(*old) ? std::optional(record) : std::nullopt;
+  });
+  if (!granted) {
+    fail(fmt::format(
+        "rank 0 is already running, and has just launched a job in {:?}; give each process its "
+        "own HOLDFAST_RANK, and each job its own HOLDFAST_DIR",
+        start_.directory.path()));
+  }
+  start_.directory.remove_meeting();
+  tree_->conclude({Progress::Stage::kLaunched});
+  return tree_->view();
+}
+
+// Stays until each waiting rank has asked once more, so that all of them learn the reason.
+void BootstrapRoot::fail(std::string reason) {
+  meeting_.failure = std::move(reason);
+  if (tree_) tree_->conclude({Progress::Stage::kFailed, meeting_.failure});
+  if (meeting_is_ours()) start_.directory.write(meeting_);
+  start_.sleep(2 * start_.poll_interval());
+  throw StartError(meeting_.failure);
+}
+
+}  // namespace holdfast::core

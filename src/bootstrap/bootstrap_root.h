@@ -1,0 +1,48 @@
+#pragma once
+
+#include "bootstrap/launch_tree.h"
+#include "bootstrap/network.h"
+
+namespace holdfast::core {
+
+// Rank 0's side of a new job: it takes every rank's registration, and then launches.
+class BootstrapRoot {
+ public:
+  explicit BootstrapRoot(StartContext& start);
+  BootstrapRoot(const BootstrapRoot&) = delete;
+  BootstrapRoot& operator=(const BootstrapRoot&) = delete;
+  ~BootstrapRoot() { start_.answer_callers = nullptr; }
+
+  [[nodiscard]] const Meeting& meeting() const { return meeting_; }
+
+  // Whether a record is of a job that has ended, so that the new one may take its place.
+  using IsOver = absl::FunctionRef<bool(const JobRecord&)>;
+
+  // Publishes the meeting and returns view 0. Returns null, having withdrawn, once `called_off()`.
+  // Throws StartError, which the other ranks get too.
+  ViewPtr run(absl::FunctionRef<bool()> called_off, IsOver is_over);
+
+ private:
+  void answer_callers();
+  Progress admit(Registration registration, const Channel& channel);
+  [[nodiscard]] std::string disagreement(const Registration& theirs) const;
+  [[nodiscard]] std::string describe_missing() const;
+  void check_meeting_is_ours();
+  [[nodiscard]] bool meeting_is_ours() const;
+  [[nodiscard]] std::vector<Network> networks() const;
+  [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
+  void prepare_on_a_network();
+  ViewPtr launch(IsOver is_over);
+  [[noreturn]] void fail(std::string reason);
+
+  StartContext& start_;
+  const RankConfig& config_ = start_.config;
+  Meeting meeting_;
+  std::vector<Registration> ranks_;     // Each has a process once it has arrived.
+  std::vector<MachineFacts> machines_;  // Moved out of ranks_.
+  uint32_t arrived_ = 1;
+  Address reached_at_;  // Where the first rank from another host found this one.
+  std::optional<LaunchTree> tree_;
+};
+
+}  // namespace holdfast::core

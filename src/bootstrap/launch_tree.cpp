@@ -1,0 +1,121 @@
+#include "bootstrap/launch_tree.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bootstrap/reach_check.h"
+#include "runtime/address.h"
+#include "runtime/socket.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint64_t kFanOut = 16;
+constexpr Duration kRedialInterval = 100ms;
+// A rank that has registered and then cannot be dialed for this long has a wrong address.
+constexpr Duration kReachTimeout = 10s;
+// While there is another network to try. An outage must last this long to cost the job a better
+// one.
+constexpr Duration kFallbackTimeout = 5s;
+
+}  // namespace
+
+std::string LaunchTree::build_view() {
+  const RankConfig& config = start_.config;
+  auto roster = decode_value<Roster>(roster_.bytes);
+  if (!roster || roster->sites.size() != config.size || roster->addresses.size() != config.size) {
+    return "the ranks run different versions of Holdfast; use the same one on every node";
+  }
+  try {
+    view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
+                         roster->addresses, config.first_generation,
+                         /*restoring=*/config.first_generation > Generation{1}, roster->budgets);
+  } catch (const std::invalid_argument& error) {
+    return error.what();
+  }
+  return {};
+}
+
+Progress LaunchTree::prepare() {
+  if (std::string failure = build_view(); !failure.empty()) {
+    return {Progress::Stage::kFailed, std::move(failure)};
+  }
+  const Rank self{start_.config.rank};
+  const uint64_t first = self.value * kFanOut + 1;
+  for (uint64_t rank = first; rank < first + kFanOut && rank < start_.config.size; ++rank) {
+    children_.push_back({.member = {{static_cast<uint32_t>(rank)}, {}}});
+  }
+  // The tree alone proves little: in a small job, all of its parents are on one host.
+  std::optional<ReachCheck> check;
+  if (is_first_on_host()) {
+    check.emplace(start_, start_.station.identity.secret, *view_, view_->state(self).address);
+  }
+  const auto has_news = [](const Child& child) {
+    return !child.ready && child.channel && child.channel->has_news();
+  };
+  began_ = start_.station.reactor.tick();
+  while (true) {
+    for (Child& child : children_) {
+      if (auto failure = attend(child)) return std::move(*failure);
+    }
+    if (check && check->passed()) check.reset();
+    if (!check && std::ranges::all_of(children_, &Child::ready)) return {Progress::Stage::kReady};
+    if (check && has_waited(patience())) return unconnected(check->missing(), /*refused=*/false);
+    if (check) check->dial();
+    start_.wait(
+        [&] { return (check && check->passed()) || std::ranges::any_of(children_, has_news); },
+        kRedialInterval);
+  }
+}
+
+bool LaunchTree::is_first_on_host() const {
+  const Rank self{start_.config.rank};
+  for (Rank rank; rank < self; rank = rank.next()) {
+    if (view_->state(rank).address.ip == view_->state(self).address.ip) return false;
+  }
+  return true;
+}
+
+// Returns why the child will never be ready, or nothing.
+std::optional<Progress> LaunchTree::attend(Child& child) {
+  if (child.ready) return std::nullopt;
+  if (!child.channel) {
+    child.channel = start_.dial(start_.station.identity.secret, Purpose::kStart, child.member,
+                                view_->state(child.member.rank).address);
+    child.channel->send(roster_);
+  } else if (auto progress = child.channel->take<Progress>()) {
+    child.ready = progress->stage == Progress::Stage::kReady;
+    return child.ready ? std::nullopt : progress;
+  }
+  // A rank whose kernel has answered is only slow, and would be so on any network.
+  const Channel& channel = *child.channel;
+  const Duration longest = has_ip(remote_address(channel.socket())) ? kReachTimeout : patience();
+  if (channel.refused() || start_.expired() || (!channel.is_open() && has_waited(longest))) {
+    return unconnected(child.member.rank, channel.refused());
+  }
+  if (channel.ended()) child.channel.reset();
+  return std::nullopt;
+}
+
+bool LaunchTree::has_waited(Duration length) const {
+  return start_.station.reactor.now() >= began_ + length || start_.expired();
+}
+
+Duration LaunchTree::patience() const { return trial().last ? kReachTimeout : kFallbackTimeout; }
+
+Progress LaunchTree::unconnected(Rank rank, bool refused) const {
+  return {Progress::Stage::kUnconnected,
+          fmt::format("rank {} arrived, but {} at {} when rank {} called", rank.value,
+                      refused ? "no longer listened" : "did not answer",
+                      address_text(view_->state(rank).address), start_.config.rank)};
+}
+
+void LaunchTree::conclude(const Progress& progress) {
+  for (Child& child : children_) {
+    if (child.channel) child.channel->send(progress);
+  }
+  start_.station.reactor.send_all();
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "bootstrap/start_context.h"
+
+namespace holdfast::core {
+
+// One rank's part in the launch. The roster goes down a tree, "ready" comes up, and "launched" goes
+// down, so that no rank watches for heartbeats while another still builds its view.
+class LaunchTree {
+ public:
+  LaunchTree(StartContext& start, EncodedRoster roster)
+      : start_(start), roster_(std::move(roster)) {}
+
+  // Builds view 0, passes the roster on, checks the network, and waits for the ranks below. Gives
+  // kReady, kUnconnected or kFailed.
+  Progress prepare();
+  // Passes on how the start ended.
+  void conclude(const Progress& progress);
+
+  [[nodiscard]] const Trial& trial() const { return roster_.trial; }
+  [[nodiscard]] const ViewPtr& view() const { return view_; }
+
+ private:
+  struct Child {
+    Member member;
+    ChannelPtr channel;
+    bool ready = false;
+  };
+
+  std::string build_view();
+  [[nodiscard]] bool is_first_on_host() const;
+  std::optional<Progress> attend(Child& child);
+  [[nodiscard]] bool has_waited(Duration length) const;
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Progress unconnected(Rank rank, bool refused) const;
+
+  StartContext& start_;
+  EncodedRoster roster_;
+  Time began_;
+  ViewPtr view_;
+  std::vector<Child> children_;
+};
+
+}  // namespace holdfast::core

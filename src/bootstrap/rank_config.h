@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/errors.h"
+#include "membership/context.h"
+#include "runtime/address.h"
+#include "wire/batch_job.h"
+
+namespace holdfast::core {
+
+class Peer;
+
+// Like MPI_Allgather: every rank gives `bytes` bytes, and gets size * bytes in rank order.
+// It may throw.
+using AllGather = std::function<void(const void* mine, void* all, size_t bytes)>;
+
+struct RankConfig {
+  // Where ranks find each other. With `all_gather` it is optional, and serves guests and restarts.
+  std::string dir;
+  AllGather all_gather;
+  // For nodes that share no file system: the HOST:PORT where rank 0 listens, and a text that only
+  // this job knows. `dir` may then be local to each host.
+  std::string rendezvous;
+  std::string secret;
+
+  uint32_t rank = 0;
+  uint32_t size = 0;
+  BatchJob batch_job;
+  Site site;                     // Each name is at most 255 bytes.
+  bool node_is_default = false;  // The user did not name the node.
+  std::string address;  // An address, host name or interface. Empty: what reaches the others.
+  PortRange ports;
+  uint32_t copies = 0;  // 0: chosen from the job's size.
+  Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
+  // If set, replaces settings.memory_budget, given how many ranks share this rank's host.
+  std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
+  // All ranks must agree on these two, as on size and copies.
+  Generation first_generation{1};
+  uint64_t snapshot_id = 0;  // Of the snapshot to restore; 0 for none.
+  Duration open_timeout = std::chrono::seconds(120);
+  std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
+
+  // Runs on whichever thread drives the rank, and must neither block nor call the rank.
+  std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
+  // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
+  std::function<void(std::string_view line)> log;
+
+  [[nodiscard]] uint64_t fixed_budget() const { return memory_budget ? 0 : settings.memory_budget; }
+};
+
+}  // namespace holdfast::core

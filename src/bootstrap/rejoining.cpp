@@ -1,0 +1,115 @@
+#include "bootstrap/rejoining.h"
+
+#include <fmt/format.h>
+
+#include "bootstrap/restart_checks.h"
+#include "directory/restart_notes.h"
+#include "runtime/address.h"
+
+namespace holdfast::core {
+
+ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
+  const Secret& secret = job.secret;
+  closing_ = false;
+  start_.obstacle = fmt::format(
+      "a job runs in {:?}, but has not taken rank {} back; see `holdfast status`, and if too many "
+      "of its nodes are down, `holdfast recover`",
+      start_.directory.path(), rank_.value);
+  const Address reached = start_.address_behind(gateway);
+  ViewPtr view = ask(gateway, {.op = Op::kView});
+  if (!view) return nullptr;
+  const RestartChecks checks(start_, job, *view);
+  checks.check_batch_job();
+  check_same_job(*view);
+  if (includes_us(*view)) return view;  // An earlier attempt worked, and its answer was lost.
+
+  const bool gone = old_process_is_gone(secret, *view);
+  const std::optional<Address> address = checks.address(reached);
+  if (!address || !checks.suits_restore()) return nullptr;
+  Join join{.replaces = view->member(rank_),
+            .incarnation = view->next_incarnation(rank_),
+            .address = *address,
+            .site = site_in(*view, checks.node(*address)),
+            .nonce = nonce_,
+            .gone = gone};
+  const Admission admission = view->admission_of(join);
+  if (admission == Admission::kLastCopy) {
+    start_.obstacle = fmt::format(
+        "the process that was rank {0} is only silent, and may hold the last copy of some keys; "
+        "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
+        rank_.value);
+  }
+  if (admission != Admission::kAllowed) return nullptr;
+
+  // From now on ranks may dial the new incarnation, and a refusal would tell them that it is dead.
+  start_.station.identity.secret = secret;
+  start_.station.identity.self = {rank_, join.incarnation};
+  if (!claim(gateway, join) || start_.expired()) return nullptr;
+  note_restart(start_.directory.path(), secret,
+               {start_.station.identity.self, join.site != view->layout().site_of(rank_)});
+  join.confirmed = true;
+  view = ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
+  return view && includes_us(*view) ? view : nullptr;
+}
+
+bool Rejoining::claim(Channel& gateway, const Join& join) {
+  const auto outcome =
+      ask_gateway(start_.station.reactor, gateway, {.op = Op::kJoin, .value = encode_value(join)},
+                  start_.config.interrupted);
+  return outcome && outcome->status == Status::kOk;
+}
+
+ViewPtr Rejoining::ask(Channel& gateway, Call call) {
+  const auto outcome =
+      ask_gateway(start_.station.reactor, gateway, std::move(call), start_.config.interrupted);
+  const ViewPtr view = view_in(outcome);
+  closing_ = view && view->closing();
+  return closing_ ? nullptr : view;
+}
+
+void Rejoining::check_same_job(const View& view) const {
+  const uint32_t size = view.layout().size();
+  if (size == start_.config.size) return;
+  throw StartError(
+      fmt::format("a job of {} ranks still runs in {:?}, and this one has HOLDFAST_SIZE {}; give "
+                  "each job its own HOLDFAST_DIR",
+                  size, start_.directory.path(), start_.config.size));
+}
+
+bool Rejoining::includes_us(const View& view) const { return view.state(rank_).nonce == nonce_; }
+
+// A site that contradicts the view would have the job count on hardware that it does not have.
+Site Rejoining::site_in(const View& view, std::string node) const {
+  const Layout& layout = view.layout();
+  Site site{std::move(node), start_.config.site.domain};
+  bool domains_known = true;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const Site& known = layout.site_of(rank);
+    domains_known = domains_known && !known.domain.empty();
+    if (known.node != site.node || layout.on_one_host()) continue;
+    if (site.domain.empty()) site.domain = known.domain;
+    if (site.domain == known.domain || rank == rank_ || !view.is_up(rank)) continue;
+    throw StartError(fmt::format(
+        "node {:?} is in domain {:?} for rank {} but in {:?} for this one; give all ranks of a "
+        "node the same HOLDFAST_DOMAIN",
+        site.node, known.domain, rank.value, site.domain));
+  }
+  if (domains_known && site.domain.empty() && !layout.on_one_host()) {
+    throw StartError(fmt::format(
+        "the job knows the failure domain of every node, but not of {:?}; set HOLDFAST_DOMAIN or "
+        "HOLDFAST_TOPOLOGY for this rank too",
+        site.node));
+  }
+  return site;
+}
+
+// A join discards the rank's copies, so a job launched twice by mistake must not get that far.
+bool Rejoining::old_process_is_gone(const Secret& secret, const View& view) {
+  const RankState& state = view.state(rank_);
+  if (state.standing == Standing::kDead) return false;  // The view needs no telling.
+  const auto presence = start_.probe(secret, view.member(rank_), state.address);
+  if (presence == StartContext::Presence::kAlive) start_.reject_duplicate(state.address);
+  return presence == StartContext::Presence::kGone;
+}
+
+}  // namespace holdfast::core

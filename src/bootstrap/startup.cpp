@@ -1,0 +1,321 @@
+#include "bootstrap/startup.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "bootstrap/bootstrap_member.h"
+#include "bootstrap/bootstrap_root.h"
+#include "bootstrap/rejoining.h"
+#include "directory/job_search.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxNameBytes = 255;
+constexpr Duration kFirstPause = 4ms;
+constexpr uint32_t kMaxGuessedRuns = 32;
+
+void check(const RankConfig& config) {
+  if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {
+    throw StartError(
+        fmt::format("this is rank {} of {}; HOLDFAST_SIZE must be from 1 to {}, and HOLDFAST_RANK "
+                    "from 0 to one less",
+                    config.rank, config.size, kMaxRanks));
+  }
+  if (config.dir.empty() && !config.all_gather) {
+    throw StartError("HOLDFAST_DIR is not set; set it to a directory that every rank can read");
+  }
+  if (std::max(config.site.node.size(), config.site.domain.size()) > kMaxNameBytes) {
+    throw StartError(
+        fmt::format("HOLDFAST_NODE and HOLDFAST_DOMAIN take at most {} bytes each", kMaxNameBytes));
+  }
+  if (config.ports.first > config.ports.last) {
+    throw StartError("HOLDFAST_PORTS runs backwards; give the lower port first, as in 9000-9999");
+  }
+}
+
+// Tells a restart from a new job. The job on record is asked first and throughout; a new one is
+// begun only once that has finished or is proved dead.
+class Startup {
+ public:
+  Startup(const RankConfig& config, Station& station) : start_(config, station) {}
+
+  ViewPtr through_directory();
+  // For a start by all-gather: rank 0's meeting, and then each rank's way to the launch.
+  Meeting convene();
+  ViewPtr launch(Meeting meeting);
+
+ private:
+  void review_record();
+  ViewPtr rejoin();
+  [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
+  [[nodiscard]] bool has_ended(const JobRecord& job) const;
+  [[nodiscard]] bool may_succeed(const JobRecord& job) const;
+  [[nodiscard]] std::optional<Meeting> read_meeting() const;
+  ViewPtr gather();
+  std::optional<Meeting> arranged_meeting();
+  void record_rendezvous(const Meeting& meeting);
+  ViewPtr attend();
+  [[nodiscard]] std::string describe_silent_job() const;
+  void rest();
+
+  StartContext start_;
+  Rejoining rejoining_{start_};
+  std::optional<JobSearch> search_;  // For the job on record, unless that has finished.
+  ChannelPtr gateway_;               // What the search has found.
+  Secret recorded_{};
+  Secret closing_{};
+  std::optional<JobRecord> dead_;  // What the search had proved dead when the gathering began.
+  uint32_t guesses_ = 0;
+  struct Rebuff {
+    std::string reason;
+    Time when;
+  };
+  std::optional<Rebuff> rebuff_;           // Why the last attempt to rejoin came to nothing.
+  std::optional<Secret> earlier_failure_;  // A meeting that had failed before this rank came.
+  std::optional<BootstrapRoot> root_;
+  std::optional<BootstrapMember> member_;
+  Duration pause_ = kFirstPause;
+};
+
+ViewPtr Startup::through_directory() {
+  while (true) {
+    review_record();
+    ViewPtr view = gateway_ ? rejoin() : start_.config.rank == 0 ? gather() : attend();
+    if (view) return view;
+    rest();
+  }
+}
+
+void Startup::review_record() {
+  const auto job = start_.directory.read_job();
+  recorded_ = job ? job->secret : Secret{};
+  if (search_ && job == search_->job()) return;
+  gateway_.reset();
+  search_.reset();
+  if (!job || has_ended(*job)) return;
+  start_.station.reactor.tick();
+  search_.emplace(
+      start_.station.reactor, *job, start_.station.identity.source,
+      [this](ConnectionPtr got) { gateway_ = std::make_unique<Channel>(std::move(got)); });
+}
+
+bool Startup::has_ended(const JobRecord& job) const {
+  return job.finished || job.secret == closing_ || job.superseded_by(start_.config.batch_job);
+}
+
+bool Startup::may_succeed(const JobRecord& job) const { return has_ended(job) || job == dead_; }
+
+std::optional<Meeting> Startup::read_meeting() const {
+  auto meeting = start_.directory.read_meeting();
+  if (meeting && start_.config.batch_job.supersedes(meeting->batch_job)) meeting.reset();
+  return meeting;
+}
+
+ViewPtr Startup::rejoin() {
+  const JobRecord job = search_->job();
+  const ChannelPtr gateway = std::move(gateway_);
+  search_.reset();
+  // A rank that was launched in this job, and missed the word, is no restart.
+  if (member_ && member_->secret() == job.secret) {
+    if (ViewPtr view = member_->run()) return view;
+  }
+  member_.reset();
+  ViewPtr view = rejoining_.attempt(job, *gateway);
+  rebuff_ = {start_.obstacle, start_.station.reactor.now()};
+  if (rejoining_.job_is_closing()) closing_ = job.secret;
+  return view;
+}
+
+ViewPtr Startup::gather() {
+  if (!directory_is_free()) return nullptr;
+  if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
+    for (const Address& address : rival->addresses) {
+      if (start_.probe(rival->secret, Member{}, address) == StartContext::Presence::kAlive) {
+        start_.reject_duplicate(address);
+      }
+    }
+  }
+  if (!root_) root_.emplace(start_);
+  if (search_) dead_ = search_->job();
+  ViewPtr view = root_->run(
+      [&] {
+        review_record();
+        return gateway_ || (search_ && search_->job() != dead_);
+      },
+      [&](const JobRecord& job) { return may_succeed(job); });
+  root_.reset();
+  return view;
+}
+
+// A rank that is started by hand does not know which run of a requeued job this is, and so tries
+// the secret of each. The first run is by far the likeliest, and has every other turn.
+std::optional<Meeting> Startup::arranged_meeting() {
+  std::optional<Meeting> meeting = start_.arranged;
+  if (!meeting || start_.config.batch_job.run != 0) return meeting;
+  if (member_ && !member_->has_reached_rank_zero()) ++guesses_;
+  const uint32_t run = guesses_ % 2 == 0 ? 1 : 2 + guesses_ / 2 % kMaxGuessedRuns;
+  meeting->secret = rendezvous_secret(start_.config, run);
+  return meeting;
+}
+
+// A restart on a host that is new to the job has rank 0 as its one contact.
+void Startup::record_rendezvous(const Meeting& meeting) {
+  const BatchJob& own = start_.config.batch_job;
+  start_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
+    JobRecord record{meeting.secret, meeting.host, {{{}, meeting.addresses.front()}}};
+    if (old && old->origin && old->origin->batch_job.supersedes(own)) return std::nullopt;
+    if (old && old->secret == meeting.secret && !old->finished) {
+      record.origin = old->origin;
+    } else if (!own.id.empty()) {
+      record.origin = JobIdentity{own};
+    }
+    return record;
+  });
+}
+
+ViewPtr Startup::attend() {
+  const auto meeting = start_.arranged ? arranged_meeting() : read_meeting();
+  const bool failed = meeting && !meeting->failure.empty();
+  if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
+  if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
+  if (meeting && (!member_ || member_->secret() != meeting->secret)) {
+    member_.emplace(start_, *meeting);
+    start_.station.listener->set_paused(false);
+  }
+  if (member_ && (start_.arranged || !member_->abandoned())) {
+    if (ViewPtr view = member_->run()) return view;
+  }
+  if (start_.arranged && member_->missed_launch()) record_rendezvous(*meeting);
+  if (!member_ || failed) {
+    start_.obstacle = fmt::format(
+        "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
+        "directory{}{}",
+        start_.directory.path(), recorded_ != Secret{} ? ". The last job there has ended" : "",
+        failed ? ". The last start there failed: " + meeting->failure : "");
+  }
+  return nullptr;
+}
+
+std::string Startup::describe_silent_job() const {
+  const Address& contact = search_->job().contacts.front().address;
+  const Address& fixed = start_.station.identity.source;
+  const std::vector<Interface> own =
+      has_ip(fixed) ? std::vector{interface_with(fixed, start_.interfaces)} : start_.interfaces;
+  const auto shares_subnet = [&](const Interface& each) { return each.subnet_has(contact); };
+  return fmt::format(
+      "the job in {:?} may still be running, as {}{}; if it has ended, remove {:?} or choose "
+      "another HOLDFAST_DIR",
+      start_.directory.path(), search_->describe_silence(),
+      is_loopback(contact) || std::ranges::any_of(own, shares_subnet)
+          ? ""
+          : fmt::format(". This rank has only {}, and to rejoin the job it must be on the job's "
+                        "network",
+                        interfaces_text(own)),
+      start_.directory.job_path());
+}
+
+void Startup::rest() {
+  const bool was_free = directory_is_free();
+  if (start_.expired()) {
+    // Each attempt to rejoin begins with a new search, which has had no answer yet.
+    const Duration between_attempts = start_.poll_interval() + kAnswerTimeout;
+    if (!was_free && rebuff_ && start_.station.reactor.now() < rebuff_->when + between_attempts) {
+      start_.obstacle = rebuff_->reason;
+    } else if (!was_free && !gateway_) {
+      start_.obstacle = describe_silent_job();
+    }
+    start_.time_out();
+  }
+  const bool attending = member_ && !member_->abandoned();
+  start_.wait(
+      [&] {
+        return gateway_ || directory_is_free() != was_free ||
+               (attending && start_.callers_have_news());
+      },
+      start_.scatter(pause_));
+  pause_ = std::min(2 * pause_, start_.poll_interval() / 4);
+}
+
+Meeting Startup::convene() {
+  for (review_record(); !directory_is_free(); review_record()) {
+    if (gateway_) {
+      const ViewPtr view = view_in(ask_gateway(start_.station.reactor, *gateway_, {.op = Op::kView},
+                                               start_.config.interrupted));
+      if (!view || !view->closing()) {
+        throw StartError(fmt::format("a job still runs in {:?}; give each job its own HOLDFAST_DIR",
+                                     start_.directory.path()));
+      }
+      closing_ = recorded_;
+      search_.reset();
+    } else {
+      rest();
+    }
+  }
+  if (search_) dead_ = search_->job();
+  search_.reset();
+  return root_.emplace(start_).meeting();
+}
+
+ViewPtr Startup::launch(Meeting meeting) {
+  if (root_) {
+    return root_->run([] { return false; }, [&](const JobRecord& job) { return may_succeed(job); });
+  }
+  member_.emplace(start_, std::move(meeting));
+  while (true) {
+    if (ViewPtr view = member_->run()) return view;
+    if (member_->abandoned()) throw StartError(start_.obstacle);
+    rest();
+  }
+}
+
+// Gives every rank the bytes of rank `owner`, in pieces so that a large job needs little memory.
+std::string broadcast(const RankConfig& config, uint32_t owner, std::string bytes, size_t size) {
+  constexpr size_t kPieceBytes = 128;
+  bytes.resize((size + kPieceBytes - 1) / kPieceBytes * kPieceBytes);
+  std::vector<char> all(config.size * kPieceBytes);
+  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
+    config.all_gather(&bytes[offset], all.data(), kPieceBytes);
+    std::memcpy(&bytes[offset], &all[owner * kPieceBytes], kPieceBytes);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+// The all-gather stands in for the meeting file. A rank that has failed still takes part in it, so
+// that the others get its error instead of waiting for ever.
+ViewPtr through_all_gather(const RankConfig& config, Station& station) {
+  std::optional<Startup> startup;
+  std::string word;
+  int32_t length = 0;  // Negative for an error.
+  try {
+    check(config);
+    startup.emplace(config, station);
+    if (config.rank == 0) word = encode(startup->convene());
+    length = static_cast<int32_t>(word.size());
+  } catch (const StartError& error) {
+    if (config.rank >= config.size) throw;
+    word = fmt::format("rank {}: {}", config.rank, error.what());
+    length = -static_cast<int32_t>(word.size());
+  }
+  std::vector<int32_t> lengths(config.size);
+  config.all_gather(&length, lengths.data(), sizeof length);
+  const auto failed = std::ranges::find_if(lengths, [](int32_t each) { return each < 0; });
+  const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
+  word = broadcast(config, owner, word, std::abs(lengths[owner]));
+  if (failed != lengths.end()) throw StartError(word);
+  auto meeting = decode<Meeting>(word);
+  if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
+  return startup->launch(std::move(*meeting));
+}
+
+}  // namespace
+
+ViewPtr start_up(const RankConfig& config, Station& station) {
+  if (config.all_gather) return through_all_gather(config, station);
+  check(config);
+  return Startup(config, station).through_directory();
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,135 @@
+#include "config/options.h"
+
+#include <fmt/format.h>
+
+#include "config/memory.h"
+#include "config/site.h"
+#include "config/sources.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint64_t kLeastMemory = 1 << 20;
+constexpr uint32_t kMostRequeues = 1 << 30;
+constexpr Duration kOpenTimeout = std::chrono::seconds(300);
+
+std::string directory(const holdfast_options& options, const Sources& sources) {
+  const Setting dir = sources.text("dir", options.dir);
+  if (!dir.given() && options.all_gather == nullptr) {
+    throw std::invalid_argument(
+        "HOLDFAST_DIR is not set; set it to a directory that all ranks can read, or start the "
+        "program with `holdfast run`");
+  }
+  return dir.text;
+}
+
+void read_place(const holdfast_options& options, const Sources& sources, const Launcher* launcher,
+                RankConfig& config) {
+  Setting rank = sources.number("rank", options.rank, -1);
+  Setting size = sources.number("size", options.size);
+  if (launcher != nullptr && !rank.given()) rank = sources.variable(launcher->rank);
+  if (launcher != nullptr && !size.given()) size = sources.variable(launcher->size);
+  if (!rank.given() || !size.given()) {
+    throw std::invalid_argument(fmt::format(
+        "{} is not set, and neither Slurm, Open MPI, PMI nor Flux started this process; "
+        "set HOLDFAST_RANK and HOLDFAST_SIZE, or use a launcher or `holdfast run`",
+        rank.given() ? size.source : rank.source));
+  }
+  config.size = size.as_number(1, kMaxRanks);
+  config.rank = rank.as_number(0, kMaxRanks);
+  if (config.rank >= config.size) {
+    rank.refuse(fmt::format("a rank must be below the size, and {} is {}", size.source, size.text));
+  }
+}
+
+// The outermost system's ID, as one allocation may start a job's ranks in several steps.
+BatchJob read_batch_job(const Sources& sources) {
+  if (const Setting job = sources.text("job", nullptr); job.given()) {
+    return {job.text == kNoBatchJob ? "" : job.as_name()};
+  }
+  if (const Setting job = sources.variable("SLURM_JOB_ID"); job.given()) {
+    const Setting restarts = sources.variable("SLURM_RESTART_COUNT");
+    return {job.as_name(), 1 + (restarts.given() ? restarts.as_number(0, kMostRequeues) : 0)};
+  }
+  if (const Setting job = sources.variable("LSB_JOBID"); job.given()) {
+    // The elements of an LSF array share their ID.
+    const std::string index = sources.variable("LSB_JOBINDEX").as_name();
+    return {index.empty() || index == "0" ? job.as_name()
+                                          : fmt::format("{}[{}]", job.as_name(), index)};
+  }
+  for (const char* name : {"PBS_JOBID", "FLUX_ENCLOSING_ID", "FLUX_JOB_ID"}) {
+    if (const Setting job = sources.variable(name); job.given()) return {job.as_name()};
+  }
+  return {};
+}
+
+void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
+  if (const Setting copies = sources.number("copies", options.copies); copies.given()) {
+    config.copies = copies.as_number(kMinCopies, kMaxCopies);
+  }
+  if (const Setting links = sources.number("links", options.links); links.given()) {
+    config.settings.link_budget = links.as_number(1, kMaxRanks);
+  }
+  if (const Setting memory = sources.text("memory", options.memory); memory.given()) {
+    config.settings.memory_budget = memory.as_bytes(kLeastMemory);
+  } else {
+    config.memory_budget = [](uint32_t ranks_on_host) {
+      return default_memory_budget(memory_limit(), ranks_on_host);
+    };
+  }
+}
+
+std::function<bool()> interrupted_of(const holdfast_options& options) {
+  if (options.interrupted == nullptr) return {};
+  return [options] { return options.interrupted(options.context) != 0; };
+}
+
+}  // namespace
+
+AllGather all_gather_of(const holdfast_options& options) {
+  if (options.all_gather == nullptr) return {};
+  return [options](const void* mine, void* all, size_t bytes) {
+    if (options.all_gather(options.context, mine, all, bytes) != 0) {
+      throw StartError("the ranks' all-gather failed; check that every rank calls open");
+    }
+  };
+}
+
+RankOptions rank_options(const holdfast_options& options, const Environment& environment) {
+  const Sources sources(environment);
+  const Launcher* launcher = find_launcher(environment);
+  RankConfig config;
+  config.dir = directory(options, sources);
+  config.rendezvous = sources.text("rendezvous", nullptr).text;
+  config.secret = sources.text("secret", nullptr).text;
+  config.all_gather = all_gather_of(options);
+  config.interrupted = interrupted_of(options);
+  read_place(options, sources, launcher, config);
+  config.batch_job = read_batch_job(sources);
+  config.site = read_site(options, sources, launcher);
+  config.node_is_default = !sources.text("node", options.node).given();
+  config.address = sources.text("address", options.address).as_name();
+  if (const Setting ports = sources.text("ports", options.ports); ports.given()) {
+    config.ports = ports.as_ports();
+  }
+  read_budgets(options, sources, config);
+  config.settings.reads = static_cast<ReadMode>(
+      sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
+  const Setting timeout = sources.number("timeout", options.timeout);
+  config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
+  return {std::move(config), sources.text("restore", options.restore).text,
+          sources.text("log", options.log).as_choice({"stderr", "off"}) == 0};
+}
+
+GuestConfig guest_options(const holdfast_options& options, const Environment& environment) {
+  const Sources sources(environment);
+  GuestConfig config;
+  config.dir = directory({.dir = options.dir}, sources);
+  config.interrupted = interrupted_of(options);
+  if (const Setting timeout = sources.number("timeout", options.timeout); timeout.given()) {
+    config.timeout = timeout.as_seconds();
+  }
+  return config;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,233 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <set>
+
+#include "config/topology/rows.h"
+
+namespace holdfast::core {
+namespace {
+
+using Cells = std::vector<std::string_view>;
+
+constexpr std::string_view kBlanks = " \t";
+constexpr size_t kMaxTitleLines = 9;
+
+// Column names, the likeliest first.
+constexpr auto kHostTitles = std::to_array<std::string_view>({"host", "node", "server", "name"});
+constexpr auto kDomainTitles =
+    std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
+                                     "domain", "rack", "cabinet", "switch", "block"});
+constexpr auto kPlaceholders = std::to_array<std::string_view>(
+    {"-", "?", "n/a", "nan", "inf", "infinity", "null", "none", "unknown", "tbd"});
+constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "subtotal", "sum"});
+
+struct Columns {
+  std::string_view separator;
+  size_t count = 2;
+  size_t host = 0;
+  size_t domain = 1;
+};
+
+std::string_view separator_of(std::string_view text) {
+  for (const std::string_view separator : {";", "|", "\t", ","}) {
+    if (filled_fields_of(text, separator).size() > 1) return separator;
+  }
+  return kBlanks;
+}
+
+std::optional<size_t> find_column(const Cells& titles, std::span<const std::string_view> names) {
+  constexpr auto kEndings =
+      std::to_array<std::string_view>({"", "s", "name", "names", "list", "id", "number"});
+  for (const std::string_view name : names) {
+    for (size_t column = 0; column < titles.size(); ++column) {
+      std::string title = lower_case(titles[column]);
+      std::erase_if(title, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+      if (title.starts_with(name) && is_among(title.substr(name.size()), kEndings)) return column;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Columns> header_of(const TopologyLine& line) {
+  const std::string_view separator = separator_of(line.text);
+  const Cells titles = separator.ends_with('\t') ? filled_fields_of(line.text, separator)
+                                                 : fields_of(line.text, separator);
+  const auto host = find_column(titles, kHostTitles);
+  const auto domain = find_column(titles, kDomainTitles);
+  if (!host || !domain) return std::nullopt;
+  return Columns{separator, titles.size(), *host, *domain};
+}
+
+// A spreadsheet's empty cell is a column, but people repeat and mix tabs and spaces to align.
+Cells cells_of(const TopologyLine& line, const Columns& columns) {
+  Cells cells = fields_of(line.text, columns.separator);
+  if (cells.size() == 1 || columns.separator == kBlanks) {
+    cells = filled_fields_of(line.text, kBlanks);
+    if (cells.size() > columns.count && separator_of(line.text) == "\t") {
+      cells = filled_fields_of(line.text, "\t");
+    }
+  } else if (columns.separator == "\t" && cells.size() > columns.count) {
+    std::erase(cells, "");
+  }
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  return cells;
+}
+
+TopologyRow row_of(const TopologyLine& line, Cells cells, const Columns& columns) {
+  if (cells.size() > columns.count) {
+    line.refuse(
+        "has more columns than expected; quote a name that has spaces, or name the columns in a "
+        "header such as \"host,chassis,rack\"");
+  }
+  cells.resize(columns.count);
+  std::string_view hosts = cells[columns.host];
+  std::string_view domain = cells[columns.domain];
+  if (hosts.ends_with(':')) hosts.remove_suffix(1);
+  if (hosts.empty()) line.refuse("needs a host and its domain, as in \"nid[001-064] chassis1\"");
+  if (domain.find('[') != domain.npos) {
+    line.refuse(
+        "has a range as its domain; put the hosts first, or add the header \"domain hosts\"");
+  }
+  if (domain.find("</") != domain.npos) line.refuse("has HTML in its domain; remove the tags");
+  if (is_among(lower_case(domain), kPlaceholders)) domain = "";
+  return {line.number, std::string(hosts), std::string(domain)};
+}
+
+bool is_numbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
+
+// Whether two names are the same but for their numbers.
+bool are_alike(std::string_view one, std::string_view other) {
+  const auto letters = [](std::string_view name) {
+    std::string text = lower_case(name);
+    std::erase_if(text, [](char c) { return c < 'a' || c > 'z'; });
+    return text;
+  };
+  return letters(one) == letters(other) && is_numbered(one) == is_numbered(other);
+}
+
+// Whether the comma joins hosts, as in "n1,n2 c1", and so does not separate columns.
+bool joins_hosts(const TopologyLine& line) {
+  const Cells words = split_outside_brackets(trim_blanks(line.text), kBlanks);
+  const Cells listed = filled_fields_of(words[0], ",");
+  if (words.size() < 2 || words[0].ends_with(',') || listed.size() < 2) return false;
+  return words.back().starts_with('"') || are_alike(listed[0], listed[1]) ||
+         listed[1].ends_with(']') || (listed.size() > 2 && is_numbered(listed.back()));
+}
+
+// A file with no header has one separator throughout.
+std::string_view bare_separator(std::span<const TopologyLine> lines) {
+  const std::string_view separator = separator_of(lines.front().text);
+  const auto splits_at_blanks = [](const TopologyLine& line) {
+    return joins_hosts(line) || (split_outside_brackets(line.text, ",").size() == 1 &&
+                                 filled_fields_of(line.text, kBlanks).size() > 1);
+  };
+  return separator == "," && std::ranges::any_of(lines, splits_at_blanks) ? kBlanks : separator;
+}
+
+// "n1,login c1" may be two hosts in c1, and taking "login c1" for a name would make two domains of
+// one. That cannot happen if all such names start alike, and no domain is just their last word.
+void refuse_host_lists(std::span<const TopologyLine> lines, const TopologyRows& rows) {
+  std::set<std::string> domains;
+  for (const TopologyRow& row : rows) domains.insert(lower_case(row.domain));
+  std::set<std::string> first_words;
+  for (const TopologyLine& line : lines) {
+    const std::string domain = lower_case(split_outside_brackets(line.text, ",").back());
+    const Cells words = filled_fields_of(domain, kBlanks);
+    if (words.size() < 2) continue;
+    first_words.emplace(words.front());
+    if (first_words.size() == 1 && !domains.contains(std::string(words.back()))) continue;
+    line.refuse(
+        "may be a list of hosts, or a host and a domain with a space; quote the domain, or add the "
+        "header \"host domain\" or \"host,domain\"");
+  }
+}
+
+// Launchers' hostfiles have a host on each line too: alone, or with a setting or a count of slots.
+void refuse_hostfile(std::span<const TopologyLine> lines) {
+  constexpr std::string_view kAdvice =
+      "looks like a launcher's hostfile, which says nothing about failure domains; write each "
+      "host's chassis beside it, under the header \"host domain\"";
+  for (const TopologyLine& line : lines) {
+    const Cells setting = split_outside_brackets(line.text, "=");
+    const Cells words = filled_fields_of(setting[0], " \t,;|");
+    if (setting.size() > 1 && (words.empty() || !find_column({words.back()}, kDomainTitles))) {
+      line.refuse(kAdvice);
+    }
+  }
+  // Only their values tell slots from rack numbers: machines' slots are all equal, or all even.
+  std::set<std::string_view> slots;
+  for (const TopologyLine& line : lines) {
+    const Cells words = filled_fields_of(line.text, kBlanks);
+    if (line.text.find_first_of("[,;|") != std::string::npos || words.size() > 2) return;
+    if (words.size() < 2) continue;
+    if (words[1].find_first_not_of("0123456789") != std::string_view::npos) return;
+    slots.insert(words[1]);
+  }
+  const auto is_even = [](std::string_view number) { return (number.back() - '0') % 2 == 0; };
+  if (slots.size() == 1 || std::ranges::all_of(slots, is_even)) lines.front().refuse(kAdvice);
+}
+
+// "Cluster map" reads as a host in a domain. Such a row stands out: other hosts are numbered, and
+// no other row has a domain like its own.
+void refuse_title(const TopologyLine& line, const TopologyRow& row,
+                  std::span<const TopologyRow> others) {
+  const auto is_alike = [&](const TopologyRow& other) {
+    return are_alike(other.domain, row.domain);
+  };
+  if (is_numbered(row.hosts) || std::ranges::none_of(others, is_numbered, &TopologyRow::hosts) ||
+      std::ranges::any_of(others, is_alike)) {
+    return;
+  }
+  line.refuse(
+      "looks like a title, or a header with no column of domains; start it with #, or name the "
+      "columns in a header such as \"host domain\"");
+}
+
+TopologyRows rows_without_header(std::span<const TopologyLine> lines) {
+  refuse_hostfile(lines);
+  const Columns columns{bare_separator(lines)};
+  TopologyRows rows;
+  for (const TopologyLine& line : lines) {
+    Cells cells = cells_of(line, columns);
+    std::erase(cells, "");
+    rows.push_back(row_of(line, cells, columns));
+    if (std::ranges::count(rows.back().domain, '.') == 3 && is_address(rows.back().domain))
+      line.refuse("has an address where its domain belongs");
+  }
+  if (columns.separator == ",") refuse_host_lists(lines, rows);
+  refuse_title(lines.front(), rows.front(), std::span(rows).subspan(1));
+  refuse_title(lines.back(), rows.back(), std::span(rows).first(rows.size() - 1));
+  return rows;
+}
+
+bool is_spreadsheets_own(const TopologyLine& line) {
+  const Cells words = filled_fields_of(line.text, " \t,;|:");
+  return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);
+}
+
+}  // namespace
+
+TopologyRows table_rows(std::vector<TopologyLine> lines) {
+  std::erase_if(lines, is_spreadsheets_own);
+  if (lines.empty()) return {};
+  const auto top = std::span(lines).first(std::min(lines.size(), kMaxTitleLines + 1));
+  if (std::ranges::none_of(top, [](const auto& line) { return header_of(line).has_value(); })) {
+    return rows_without_header(lines);
+  }
+  // What stands above the first header is a title. Tables joined end to end have one each.
+  TopologyRows rows;
+  std::optional<Columns> columns;
+  for (const TopologyLine& line : lines) {
+    if (const auto header = header_of(line)) {
+      columns = header;
+    } else if (columns) {
+      rows.push_back(row_of(line, cells_of(line, *columns), *columns));
+    }
+  }
+  return rows;
+}
+
+}  // namespace holdfast::core

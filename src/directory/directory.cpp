@@ -1,0 +1,180 @@
+#include "directory/directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+
+#include "base/errors.h"
+#include "directory/file_claim.h"
+#include "runtime/address.h"
+#include "runtime/descriptor.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr const char* kMeetingFile = "holdfast.meeting";
+constexpr const char* kJobFile = "holdfast.job";
+constexpr std::string_view kFormat = "holdfast 2\n";
+constexpr size_t kMaxFileBytes = size_t{16} << 10;
+constexpr size_t kMaxContacts = 64;
+constexpr int kMaxRevisions = 100;
+
+// The record goes inside a Value, for its checksum.
+template <class Record>
+std::string seal(const Record& record) {
+  return std::string(kFormat) + encode(encode_value(record));
+}
+
+template <class Record>
+std::optional<Record> unseal(std::string_view bytes) {
+  if (!bytes.starts_with(kFormat)) return std::nullopt;
+  const auto value = decode<Value>(bytes.substr(kFormat.size()));
+  return value ? decode_value<Record>(*value) : std::nullopt;
+}
+
+// Files are opened outside the lock on descriptors, so that a stalled file system never holds up a
+// fork or a socket.
+Descriptor adopt_opened(int opened) {
+  return Descriptor([&] { return opened; });
+}
+
+Descriptor open_path(const char* path, int flags) {
+  return adopt_opened(TEMP_FAILURE_RETRY(open(path, flags | O_CLOEXEC, 0600)));
+}
+
+// An NFS client remembers for up to a minute that a name is missing, unless its directory is
+// opened.
+Descriptor open_afresh(const std::filesystem::path& directory) {
+  const auto open = [&] { return open_path(directory.c_str(), O_RDONLY | O_DIRECTORY); };
+  Descriptor opened = open();
+  if (opened || errno != ENOENT || !directory.has_relative_path()) return opened;
+  open_afresh(directory.parent_path());
+  return open();
+}
+
+}  // namespace
+
+// Takes ranks that are up, spread evenly over the job, and so over its nodes and domains.
+JobRecord record_of(const Secret& secret, const View& view) {
+  JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
+  const auto add = [&](Rank rank) {
+    record.contacts.push_back({rank, view.state(rank).address, view.is_up(rank)});
+  };
+  std::vector<Rank> up;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.is_up(rank)) up.push_back(rank);
+  }
+  const size_t count = std::min(up.size(), kMaxContacts);
+  for (size_t index = 0; index < count; ++index) add(up[index * up.size() / count]);
+  for (const Rank rank : view.suspended()) {
+    if (record.contacts.size() < kMaxContacts && view.state(rank).standing == Standing::kSilent) {
+      add(rank);
+    }
+  }
+  return record;
+}
+
+std::optional<Meeting> Directory::read_meeting() const {
+  return unseal<Meeting>(read_file(kMeetingFile));
+}
+std::optional<JobRecord> Directory::read_job() const {
+  return unseal<JobRecord>(read_file(kJobFile));
+}
+void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
+void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }
+
+bool Directory::revise_job(Revision revise) const {
+  for (int count = 0; count < kMaxRevisions; ++count) {
+    const std::optional<JobRecord> old = read_job();
+    const std::optional<JobRecord> job = revise(old);
+    if (!job) return false;
+    if (path_.empty() || job == old || swap_job(old, *job)) return true;
+  }
+  errno = EBUSY;
+  fail("write", kJobFile);
+}
+
+bool Directory::swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const {
+  try {
+    FileClaim claim(job_path());
+    create_file(claim.draft(), kJobFile, seal(job));
+    claim.acquire();
+    if (read_job() != old) return false;
+    // NFS may report a rename as failed when it has only repeated it.
+    return claim.commit() || read_job() == job;
+  } catch (const std::filesystem::filesystem_error& error) {
+    errno = error.code().value();
+    fail("write", kJobFile);
+  }
+}
+
+void Directory::remove_meeting() const {
+  if (!path_.empty()) unlink((path_ + "/" + kMeetingFile).c_str());
+}
+
+std::string Directory::job_path() const { return path_ + "/" + kJobFile; }
+
+std::string Directory::read_file(const char* name) const {
+  if (path_.empty()) return {};
+  const Descriptor directory = open_afresh(path_);
+  const Descriptor file =
+      directory ? adopt_opened(open_to_read(directory.get(), name)) : Descriptor();
+  if (!file && (errno == ENOENT || errno == ESTALE)) return {};
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0) fail("read", name);
+  if (status.st_uid != geteuid()) {
+    throw StartError(
+        fmt::format("{:?} belongs to user {}, not to this one ({}); run as that user, or give this "
+                    "job a HOLDFAST_DIR of its own",
+                    path_ + "/" + name, status.st_uid, geteuid()));
+  }
+  std::string bytes(kMaxFileBytes, '\0');
+  const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), bytes.data(), bytes.size()));
+  if (count < 0 && errno != ESTALE) fail("read", name);
+  bytes.resize(std::max<ssize_t>(count, 0));
+  return bytes;
+}
+
+void Directory::write_file(const char* name, const std::string& bytes) const {
+  if (path_.empty()) return;
+  std::error_code ignored;  // The open that follows gives the reason.
+  std::filesystem::create_directories(path_, ignored);
+  const std::string draft = fmt::format("{}/.{}.{:x}", path_, name, random_number());
+  create_file(draft, name, bytes);
+  if (rename(draft.c_str(), (path_ + "/" + name).c_str()) != 0) discard(draft, name);
+}
+
+void Directory::create_file(const std::string& draft, const char* name,
+                            const std::string& bytes) const {
+  const Descriptor file = open_path(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
+  if (!file) fail("write", name);
+  errno = ENOSPC;  // The cause of a short write, which sets no error.
+  // On NFS a full quota shows only when the bytes are synced.
+  const bool whole = TEMP_FAILURE_RETRY(::write(file.get(), bytes.data(), bytes.size())) ==
+                         static_cast<ssize_t>(bytes.size()) &&
+                     TEMP_FAILURE_RETRY(fsync(file.get())) == 0;
+  if (!whole) discard(draft, name);
+}
+
+void Directory::discard(const std::string& draft, const char* name) const {
+  const int error = errno;
+  unlink(draft.c_str());
+  errno = error;
+  fail("write", name);
+}
+
+void Directory::fail(const char* action, const char* name) const {
+  const std::string cause = error_text(errno);
+  throw StartError(
+      fmt::format("cannot {} {:?} ({}); set HOLDFAST_DIR to a directory that every rank can read "
+                  "and write",
+                  action, path_ + "/" + name, cause));
+}
+
+}  // namespace holdfast::core

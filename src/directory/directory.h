@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/view/view.h"
+#include "runtime/handshake.h"
+#include "wire/batch_job.h"
+
+// The two files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
+namespace holdfast::core {
+
+// Where rank 0 waits for the ranks of a new job. Removed once the job runs.
+struct Meeting {
+  Secret secret{};  // It also names the job.
+  std::string host;
+  std::vector<Address> addresses;       // Best first.
+  std::string failure;                  // Why the start was given up.
+  std::vector<std::string> interfaces;  // The name of each address's.
+  BatchJob batch_job;
+  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
+};
+
+struct Contact {
+  Rank rank;
+  Address address;
+  bool up = true;
+  bool operator==(const Contact&) const = default;
+  HOLDFAST_FIELDS(rank, address, up)
+};
+
+// What a restarted rank must know of the launch.
+struct JobIdentity {
+  BatchJob batch_job;
+  uint64_t snapshot_id = 0;  // 0 for none, or if this host has not learnt it.
+  std::string kernel;        // As only_kernel() gives it.
+  bool operator==(const JobIdentity&) const = default;
+  HOLDFAST_FIELDS(batch_job, snapshot_id, kernel)
+};
+
+// The job that was launched last, and some ranks through which to reach it.
+struct JobRecord {
+  Secret secret{};
+  std::string host;  // Of the writer. Loopback contacts mean nothing elsewhere.
+  std::vector<Contact> contacts;
+  bool finished = false;
+  std::optional<JobIdentity>
+      origin;  // With a rendezvous, a host that is new to the job may lack it.
+
+  [[nodiscard]] bool superseded_by(const BatchJob& job) const {
+    return origin && job.supersedes(origin->batch_job);
+  }
+  bool operator==(const JobRecord&) const = default;
+  HOLDFAST_FIELDS(secret, host, contacts, finished, origin)
+};
+
+JobRecord record_of(const Secret& secret, const View& view);
+
+// A file that is missing, cut short or not in our format reads as nothing. A directory that cannot
+// be used, or a file of another user, throws StartError. An empty path keeps no files.
+class Directory {
+ public:
+  explicit Directory(std::string path) : path_(std::move(path)) {}
+
+  [[nodiscard]] std::optional<Meeting> read_meeting() const;
+  [[nodiscard]] std::optional<JobRecord> read_job() const;
+  void write(const Meeting& meeting) const;
+  void write(const JobRecord& job) const;
+  void remove_meeting() const;
+
+  // Given the record on file, returns the one to put in its place, or nothing to leave it.
+  using Revision = absl::FunctionRef<std::optional<JobRecord>(const std::optional<JobRecord>&)>;
+  // Reads and replaces the record as one step, however long this process is paused in between.
+  // `revise` may be called several times. Returns whether it was granted.
+  bool revise_job(Revision revise) const;  // NOLINT(modernize-use-nodiscard)
+
+  [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] std::string job_path() const;
+
+ private:
+  [[nodiscard]] std::string read_file(const char* name) const;
+  void write_file(const char* name, const std::string& bytes) const;
+  void create_file(const std::string& draft, const char* name, const std::string& bytes) const;
+  [[nodiscard]] bool swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const;
+  [[noreturn]] void discard(const std::string& draft, const char* name) const;
+  [[noreturn]] void fail(const char* action, const char* name) const;
+
+  std::string path_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "runtime/connection.h"
+
+namespace holdfast::core {
+
+// Looks for a live rank among a job's contacts, and connects to it as a guest. It dials one at
+// first and more as time passes, and keeps trying those that do not refuse.
+class JobSearch {
+ public:
+  // `found` is called once, and may destroy the search.
+  JobSearch(Reactor& reactor, JobRecord job, const Address& source,
+            std::function<void(ConnectionPtr)> found);
+
+  [[nodiscard]] const JobRecord& job() const { return job_; }
+  [[nodiscard]] bool all_refused() const;
+  // No contact answers, and most are proved dead. Silence alone proves nothing: the job may be
+  // paused or cut off.
+  [[nodiscard]] bool job_is_dead() const;
+  // Says which contacts have neither answered nor refused.
+  [[nodiscard]] std::string describe_silence() const;
+
+ private:
+  struct Attempt {
+    Contact contact;
+    ConnectionPtr connection;
+    bool refused = false;
+  };
+
+  void widen();
+  void dial_next();
+
+  Reactor& reactor_;
+  JobRecord job_;
+  Identity guest_;
+  std::function<void(ConnectionPtr)> found_;
+  std::vector<Attempt> attempts_;
+  size_t next_ = 0;
+  size_t width_ = 1;
+  bool answered_ = false;
+  Time started_ = reactor_.now();
+  Timer timer_{reactor_, [this] { widen(); }};
+};
+
+}  // namespace holdfast::core

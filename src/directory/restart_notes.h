@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/handshake.h"
+#include "wire/view_image.h"
+
+// A restarted process leaves an empty file in the job's directory before it confirms its Join. So
+// `holdfast recover` knows of restarts that only ranks which have since died ever heard of.
+// Both functions throw StartError.
+namespace holdfast::core {
+
+void note_restart(const std::string& directory, const Secret& job, const Restart& restart);
+std::vector<Restart> restarts_in(const std::string& directory, const Secret& job);
+
+}  // namespace holdfast::core

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/types.h"
+
+namespace holdfast::core {
+
+// No call blocks for longer. The limits below are in the order in which they strike.
+inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
+
+// A rank gives up on a call this soon, which leaves a busy machine time to wake the caller.
+inline constexpr Duration kCallDeadline = kPromisedBound * 80 / 100;
+// A guest gives up later than its gateway, whose answer is more exact.
+inline constexpr Duration kGuestDeadline = kPromisedBound * 95 / 100;
+// Only a wait that asks for more than the bound may be kept past it.
+inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
+// A caller leaves even if its rank or guest has not ended the call.
+inline constexpr Duration kBackstop = kPromisedBound * 975 / 1000;
+
+// A submit refuses the calls that it has not started by then. Its last turn, in which earlier
+// calls may expire by the thousand, and a binding's conversions need the rest of the bound.
+inline constexpr Duration kLongestSubmit = kPromisedBound / 2;
+
+}  // namespace holdfast::core

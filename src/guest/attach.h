@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/errors.h"
+#include "runtime/endpoint.h"
+
+namespace holdfast::core {
+
+struct GuestConfig {
+  std::string dir;
+  std::optional<Rank> through;                 // Use only this rank, instead of any that answers.
+  Duration timeout = std::chrono::seconds(5);  // For finding the first rank.
+  std::function<bool()> interrupted;           // As in RankConfig.
+};
+
+// Attaches to the job in config.dir without storing anything. Calls pass through one live rank,
+// and move to another if it dies; a write that was under way then ends kUnknown, and can be settled
+// there. Throws StartError.
+std::unique_ptr<Endpoint> attach(const GuestConfig& config);
+inline std::unique_ptr<Endpoint> attach(std::string dir) {
+  return attach(GuestConfig{.dir = std::move(dir)});
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,44 @@
+#include "guest/guest_writes.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxDoubts = size_t{1} << 18;
+
+}  // namespace
+
+void GuestWrites::take(const WriteIdGrant& grant) {
+  drop_grant();
+  next_ = grant.first;
+}
+
+void GuestWrites::drop_grant() {
+  next_.reset();
+  open_.clear();
+}
+
+Authorship GuestWrites::name_next() {
+  const WriteId id = next_.value_or(WriteId{});
+  open_.insert(id);
+  const Authorship author{id, open_.begin()->number};
+  next_ = {id.origin, id.number + 1};
+  if (next_->number % WriteIdGrant::kWrites == 0) drop_grant();
+  return author;
+}
+
+void GuestWrites::release(const WriteId& id) { open_.erase(id); }
+
+uint64_t GuestWrites::doubt(const WriteId& id, std::string key) {
+  if (open_.contains(id)) drop_grant();
+  if (doubts_.size() >= kMaxDoubts) doubts_.erase(doubts_.begin());
+  doubts_[++last_ticket_] = {id, std::move(key)};
+  return last_ticket_;
+}
+
+std::optional<Call> GuestWrites::settlement(uint64_t ticket) const {
+  const auto found = doubts_.find(ticket);
+  if (found == doubts_.end()) return std::nullopt;
+  return Call{.op = Op::kSettle, .key = found->second.key, .author = Authorship{found->second.id}};
+}
+
+}  // namespace holdfast::core

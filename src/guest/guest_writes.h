@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "runtime/handshake.h"
+#include "wire/packet.h"
+
+namespace holdfast::core {
+
+// Names a guest's writes, and remembers those that ended `unknown`. The ranges keep the results
+// under these names, so any rank can settle a write, and not only the gateway that passed it on.
+class GuestWrites {
+ public:
+  [[nodiscard]] bool has_grant() const { return next_.has_value(); }
+  void take(const WriteIdGrant& grant);
+  void drop_grant();
+
+  Authorship name_next();  // Needs a pass.
+  // The write's outcome has been heard, so its range may forget it.
+  void release(const WriteId& id);
+  // Returns a ticket. The pass is dropped, as its next write would release this one's result.
+  uint64_t doubt(const WriteId& id, std::string key);
+  // The call that settles a ticket, unless that is another process's or long forgotten.
+  [[nodiscard]] std::optional<Call> settlement(uint64_t ticket) const;
+
+ private:
+  struct Doubt {
+    WriteId id;
+    std::string key;
+  };
+
+  std::optional<WriteId> next_;
+  absl::btree_set<WriteId> open_;  // Of the current pass.
+  absl::btree_map<uint64_t, Doubt> doubts_;
+  uint64_t last_ticket_ = random_number() >> 2;  // Apart from those of other processes.
+};
+
+}  // namespace holdfast::core

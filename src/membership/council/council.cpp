@@ -1,0 +1,154 @@
+#include "membership/council/council.h"
+
+#include "flow/timing.h"
+#include "membership/council/requests.h"
+#include "membership/view/announcements.h"
+
+namespace holdfast::core {
+namespace {
+
+// Reports of one failure arrive within a few milliseconds if its ports refuse connections, and
+// over a heartbeat period if it is silent. The first few get a view at once. The rest share a
+// second one, as soon as they cover the node or domain, and at the latest after the gap.
+constexpr Duration kGather = milliseconds(3);
+constexpr Duration kGapAfterRefusal = milliseconds(25);
+constexpr Duration kGapAfterSilence = kHeartbeatPeriod + milliseconds(15);
+// Ranks that return or restart do so a node at a time too.
+constexpr Duration kGapOtherwise = milliseconds(20);
+// Every view costs every rank a message, so what can wait waits longer in a larger job.
+constexpr Duration kLazyWait = milliseconds(10);
+constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
+constexpr Duration kLongestLazyWait = milliseconds(400);
+// For the same reason a large job that keeps changing gets few views, each with many changes.
+// Otherwise spreading them would delay heartbeats, and so cause more. Some may come at once, and
+// the last of those are kept for suspensions.
+constexpr Duration kPacePerRank = std::chrono::microseconds(20);
+constexpr Duration kSlowestPace = milliseconds(300);
+constexpr int kViewsAtOnce = 2;
+constexpr int kSuspensionsAtOnce = 6;
+// Accusers repeat themselves for as long as they are right. The life doubles with each expiry, or
+// a council whose rounds are slower than this could never suspend anyone.
+constexpr Duration kAccusationLife = milliseconds(400);
+constexpr Duration kDeadlock = seconds(5);
+
+}  // namespace
+
+void Council::on_requests(Requests&& requests, Epoch epoch) {
+  const View& view = *context_.view;
+  if (epoch <= view.epoch()) prune(requests, view);
+  if (is_empty(requests)) return;
+  for (const Accusation& accusation : requests.accusations) {
+    if (accusation.dead) node_death_check_.on_dead(accusation.suspect);
+  }
+  if (agenda_.accusations.empty())
+    accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
+  new_accusations_ = new_accusations_ || !requests.accusations.empty();
+  due_ = std::min(due_, due_for(requests));
+  agenda_epoch_ = std::max(agenda_epoch_, epoch);
+  merge(agenda_, std::move(requests), view.layout());
+}
+
+Time Council::due_for(const Requests& requests) const {
+  const Time now = context_.now;
+  const View& view = *context_.view;
+  if (is_empty(requests)) return kNever;
+  if (!is_urgent(requests, view)) {
+    return now + std::min(kLazyWait + kLazyWaitPerRank * view.layout().size(), kLongestLazyWait);
+  }
+  if (!requests.accusations.empty() && requests.joins.empty() && requests.promotions.empty() &&
+      requests.comebacks.empty()) {
+    return kNever;
+  }
+  return std::max(now + kGather, standings_changed_ + kGapOtherwise);
+}
+
+Time Council::accusations_due() const {
+  const auto& accusations = agenda_.accusations;
+  if (accusations.empty()) return kNever;
+  const Time now = context_.now;
+  const bool refusals = std::ranges::any_of(accusations, &Accusation::dead);
+  const Time gap_ends = standings_changed_ + (refusals ? kGapAfterRefusal : kGapAfterSilence);
+  if (!is_partial(accusations, *context_.view, standings_epoch_)) return now;
+  return std::max(now + kGather, gap_ends);
+}
+
+Duration Council::pace() const {
+  return std::min(kPacePerRank * context_.layout().size(), kSlowestPace);
+}
+
+void Council::on_view(bool standings_changed) {
+  const View& view = *context_.view;
+  paced_until_ = std::min(std::max(paced_until_, context_.now) + pace(),
+                          context_.now + kSuspensionsAtOnce * pace());
+  if (standings_changed) {
+    standings_changed_ = context_.now;
+    standings_epoch_ = view.epoch();
+  }
+  new_accusations_ = true;
+  deadlock_reported_ = false;
+  expiries_ = 0;
+  if (view.has_abandoned(agenda_epoch_)) agenda_ = {};
+  if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
+  agenda_epoch_ = std::max(agenda_epoch_, view.epoch());
+  accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
+  due_ = due_for(agenda_);
+}
+
+Time Council::tick() {
+  const View& view = *context_.view;
+  if (greeted_ != view.council()) greet_other_seats();
+  if (!proposer_.idle()) {
+    if (proposer_.waited() >= kDeadlock) report_deadlock();
+    return kNever;
+  }
+  if (std::exchange(new_accusations_, false)) due_ = std::min(due_, accusations_due());
+  if (context_.now < due_ && !upkeep_.has_business()) return due_;
+  const int at_once = agenda_.accusations.empty() ? kViewsAtOnce : kSuspensionsAtOnce;
+  const Time allowed = paced_until_ - (at_once - 1) * pace();
+  if (context_.now < allowed) return allowed;
+  due_ = kNever;
+  if (!view.is_seated(context_.self)) {
+    if (view.epoch() >= agenda_epoch_) agenda_ = {};
+  } else {
+    proposer_.propose(council_electorate(view), [this] { return draft(); });
+  }
+  return kNever;
+}
+
+// Opens the council's links now, so that no failure waits for their handshakes.
+void Council::greet_other_seats() {
+  greeted_ = context_.view->council();
+  if (std::ranges::count(greeted_, context_.self) == 0) return;
+  for (const Member seat : greeted_) {
+    if (seat > context_.self && context_.view->is_up(seat)) context_.send(seat, Nudge{});
+  }
+}
+
+std::optional<Change> Council::draft() {
+  const View& view = *context_.view;
+  if (context_.now >= accusations_expire_ && !agenda_.accusations.empty()) {
+    context_.count("accusations_expired");
+    agenda_.accusations.clear();
+    ++expiries_;
+  }
+  // A quorum is still in this view, so a request from a later one is rare, and will be repeated.
+  agenda_epoch_ = view.epoch();
+  prune(agenda_, view);
+  Change change = change_for(agenda_, view);
+  upkeep_.add_business(change);
+  if (change == Change{}) return std::nullopt;
+  return change;
+}
+
+// Petitions reach every seat in turn. Of those that can hear each other, the lowest speaks.
+void Council::report_deadlock() {
+  if (std::exchange(deadlock_reported_, true)) return;
+  context_.count("council_without_majority");
+  const std::vector<Member> missing = proposer_.unanswered();
+  const bool lowest = std::ranges::none_of(context_.view->council(), [&](Member seat) {
+    return seat < context_.self && std::ranges::count(missing, seat) == 0;
+  });
+  if (lowest) context_.host.log(describe_deadlock(*context_.view, missing));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,156 @@
+#include "membership/council/council_client.h"
+
+#include "flow/timing.h"
+#include "membership/council/council.h"
+#include "membership/council/requests.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kUrgentRetry = milliseconds(80);
+constexpr Duration kSlowestUrgentRetry = milliseconds(320);
+constexpr Duration kLazyRetry = milliseconds(800);
+constexpr Duration kLazyRelayWait = milliseconds(10);
+constexpr uint32_t kOtherHopsTried = 4;
+constexpr uint8_t kMaxHops = 24;
+constexpr size_t kMaxSeatsRelayedTo = 32;
+
+// How likely `rank` is to have failed with one of the accused. Seats and hops are chosen by this,
+// so a petition about a lost domain never waits for a timeout inside that domain.
+enum class Risk : uint8_t { kNone, kSameDomain, kSameNode, kAccused, kSuspended };
+
+Risk risk_of(Rank rank, const Requests& requests, const View& view) {
+  if (!view.is_up(rank)) return Risk::kSuspended;
+  const Layout& layout = view.layout();
+  Risk risk = Risk::kNone;
+  for (const Accusation& accusation : requests.accusations) {
+    const Rank suspect = accusation.suspect.rank;
+    if (suspect == rank) return Risk::kAccused;
+    if (layout.node_of(suspect) == layout.node_of(rank)) risk = Risk::kSameNode;
+    if (layout.domain_of(suspect) == layout.domain_of(rank)) {
+      risk = std::max(risk, Risk::kSameDomain);
+    }
+  }
+  return risk;
+}
+
+}  // namespace
+
+void CouncilClient::request(Requests&& requests) {
+  const View& view = *context_.view;
+  prune(requests, view);
+  if (is_empty(requests)) return;
+  if (is_empty(own_) || !is_urgent(own_, view)) attempts_ = 0;
+  merge(own_, std::move(requests), view.layout());
+  prune(own_, view);
+  send_at_ = context_.now;
+  // What is new goes to the likeliest seat first, unless that one has already failed to act.
+  if (attempts_ == 1) attempts_ = 0;
+}
+
+void CouncilClient::accuse(Member suspect, bool dead) {
+  request({.accusations = {{suspect, dead, context_.self, context_.view->epoch()}}});
+}
+
+void CouncilClient::withdraw(Member suspect) {
+  std::erase_if(own_.accusations, [&](const Accusation& each) { return each.suspect == suspect; });
+}
+
+void CouncilClient::withdraw(const Join& join) { std::erase(own_.joins, join); }
+
+void CouncilClient::on_petition(Petition&& petition) {
+  const View& view = *context_.view;
+  if (petition.seat.value >= view.layout().size()) return;
+  if (!relayed_.contains(petition.seat) && relayed_.size() == kMaxSeatsRelayedTo) return;
+  Requests valid;
+  merge(valid, std::move(petition.requests), view.layout());
+  if (petition.seat == context_.self.rank)
+    return council_.on_requests(std::move(valid), petition.epoch);
+
+  Waiting& waiting = relayed_[petition.seat];
+  const Duration wait = is_urgent(valid, view) ? Duration::zero() : kLazyRelayWait;
+  waiting.due = std::min(waiting.due, context_.now + wait);
+  waiting.petition.seat = petition.seat;
+  waiting.petition.hops = std::max(waiting.petition.hops, petition.hops);
+  waiting.petition.epoch = std::max(waiting.petition.epoch, petition.epoch);
+  merge(waiting.petition.requests, std::move(valid), view.layout());
+}
+
+void CouncilClient::on_link_lost(Rank peer) {
+  if (attempts_ > 0 && attempts_ <= kOtherHopsTried && peer == hop_) send_at_ = context_.now;
+}
+
+void CouncilClient::on_view() {
+  const View& view = *context_.view;
+  std::erase_if(relayed_, [&](const auto& entry) {
+    return entry.second.petition.epoch.era != view.epoch().era;
+  });
+  prune(own_, view);
+  if (is_empty(own_)) return;
+  const bool seated = std::ranges::count(view.council(), seat_, &Member::rank) > 0;
+  if (!seated || !view.is_up(seat_) || !view.is_up(hop_)) {
+    attempts_ = 0;
+    send_at_ = context_.now;
+  }
+}
+
+Time CouncilClient::tick() {
+  const Time now = context_.now;
+  if (is_empty(own_)) send_at_ = kNever;
+  if (now >= send_at_) send_own();
+  Time next = send_at_;
+  for (auto entry = relayed_.begin(); entry != relayed_.end();) {
+    if (now >= entry->second.due) {
+      forward(std::move(entry->second.petition), 0);
+      entry = relayed_.erase(entry);
+    } else {
+      next = std::min(next, entry++->second.due);
+    }
+  }
+  return next;
+}
+
+void CouncilClient::send_own() {
+  const View& view = *context_.view;
+  const uint32_t attempt = attempts_++;
+  if (attempt > 0) context_.count("petition_repeated");
+  send_at_ = context_.now + (is_urgent(own_, view)
+                                 ? doubled(kUrgentRetry, attempt / 3, kSlowestUrgentRetry)
+                                 : kLazyRetry);
+  seat_ = seat_for(attempt);
+  hop_ = seat_;
+  if (seat_ == context_.self.rank) return council_.on_requests(Requests(own_), view.epoch());
+  // Seats and routes must not rotate in step, or some pairs of them would never be tried.
+  const uint32_t choice = attempt < 2 ? attempt : context_.random() % (2 * kOtherHopsTried);
+  hop_ = router_.next_hop(seat_, choice);
+  forward({seat_, 0, view.epoch(), own_}, choice);
+}
+
+Rank CouncilClient::seat_for(uint32_t attempt) const {
+  const View& view = *context_.view;
+  std::vector<std::pair<Risk, Rank>> seats;
+  for (const Member seat : view.council()) {
+    const Risk risk = view.is_current(seat) ? risk_of(seat.rank, own_, view) : Risk::kSuspended;
+    seats.emplace_back(risk, seat.rank);
+  }
+  std::ranges::stable_sort(seats, {}, [](const auto& seat) { return seat.first; });
+  return seats[attempt % seats.size()].second;
+}
+
+void CouncilClient::forward(Petition&& petition, uint32_t choice) {
+  const View& view = *context_.view;
+  Rank hop = petition.seat;
+  if (petition.hops++ < kMaxHops) {
+    for (uint32_t tried = 0; tried < kOtherHopsTried; ++tried) {
+      const Rank candidate = router_.next_hop(petition.seat, choice + tried);
+      if (candidate == petition.seat ||
+          risk_of(candidate, petition.requests, view) == Risk::kNone) {
+        hop = candidate;
+        break;
+      }
+    }
+  }
+  context_.send(hop, std::move(petition));
+}
+
+}  // namespace holdfast::core

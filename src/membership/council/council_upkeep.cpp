@@ -1,0 +1,139 @@
+#include "membership/council/council_upkeep.h"
+
+#include "flow/timing.h"
+#include "membership/view/seating.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kReviewPeriod = seconds(1);
+constexpr Duration kProbeRetry = milliseconds(20);
+// Seats are filled once all of a failure is known, not with ranks that are about to be suspended.
+constexpr Duration kCalm = kHeartbeatPeriod + milliseconds(30);
+
+bool is_steward(const View& view, Member who) {
+  const auto& seats = view.council();
+  const auto first = std::ranges::find_if(seats, [&](Member seat) { return view.is_up(seat); });
+  return first != seats.end() && *first == who;
+}
+
+}  // namespace
+
+CouncilUpkeep::CouncilUpkeep(Context& context) : context_(context), review_at_(kNever) {
+  if (context.view->epoch() != Epoch{}) on_view(true);
+}
+
+void CouncilUpkeep::on_probe_answer(Member from, Time sent) {
+  if (sent >= probed_) std::erase(unconfirmed_, from);
+}
+
+void CouncilUpkeep::on_view(bool standings_changed) {
+  const View& view = *context_.view;
+  if (standings_changed) {
+    // Entries closer than a review apart are merged, which bounds their number.
+    if (!recent_.empty() && recent_.back().second >= context_.now) {
+      recent_.back().first = view.epoch();
+    } else {
+      recent_.emplace_back(view.epoch(), context_.now + kReviewPeriod);
+    }
+  }
+  const bool upkeep = is_steward(view, context_.self);
+  if (forget_old() || standings_changed || !upkeep || seats_ == view.council()) {
+    seats_in_question_ = true;
+    seats_.clear();
+    unconfirmed_.clear();
+  }
+  closing_ = false;
+  if (standings_changed && context_.now >= calm_at_) calm_at_ = context_.now + kCalm;
+  review_at_ = upkeep ? context_.now : kNever;
+}
+
+Time CouncilUpkeep::tick() {
+  if (context_.now >= review_at_) review();
+  return review_at_;
+}
+
+void CouncilUpkeep::review() {
+  const Time now = context_.now;
+  const View& view = *context_.view;
+  seats_in_question_ = forget_old() || seats_in_question_;
+  closing_ = everyone_finished();
+  if (now < calm_at_) {
+    review_at_ = calm_at_;
+    return;
+  }
+  if (seats_in_question_ || (seats_ready() && now >= probed_ + kReviewPeriod)) {
+    seats_in_question_ = false;
+    seats_ = better_council();
+    // A seat is vacated only for ranks that have just answered. That includes those that stay,
+    // since a council that is mostly dead already could never be replaced.
+    unconfirmed_ = seats_;
+    std::erase_if(unconfirmed_,
+                  [&](Member who) { return who == context_.self || !view.is_up(who); });
+    probed_ = now;
+    probes_ = 0;
+  }
+  for (const Member who : unconfirmed_) context_.send(who, Probe{stamp_of(now)});
+  // A restarted rank is in the view a moment before it listens.
+  const Duration pause =
+      unconfirmed_.empty() ? kReviewPeriod : doubled(kProbeRetry, probes_++, kReviewPeriod);
+  review_at_ = recent_.empty() && seats_.empty() ? kNever : now + pause;
+}
+
+bool CouncilUpkeep::forget_old() {
+  const Epoch before = settled_;
+  while (!recent_.empty() && context_.now >= recent_.front().second + kExpectedBack) {
+    settled_ = recent_.front().first.next();
+    recent_.pop_front();
+  }
+  return settled_ != before;
+}
+
+bool CouncilUpkeep::is_expected_back(Rank rank) const {
+  const RankState& state = context_.view->state(rank);
+  return state.standing == Standing::kSilent && state.since >= settled_;
+}
+
+bool CouncilUpkeep::everyone_finished() const {
+  const View& view = *context_.view;
+  for (uint32_t index = 0; index < view.layout().size(); ++index) {
+    const Rank rank{index};
+    if (!view.state(rank).finished && (view.is_up(rank) || is_expected_back(rank))) return false;
+  }
+  return true;
+}
+
+std::vector<Member> CouncilUpkeep::better_council() const {
+  const View& view = *context_.view;
+  std::vector<Rank> seated;
+  std::vector<Rank> staying;  // If nobody can take their seats.
+  for (const Member seat : view.council()) {
+    seated.push_back(seat.rank);
+    if (is_expected_back(seat.rank) && view.is_current(seat) && !view.is_leaving(seat.rank)) {
+      staying.push_back(seat.rank);
+    }
+  }
+  auto ranks =
+      seat_council(view.layout(), seated, [&](Rank rank) { return view.takes_roles(rank); });
+  if (ranks.size() < seated.size() && !staying.empty()) {
+    ranks = seat_council(view.layout(), seated, [&](Rank rank) {
+      return view.takes_roles(rank) || std::ranges::count(staying, rank) > 0;
+    });
+  }
+  std::vector<Member> seats;
+  seats.reserve(ranks.size());
+  for (const Rank rank : ranks) seats.push_back(view.member(rank));
+  const auto up = std::ranges::count_if(seats, [&](Member seat) { return view.is_up(seat); });
+  if (seats == view.council() || static_cast<size_t>(up) < majority_of(seats.size())) return {};
+  return seats;
+}
+
+void CouncilUpkeep::add_business(Change& change) const {
+  change.closing = closing_ && change.joins.empty() && change.resumed.empty();
+  // A change that moves standings could suspend or replace the very ranks that it seats.
+  if (seats_ready() && change.silent.empty() && change.dead.empty() && change.joins.empty()) {
+    change.council = seats_;
+  }
+}
+
+}  // namespace holdfast::core

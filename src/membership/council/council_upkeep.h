@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+// The changes that nobody petitions for, which the council's first seat that is up proposes by
+// itself: filling seats, and closing the job.
+class CouncilUpkeep {
+ public:
+  explicit CouncilUpkeep(Context& context);
+
+  void on_probe_answer(Member from, Time sent);
+  void on_view(bool standings_changed);
+  Time tick();
+
+  [[nodiscard]] bool has_business() const { return closing_ || seats_ready(); }
+  void add_business(Change& change) const;
+
+ private:
+  [[nodiscard]] bool seats_ready() const { return !seats_.empty() && unconfirmed_.empty(); }
+  [[nodiscard]] bool is_expected_back(Rank rank) const;
+  [[nodiscard]] bool everyone_finished() const;
+  [[nodiscard]] std::vector<Member> better_council() const;
+  void review();
+  // Returns whether some standings have just become old.
+  bool forget_old();
+
+  Context& context_;
+  std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
+  Epoch settled_;                              // Standings from before this view are old.
+  Time review_at_;
+  Time calm_at_;
+  bool seats_in_question_ = true;
+  bool closing_ = false;
+  std::vector<Member> seats_;        // The council to propose, if it differs.
+  std::vector<Member> unconfirmed_;  // Its members that have yet to answer a probe.
+  Time probed_;
+  uint32_t probes_ = 0;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,132 @@
+#include "membership/council/proposer.h"
+
+#include "flow/timing.h"
+#include "membership/view/seating.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kRepeat = milliseconds(40);
+constexpr Duration kSlowestRepeat = milliseconds(320);
+constexpr Duration kYield = milliseconds(10);
+// A recovery asks every survivor, and must not run out of descriptors doing so.
+constexpr size_t kMaxAskedAtOnce = 128;
+
+}  // namespace
+
+Electorate council_electorate(const View& view) {
+  Electorate electorate{view.council(), majority_of(view.council().size())};
+  std::ranges::sort(electorate.voters);
+  return electorate;
+}
+
+void Proposer::propose(Electorate electorate, Draft draft) {
+  electorate_ = std::move(electorate);
+  draft_ = std::move(draft);
+  enter(Phase::kYielding);
+}
+
+void Proposer::enter(Phase phase) {
+  phase_ = phase;
+  answered_.assign(electorate_.voters.size(), false);
+  answers_ = 0;
+  next_voter_ = 0;
+  repeats_ = 0;
+  due_ = waiting_since_ = context_.now;
+}
+
+std::vector<Member> Proposer::unanswered() const {
+  std::vector<Member> missing;
+  for (size_t index = 0; index < answered_.size(); ++index) {
+    if (!answered_[index]) missing.push_back(electorate_.voters[index]);
+  }
+  return missing;
+}
+
+Time Proposer::tick() {
+  while (phase_ != Phase::kIdle && context_.now >= due_) {
+    if (phase_ == Phase::kDecided) {
+      phase_ = Phase::kIdle;
+      if (acceptor_.allows(change_)) decide_(std::exchange(change_, {}));
+    } else if (phase_ == Phase::kYielding) {
+      highest_round_ = std::max(highest_round_, acceptor_.promised().round) + 1;
+      ballot_ = {highest_round_, context_.self};
+      adopted_ = {};
+      enter(Phase::kPreparing);
+    } else {
+      ask();
+    }
+  }
+  return phase_ == Phase::kIdle ? kNever : due_;
+}
+
+// Repeats keep their ballot, so a round completes however slow the voters are.
+void Proposer::ask() {
+  const bool preparing = phase_ == Phase::kPreparing;
+  const size_t voters = electorate_.voters.size();
+  due_ = context_.now + doubled(kRepeat, voters > kMaxAskedAtOnce ? 0 : repeats_++, kSlowestRepeat);
+  const Prepare prepare{ballot_};
+  const Accept accept = preparing ? Accept{} : Accept{ballot_, change_, electorate_.excluded};
+  bool ask_self = false;
+  for (size_t seen = 0, asked = 0; seen < voters && asked < kMaxAskedAtOnce; ++seen) {
+    const size_t index = next_voter_++ % voters;
+    if (answered_[index]) continue;
+    ++asked;
+    ask_self = ask_self || electorate_.voters[index] == context_.self;
+    context_.send(electorate_.voters[index],
+                  preparing ? MembershipMessage(prepare) : MembershipMessage(accept));
+  }
+  if (!ask_self) return;
+  on_vote(context_.self, preparing ? acceptor_.answer(prepare) : acceptor_.answer(accept));
+}
+
+bool Proposer::count_vote(Member from) {
+  const auto& voters = electorate_.voters;
+  const auto found = std::ranges::lower_bound(voters, from);
+  if (found == voters.end() || *found != from || answered_[found - voters.begin()]) return false;
+  answered_[found - voters.begin()] = true;
+  ++answers_;
+  return true;
+}
+
+void Proposer::on_vote(Member from, MembershipMessage&& vote) {
+  if (phase_ != Phase::kPreparing && phase_ != Phase::kAccepting) return;
+  if (auto* promise = std::get_if<Promise>(&vote)) {
+    on_promise(from, std::move(*promise));
+  } else if (const auto* accepted = std::get_if<Accepted>(&vote)) {
+    if (phase_ != Phase::kAccepting || accepted->ballot != ballot_) return;
+    if (count_vote(from) && answers_ == electorate_.quorum) enter(Phase::kDecided);
+  } else if (const auto* outbid = std::get_if<Outbid>(&vote); outbid->by > ballot_) {
+    context_.count("ballot_outbid");
+    highest_round_ = std::max(highest_round_, outbid->by.round);
+    enter(Phase::kYielding);
+    const Duration yield = doubled(kYield, defeats_++, kSlowestRepeat);
+    due_ += yield + Duration(context_.random() % yield.count());
+  }
+}
+
+void Proposer::on_promise(Member from, Promise&& promise) {
+  if (phase_ != Phase::kPreparing || promise.ballot != ballot_ || !count_vote(from)) return;
+  if (promise.accepted > adopted_ && (promise.change.fork || !electorate_.forks)) {
+    adopted_ = promise.accepted;
+    change_ = std::move(promise.change);
+  }
+  if (answers_ < electorate_.quorum) return;
+  if (adopted_.round > 0) {
+    context_.count("accepted_change_adopted");
+  } else if (std::optional<Change> change = draft_()) {
+    change_ = std::move(*change);
+    change_.author = context_.self;
+  } else {
+    return stop();
+  }
+  enter(Phase::kAccepting);
+}
+
+void Proposer::on_view() {
+  stop();
+  highest_round_ = 0;
+  defeats_ = 0;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,167 @@
+#include "membership/council/requests.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "membership/view/restoring.h"
+
+namespace holdfast::core {
+namespace {
+
+// Every rank receives every change, so one that is large delays the urgent one behind it.
+constexpr size_t kMaxPromotionsInChange = 1024;
+
+template <class Item, class Valid>
+void append(std::vector<Item>& into, std::vector<Item>& from, size_t bound, Valid valid) {
+  for (Item& item : from) {
+    if (into.size() < bound && valid(item)) into.push_back(std::move(item));
+  }
+}
+
+// Of items with the same key, the last to arrive stays.
+template <class Item, class Key, class Stale>
+void prune_list(std::vector<Item>& items, Key key, Stale stale) {
+  std::erase_if(items, stale);
+  if (items.size() < 2) return;
+  std::ranges::reverse(items);
+  std::ranges::stable_sort(items, {}, key);
+  const auto same = [&](const Item& one, const Item& other) {
+    return std::invoke(key, one) == std::invoke(key, other);
+  };
+  items.erase(std::unique(items.begin(), items.end(), same), items.end());
+}
+
+bool is_stale(const Accusation& accusation, const View& view) {
+  const auto up_since_before = [&](Member who) {
+    return view.is_up(who) && view.state(who.rank).since <= accusation.epoch;
+  };
+  // The losing side of a partition accuses the winners, and its petitions arrive on healing.
+  if (!up_since_before(accusation.accuser) || view.is_dead(accusation.suspect)) return true;
+  if (!view.is_up(accusation.suspect)) return !accusation.dead;
+  return !up_since_before(accusation.suspect);
+}
+
+void add_suspensions(Change& change, const std::vector<Accusation>& accusations) {
+  // Both ends of a cut link accuse each other, and only one has to go.
+  std::set<Member> suspended;
+  for (const Accusation& accusation : accusations) {
+    if (accusation.accuser == accusation.suspect) suspended.insert(accusation.suspect);
+  }
+  std::set<Member> dead;
+  for (const Accusation& accusation : accusations) {
+    if (accusation.dead) dead.insert(accusation.suspect);
+    if (!suspended.contains(accusation.accuser)) suspended.insert(accusation.suspect);
+  }
+  change.dead.assign(dead.begin(), dead.end());
+  std::ranges::set_difference(suspended, dead, std::back_inserter(change.silent));
+}
+
+}  // namespace
+
+bool is_settled(const Join& join, const View& view) {
+  return view.admission_of(join) != Admission::kAllowed ||
+         (!join.confirmed && view.state(join.replaces.rank).claimant == join.nonce);
+}
+
+bool is_empty(const Requests& requests) {
+  return std::apply([](const auto&... lists) { return (lists.empty() && ...); }, requests.fields());
+}
+
+void merge(Requests& into, Requests&& from, const Layout& layout) {
+  const size_t bound = size_t{4} * layout.size() + 64;
+  const auto exists = [&](Member who) { return who.rank.value < layout.size(); };
+  append(into.accusations, from.accusations, bound,
+         [&](const Accusation& each) { return exists(each.suspect) && exists(each.accuser); });
+  append(into.comebacks, from.comebacks, bound,
+         [&](const Comeback& each) { return exists(each.member); });
+  append(into.finished, from.finished, bound, exists);
+  append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
+  append(into.loads, from.loads, bound,
+         [&](const LoadReport& each) { return exists({each.share}); });
+  append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
+  append(into.promotions, from.promotions, bound,
+         [&](const Promotion& each) { return each.range.value < layout.size(); });
+}
+
+void prune(Requests& requests, const View& view) {
+  prune_list(
+      requests.accusations,
+      [](const Accusation& each) { return std::tuple(each.suspect, each.dead, each.accuser); },
+      [&](const Accusation& each) { return is_stale(each, view); });
+  prune_list(requests.comebacks, &Comeback::member, [&](const Comeback& each) {
+    const Rank rank = each.member.rank;
+    return !view.is_current(each.member) || view.is_up(rank) || view.state(rank).since > each.epoch;
+  });
+  prune_list(requests.finished, std::identity{},
+             [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
+  prune_list(requests.loads, &LoadReport::share,
+             [&](const LoadReport& each) { return is_stale(each, view.restore()); });
+  prune_list(requests.leaves, &Leave::member, [&](const Leave& each) {
+    return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
+  });
+  // A confirmation goes before a rival's claim, or two processes could undo each other for ever.
+  prune_list(
+      requests.joins, [](const Join& each) { return std::pair(each.replaces, !each.confirmed); },
+      [&](const Join& each) { return is_settled(each, view); });
+  prune_list(requests.promotions, &Promotion::range, [&](const Promotion& each) {
+    return view.range(each.range).generation != each.generation;
+  });
+}
+
+bool is_urgent(const Promotion& promotion, const View& view) {
+  // Its primary waits for every learner until the generation rises, even for one that has failed.
+  return !view.serves(promotion.range) ||
+         std::ranges::any_of(promotion.holders, [&](Member who) { return !view.is_up(who); });
+}
+
+bool is_urgent(const Requests& requests, const View& view) {
+  return !requests.accusations.empty() || !requests.comebacks.empty() || !requests.joins.empty() ||
+         std::ranges::any_of(requests.promotions,
+                             [&](const Promotion& each) { return is_urgent(each, view); });
+}
+
+bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent) {
+  const Layout& layout = view.layout();
+  std::vector<bool> accused(layout.size());
+  std::map<DomainId, std::set<NodeId>> hit;
+  for (const Accusation& accusation : accusations) {
+    const Rank rank = accusation.suspect.rank;
+    accused[rank.value] = true;
+    hit[layout.domain_of(rank)].insert(layout.node_of(rank));
+  }
+  for (const Rank rank : view.suspended()) {
+    const auto domain = hit.find(layout.domain_of(rank));
+    if (domain != hit.end() && view.state(rank).since >= recent) {
+      domain->second.insert(layout.node_of(rank));
+    }
+  }
+  const auto spared = [&](Rank rank) { return !accused[rank.value] && view.is_up(rank); };
+  for (NodeId node; node.value < layout.node_count(); node = node.next()) {
+    const std::vector<Rank>& ranks = layout.ranks_of(node);
+    const auto domain = hit.find(layout.domain_of(ranks.front()));
+    if (domain == hit.end() || std::ranges::none_of(ranks, spared)) continue;
+    if (domain->second.size() > 1 || domain->second.contains(node)) return true;
+  }
+  return false;
+}
+
+Change change_for(const Requests& requests, const View& view) {
+  Change change{.finished = requests.finished,
+                .joins = requests.joins,
+                .loads = requests.loads,
+                .leaves = requests.leaves};
+  add_suspensions(change, requests.accusations);
+  for (const Comeback& comeback : requests.comebacks) change.resumed.push_back(comeback.member);
+  const auto add_promotions = [&](bool urgent) {
+    for (const Promotion& promotion : requests.promotions) {
+      if (change.promotions.size() == kMaxPromotionsInChange) return;
+      if (is_urgent(promotion, view) == urgent) change.promotions.push_back(promotion);
+    }
+  };
+  add_promotions(true);
+  if (requests.accusations.empty()) add_promotions(false);
+  return change;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "membership/view/view.h"
+#include "wire/membership_messages.h"
+
+// Sets of requests to the council, as origins, relays and seats keep them.
+namespace holdfast::core {
+
+// Whether `view` has granted the join or rules it out.
+bool is_settled(const Join& join, const View& view);
+
+bool is_empty(const Requests& requests);
+// Adds what fits within a bound. Origins repeat whatever is dropped.
+void merge(Requests& into, Requests&& from, const Layout& layout);
+// Drops duplicates, and whatever `view` has granted or made stale. No request may come from a
+// later view.
+void prune(Requests& requests, const View& view);
+
+// Whether a range's calls are stalled until this promotion is decided.
+bool is_urgent(const Promotion& promotion, const View& view);
+// Whether calls may be stalled until one of the requests is granted.
+bool is_urgent(const Requests& requests, const View& view);
+
+// Whether more accusations are likely on their way: these and the suspensions since view `recent`
+// cover only part of a node, or several nodes but only part of their domain.
+bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent);
+
+// The next change to propose, from pruned requests.
+Change change_for(const Requests& requests, const View& view);
+
+}  // namespace holdfast::core

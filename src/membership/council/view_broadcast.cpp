@@ -1,0 +1,194 @@
+#include "membership/council/view_broadcast.h"
+
+#include <stdexcept>
+
+#include "flow/timing.h"
+#include "membership/view/announcements.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kFetchRetry = milliseconds(25);
+constexpr Duration kSlowestFetchRetry = milliseconds(400);
+constexpr uint32_t kMaxFetches = 12;
+constexpr Duration kInformGap = milliseconds(20);
+constexpr size_t kMaxInformed = 1024;
+
+}  // namespace
+
+void ViewBroadcast::decide(const Change& change) {
+  const Epoch epoch = context_.view->epoch_after(change);
+  context_.count("view_decided");
+  owed_ = Decided{epoch, change, 0};
+  advance({&change, 1});
+}
+
+void ViewBroadcast::on_decided(Member from, const Decided& decided) {
+  const Epoch epoch = context_.view->epoch();
+  if (context_.view->has_abandoned(decided.epoch)) return;
+  if (decided.epoch <= epoch) return relay(decided);
+  owe(decided);
+  if (decided.epoch == context_.view->epoch_after(decided.change))
+    return advance({&decided.change, 1});
+  context_.count("view_gap");
+  want(from, decided.epoch);
+}
+
+// Contacts are chosen in the new view, which knows more about who is dead. If that takes a fetch,
+// the latest change stands in for the others: whoever gets it fetches the rest.
+void ViewBroadcast::owe(const Decided& decided) {
+  const uint32_t level = owed_ ? std::min(owed_->level, decided.level) : decided.level;
+  if (!owed_ || owed_->epoch < decided.epoch) owed_ = decided;
+  owed_->level = level;
+}
+
+void ViewBroadcast::relay(const Decided& decided) {
+  router_.spread(decided.level, [&](Rank contact, uint32_t level) {
+    context_.send(contact, Decided{decided.epoch, decided.change, level});
+  });
+}
+
+bool ViewBroadcast::on_update(Epoch epoch, ViewUpdate&& update) {
+  const Epoch mine = context_.view->epoch();
+  if (epoch <= mine) return false;
+  const size_t missing = epoch.value - mine.value;
+  if (epoch.era == mine.era && missing <= update.changes.size()) {
+    context_.count("view_fetched");
+    advance(std::span(update.changes).last(missing));
+  } else if (!update.image.empty() && update.image.front().epoch == epoch) {
+    adopt(std::move(update.image.front()));
+  }
+  return context_.view->epoch() > mine;
+}
+
+void ViewBroadcast::advance(std::span<const Change> changes) {
+  std::map<Rank, RankState> before;
+  bool reset = false;
+  const auto note = [&](Rank rank) {
+    if (rank.value < context_.layout().size()) before.try_emplace(rank, context_.view->state(rank));
+  };
+  for (const Change& change : changes) {
+    for (const auto* members : {&change.silent, &change.dead, &change.resumed}) {
+      for (const Member who : *members) note(who.rank);
+    }
+    for (const Join& join : change.joins) note(join.replaces.rank);
+    for (const Leave& leave : change.leaves) note(leave.member.rank);
+    for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
+    reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
+    const bool own = change.author == context_.self;
+    const Outage outage = own ? outage_of(*context_.view) : Outage{};
+    context_.view = View::advance(std::move(context_.view), change);
+    const std::string line = own ? describe_change(change, outage, *context_.view) : "";
+    if (!line.empty()) context_.host.log(line);
+  }
+  publish(before, reset);
+}
+
+void ViewBroadcast::adopt(ViewImage&& image) {
+  ViewPtr view;
+  try {
+    view = View::from_image(std::move(image), context_.view->shared_layout());
+  } catch (const std::invalid_argument&) {
+    return context_.count("bad_view_image");
+  }
+  if (view->has_abandoned(context_.view->epoch())) {
+    // What this rank holds may come from generations that the new era gives out again.
+    context_.count("stranded_by_recovery");
+    context_.stranded = true;
+    return on_view_({}, false);
+  }
+  context_.count("view_image_adopted");
+  std::map<Rank, RankState> before;
+  for (uint32_t index = 0; index < context_.layout().size(); ++index) {
+    const RankState& state = context_.view->state({index});
+    if (state != view->state({index})) before.emplace(Rank{index}, state);
+  }
+  context_.view = std::move(view);
+  publish(before, true);
+}
+
+void ViewBroadcast::publish(const std::map<Rank, RankState>& before, bool reset) {
+  const View& view = *context_.view;
+  ViewNews news{.reset = reset};
+  bool standings_changed = false;
+  for (const auto& [rank, old] : before) {
+    const RankState& state = view.state(rank);
+    standings_changed = standings_changed || state.departure != old.departure;
+    if (state.since == old.since) continue;
+    standings_changed = true;
+    const bool was_up = old.standing == Standing::kUp;
+    if (state.incarnation != old.incarnation || (was_up && !view.is_up(rank))) {
+      news.down.push_back(rank);
+    }
+    if (view.is_up(rank)) news.up.push_back(rank);
+  }
+  for (const Rank rank : news.down) {
+    if (!view.is_up(rank)) router_.on_down(rank);
+  }
+  for (const Rank rank : news.up) router_.on_up(rank);
+
+  if (view.has_abandoned(wanted_)) wanted_ = view.epoch();
+  if (owed_ && view.has_abandoned(owed_->epoch)) owed_.reset();
+  fetches_ = 0;
+  fetch_at_ = view.epoch() < wanted_ ? context_.now : kNever;
+  // The view goes out before this rank's own messages in it, which would make others fetch it.
+  if (owed_ && owed_->epoch <= view.epoch()) relay(*std::exchange(owed_, std::nullopt));
+  on_view_(news, standings_changed);
+}
+
+void ViewBroadcast::want(Member source, Epoch epoch) {
+  if (epoch >= wanted_ && (epoch > wanted_ || context_.view->is_current(source))) source_ = source;
+  wanted_ = std::max(wanted_, epoch);
+  if (fetch_at_ == kNever) fetch_at_ = context_.now;
+}
+
+void ViewBroadcast::fetch_from_stranger(Member source, const Address& address) {
+  context_.count("view_fetched_from_stranger");
+  send_at(source, address, FetchView{});
+}
+
+void ViewBroadcast::send_at(Member to, const Address& address, MembershipMessage&& message) {
+  ++context_.stats.messages_sent;
+  context_.host.send(to, address, {context_.view->epoch(), std::move(message)});
+}
+
+void ViewBroadcast::inform(Member peer, Epoch its_epoch) {
+  const Time now = context_.now;
+  if (its_epoch >= context_.view->epoch()) return;
+  if (informed_.size() == kMaxInformed) informed_.clear();
+  const auto [entry, fresh] = informed_.try_emplace(peer, now);
+  if (!fresh && now < entry->second + kInformGap) return;
+  entry->second = now;
+  context_.send(peer, Nudge{});
+}
+
+void ViewBroadcast::update(Member peer, const Address& address, Epoch its_epoch) {
+  const View& view = *context_.view;
+  if (its_epoch >= view.epoch() || peer == context_.self) return;
+  ViewUpdate update;
+  if (auto changes = view.changes_since(its_epoch)) {
+    update.changes = std::move(*changes);
+  } else {
+    update.image.push_back(view.image());
+    update.image.front().sites.clear();
+  }
+  send_at(peer, address, std::move(update));
+}
+
+Time ViewBroadcast::tick() {
+  if (context_.now < fetch_at_) return fetch_at_;
+  if (fetches_ == kMaxFetches) {
+    // The next message that shows a newer view starts this again.
+    wanted_ = context_.view->epoch();
+    fetches_ = 0;
+    return fetch_at_ = kNever;
+  }
+  if (fetches_ % 2 == 0 && context_.view->is_current(source_)) {
+    context_.send(source_, FetchView{});
+  } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
+    context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
+  }
+  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry);
+}
+
+}  // namespace holdfast::core

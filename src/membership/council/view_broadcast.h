@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "kademlia/router.h"
+#include "membership/context.h"
+#include "membership/view/view_news.h"
+
+namespace holdfast::core {
+
+// The only writer of Context::view. Passes each decided change down the buckets, and fetches
+// those that this rank has missed.
+class ViewBroadcast {
+ public:
+  using OnView = std::function<void(const ViewNews&, bool standings_changed)>;
+  ViewBroadcast(Context& context, Router& router, OnView on_view)
+      : context_(context), router_(router), on_view_(std::move(on_view)) {}
+
+  // This rank's proposer has had `change` accepted.
+  void decide(const Change& change);
+  void on_decided(Member from, const Decided& decided);
+  // Returns whether it brought a newer view.
+  bool on_update(Epoch epoch, ViewUpdate&& update);
+
+  // `source` has a view that is newer than this rank's.
+  void want(Member source, Epoch epoch);
+  // The same for a restart that this rank has yet to hear of. All that it knows may be gone.
+  void fetch_from_stranger(Member source, const Address& address);
+  void inform(Member peer, Epoch its_epoch);
+  // Sends what follows `its_epoch`, even to a member that a restart has replaced.
+  void update(Member peer, const Address& address, Epoch its_epoch);
+  Time tick();
+
+ private:
+  void advance(std::span<const Change> changes);
+  void adopt(ViewImage&& image);
+  void publish(const std::map<Rank, RankState>& before, bool reset);
+  void owe(const Decided& decided);
+  void relay(const Decided& decided);
+  // Unlike Context::send, reaches a member that is not current in this rank's view.
+  void send_at(Member to, const Address& address, MembershipMessage&& message);
+
+  Context& context_;
+  Router& router_;
+  OnView on_view_;
+  Epoch wanted_;
+  Member source_;  // The last to show the wanted view.
+  uint32_t fetches_ = 0;
+  Time fetch_at_ = kNever;
+  std::optional<Decided> owed_;  // To be passed on once this rank has reached its view.
+  std::map<Member, Time> informed_;
+};
+
+}  // namespace holdfast::core

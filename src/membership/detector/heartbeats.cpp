@@ -1,0 +1,157 @@
+#include "membership/detector/heartbeats.h"
+
+#include "membership/detector/suspicions.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kLaunchGrace = seconds(10);
+// A restarted process is up in the view before it has received that view and built its tables.
+constexpr Duration kRestartGrace = seconds(1);
+constexpr Duration kLookPeriod = seconds(1);
+constexpr Duration kDeafAfter = milliseconds(600);
+// Wake-ups cost more than messages. So one rank in a few beats by its timer, and the others pass
+// the beat on while they are awake for it anyway; their own timers run a little later, as spares.
+constexpr uint32_t kPacemakerSpacing = 32;
+constexpr Duration kSpareDelay = milliseconds(8);
+constexpr Duration kShortestPeriod = kHeartbeatPeriod / 4;
+// A failure only stalls a job that is making calls, and then a few more messages cost little. So
+// a rank that hears this many in a second beats twice as often, and is missed sooner.
+constexpr uint32_t kBusyMessages = 100;
+constexpr Duration kBriskPeriod = kHeartbeatPeriod / 2;
+constexpr size_t kMaxSilentWatched = 16;
+constexpr uint32_t kMaxStarted = UINT8_MAX;
+
+}  // namespace
+
+Heartbeats::Heartbeats(Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions)
+    : context_(context),
+      timeouts_(timeouts),
+      suspicions_(suspicions),
+      epoch_(context.view->epoch()),
+      opened_(context.now),
+      last_heard_(context.now),
+      next_beat_(context.now),
+      next_look_(context.now + kLookPeriod),
+      started_(context.self.incarnation.value > 0 ? kMaxStarted : 0) {
+  on_view();
+}
+
+void Heartbeats::on_heard(Member from) {
+  last_heard_ = context_.now;
+  if (++heard_since_look_ == kBusyMessages) brisk_ = true;
+  for (Watch& watch : watches_) {
+    if (watch.who == from) watch.expected = context_.now + watch.period;
+  }
+}
+
+void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
+  const auto watch = std::ranges::find(watches_, from, &Watch::who);
+  if (watch == watches_.end()) return;
+  watch->period = heartbeat.brisk ? kBriskPeriod : kHeartbeatPeriod;
+  watch->expected = context_.now + watch->period;
+  if (started_ < kMaxStarted) note_started(from, heartbeat.started);
+  if (sets_pace() || watch != watches_.begin()) return;
+  if (context_.now >= last_beat_ + kShortestPeriod) next_beat_ = context_.now;
+}
+
+bool Heartbeats::sets_pace() const {
+  return brisk_ || watches_.empty() ||
+         context_.view->ring().position(context_.self.rank) % kPacemakerSpacing == 0;
+}
+
+void Heartbeats::note_started(Member from, uint32_t started_before_it) {
+  const View& view = *context_.view;
+  const uint32_t steps = view.ring().steps(from.rank, context_.self.rank);
+  for (uint32_t between = started_ + 1U; between < steps; ++between) {
+    if (view.is_up(view.ring().before(context_.self.rank, between))) return;
+  }
+  started_ = std::max<uint32_t>(started_, std::min(steps + started_before_it, kMaxStarted));
+}
+
+void Heartbeats::on_view() {
+  const View& view = *context_.view;
+  const Rank self = context_.self.rank;
+  watchers_ = watchers_of(view, self);
+
+  const std::vector<Watch> before = std::exchange(watches_, {});
+  silent_.clear();
+  const Epoch previous = std::exchange(epoch_, view.epoch());
+  if (!view.is_up(self)) return;
+  for (const Member who : watched_by(view, self)) {
+    const bool restarted = who.incarnation.value > 0 && view.state(who.rank).since > previous;
+    const auto known = std::ranges::find(before, who, &Watch::who);
+    const Time expected = context_.now + (restarted ? kRestartGrace : kHeartbeatPeriod);
+    watches_.push_back(known != before.end() ? *known : Watch{who, expected});
+  }
+  for (uint32_t steps = 1; silent_.size() < kMaxSilentWatched; ++steps) {
+    const Rank rank = view.ring().before(self, steps);
+    if (view.is_up(rank)) break;
+    if (view.state(rank).standing == Standing::kSilent) silent_.push_back(view.member(rank));
+  }
+}
+
+void Heartbeats::listen_afresh() {
+  last_heard_ = context_.now;
+  for (Watch& watch : watches_) {
+    watch.expected = std::max(watch.expected, context_.now + kHeartbeatPeriod);
+  }
+}
+
+void Heartbeats::beat() {
+  for (const Member watcher : watchers_) send_heartbeat(watcher);
+  last_beat_ = context_.now;
+  next_beat_ = last_beat_ + (brisk_ ? kBriskPeriod : kHeartbeatPeriod) +
+               (sets_pace() ? Duration::zero() : kSpareDelay);
+}
+
+void Heartbeats::send_heartbeat(Member to) {
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, brisk_});
+}
+
+Time Heartbeats::tick() {
+  const Time now = context_.now;
+  if (context_.layout().size() == 1) return kNever;
+  if (now >= next_beat_) {
+    if (now >= next_look_) look_around();
+    beat();
+  }
+  Time next = next_beat_;
+  const Duration overdue = timeouts_.stretch(kOverdue);
+  for (Watch& watch : watches_) {
+    if (now >= watch.expected + overdue) {
+      watch.expected = now + kHeartbeatPeriod;
+      if (!may_be_starting(watch.who)) suspicions_.open(watch.who, Doubt::kOverdue);
+    }
+    next = std::min(next, watch.expected + overdue);
+  }
+  return next;
+}
+
+void Heartbeats::look_around() {
+  next_look_ = context_.now + kLookPeriod;
+  brisk_ = std::exchange(heard_since_look_, 0) >= kBusyMessages;
+  // This finds a port that has closed, and tells a rank that was cut off where to fetch views.
+  for (const Member who : silent_) send_heartbeat(who);
+  // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to
+  // bring it up to date.
+  if (hears_nobody() || suspicions_.is_stuck()) {
+    const Rank anyone{static_cast<uint32_t>(context_.random() % context_.layout().size())};
+    send_heartbeat(context_.view->member(anyone));
+  }
+}
+
+bool Heartbeats::watches(Member who) const {
+  return std::ranges::find(watches_, who, &Watch::who) != watches_.end() ||
+         std::ranges::find(silent_, who) != silent_.end();
+}
+
+bool Heartbeats::may_be_starting(Member who) const {
+  const View& view = *context_.view;
+  return context_.now < opened_ + kLaunchGrace && view.state(who.rank).since == Epoch{} &&
+         view.ring().steps(who.rank, context_.self.rank) > started_;
+}
+
+bool Heartbeats::hears_nobody() const { return context_.now - last_heard_ > kDeafAfter; }
+
+}  // namespace holdfast::core

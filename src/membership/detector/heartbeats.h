@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/detector/detector_timeouts.h"
+
+namespace holdfast::core {
+
+class Suspicions;
+
+// Sends this rank's heartbeats, and notices when those of the ranks that it watches stop.
+class Heartbeats {
+ public:
+  Heartbeats(Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions);
+
+  void on_heard(Member from);
+  void on_heartbeat(Member from, const Heartbeat& heartbeat);
+  void on_view();
+  // This rank was not running, so what it has not heard counts for nothing.
+  void listen_afresh();
+  // Passes this rank's epoch along the ring now.
+  void beat();
+  Time tick();
+
+  [[nodiscard]] bool watches(Member who) const;
+  // Whether `who` may be silent only because it is still starting.
+  [[nodiscard]] bool may_be_starting(Member who) const;
+  [[nodiscard]] bool hears_nobody() const;
+
+ private:
+  struct Watch {
+    Member who;
+    Time expected;
+    Duration period = kHeartbeatPeriod;
+  };
+
+  void send_heartbeat(Member to);
+  void look_around();
+  void note_started(Member from, uint32_t started_before_it);
+  [[nodiscard]] bool sets_pace() const;
+
+  Context& context_;
+  const DetectorTimeouts& timeouts_;
+  Suspicions& suspicions_;
+  Members watchers_;
+  std::vector<Watch> watches_;
+  Members silent_;  // Suspended ranks just before this one, which may yet turn out to be dead.
+  Epoch epoch_;
+  Time opened_;
+  Time last_heard_;
+  Time last_beat_ = Time::min();
+  Time next_beat_;
+  Time next_look_;
+  uint32_t heard_since_look_ = 0;
+  bool brisk_ = false;
+  uint8_t started_ = 0;
+};
+
+}  // namespace holdfast::core

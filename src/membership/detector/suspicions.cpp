@@ -1,0 +1,237 @@
+#include "membership/detector/suspicions.h"
+
+#include "membership/council/council_client.h"
+#include "membership/detector/heartbeats.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxSuspicions = 64;
+constexpr uint32_t kMaxDepth = 8;
+constexpr size_t kWitnesses = 2;
+constexpr uint32_t kWitnessSearch = 256;
+constexpr uint32_t kQuickRounds = 4;
+constexpr Duration kRoundMargin = milliseconds(60);
+constexpr Duration kSlowestRound = milliseconds(500);
+// A link that only this rank cannot use gets this long to heal before one end is suspended.
+constexpr Duration kCutLinkWait = milliseconds(600);
+constexpr Duration kCutLinkMemory = seconds(5);
+
+}  // namespace
+
+Suspicions::Suspicion* Suspicions::find(Member suspect) {
+  const auto found = std::ranges::find(suspicions_, suspect, &Suspicion::suspect);
+  return found == suspicions_.end() ? nullptr : &*found;
+}
+
+Suspicions::Suspicion* Suspicions::start(Member suspect, uint32_t depth) {
+  if (Suspicion* known = find(suspect)) return known;
+  const View& view = *context_.view;
+  if (suspect == context_.self || !view.is_up(context_.self) || !view.is_up(suspect) ||
+      suspicions_.size() == kMaxSuspicions) {
+    return nullptr;
+  }
+  suspicions_.push_back({.suspect = suspect,
+                         .epoch = view.epoch(),
+                         .opened = context_.now,
+                         .ask_at = context_.now + timeouts_.stretch(kOverdue),
+                         .probe_at = context_.now,
+                         .depth = depth});
+  return &suspicions_.back();
+}
+
+void Suspicions::open(Member suspect, Doubt doubt) {
+  if (!context_.view->is_current(suspect) || heartbeats_.may_be_starting(suspect)) return;
+  Suspicion* suspicion = start(suspect, 0);
+  if (suspicion == nullptr) return;
+  suspicion->blocks = suspicion->blocks || doubt == Doubt::kBlocks;
+  suspicion->needs_answer = suspicion->needs_answer || suspicion->blocks || doubt == Doubt::kDeaf;
+  if (doubt == Doubt::kOverdue && suspicion->rounds == 0) suspicion->ask_at = context_.now;
+}
+
+void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
+  std::erase_if(suspicions_, [&](const Suspicion& suspicion) {
+    if (!ends(suspicion)) return false;
+    if (suspicion.accused) council_client_.withdraw(*suspicion.accused);
+    return true;
+  });
+}
+
+void Suspicions::on_heard(Member from) {
+  if (suspicions_.empty()) return;
+  // What a dead process sent can still arrive after its port has refused a connection.
+  close_if([&](const Suspicion& suspicion) {
+    return suspicion.suspect == from && !suspicion.needs_answer && suspicion.breaks == 0 &&
+           !suspicion.refused;
+  });
+}
+
+void Suspicions::on_probe_answer(Member from, Time sent) {
+  close_if([&](const Suspicion& suspicion) {
+    return suspicion.suspect == from && sent >= suspicion.opened;
+  });
+}
+
+void Suspicions::on_testimony(const Testimony& testimony) {
+  Suspicion* suspicion = find(testimony.suspect);
+  if (suspicion == nullptr || time_of(testimony.stamp) < suspicion->first_asked) return;
+  if (testimony.finding == Finding::kAnswers && !suspicion->blocks) {
+    context_.count("suspect_vouched_for");
+    close_if([&](const Suspicion& each) { return each.suspect == testimony.suspect; });
+  } else {
+    suspicion->finding = testimony.finding;
+  }
+}
+
+void Suspicions::on_broken(Member peer) {
+  Suspicion* suspicion = find(peer);
+  if (suspicion == nullptr && heartbeats_.watches(peer) && !heartbeats_.may_be_starting(peer)) {
+    suspicion = start(peer, 0);
+  }
+  if (suspicion == nullptr) return;
+  // A dying process closes its sockets one by one, so the first probe may still find a listener.
+  const Duration pause = doubled(milliseconds(1), suspicion->breaks++, kHeartbeatPeriod);
+  suspicion->probe_at = std::min(suspicion->probe_at, context_.now + pause);
+}
+
+void Suspicions::on_refused(Member peer) {
+  const View& view = *context_.view;
+  Suspicion* suspicion = find(peer);
+  if (suspicion == nullptr && heartbeats_.watches(peer)) {
+    // Its silence already had a witness.
+    if (!view.is_up(peer)) return council_client_.accuse(peer, true);
+    suspicion = start(peer, 0);
+  }
+  if (suspicion == nullptr || suspicion->refused) return;
+  suspicion->refused = true;
+  suspicion->ask_at = context_.now;
+}
+
+void Suspicions::on_view() {
+  const View& view = *context_.view;
+  close_if([&](const Suspicion& suspicion) {
+    const auto unchanged = [&](Member who) {
+      return view.is_up(who) && view.state(who.rank).since <= suspicion.epoch;
+    };
+    return !unchanged(suspicion.suspect) || !unchanged(context_.self);
+  });
+}
+
+void Suspicions::listen_afresh() {
+  close_if([](const Suspicion& suspicion) { return !suspicion.refused; });
+}
+
+bool Suspicions::is_stuck() const {
+  return std::ranges::any_of(
+      suspicions_, [](const Suspicion& suspicion) { return suspicion.rounds > kQuickRounds; });
+}
+
+Time Suspicions::tick() {
+  const Time now = context_.now;
+  Time next = kNever;
+  // By index, because asking may start further inquiries.
+  for (size_t index = 0; index < suspicions_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    if (now >= std::min(suspicions_[index].probe_at, suspicions_[index].ask_at)) {
+      suspicions_[index].probe_at = kNever;
+      context_.send(suspicions_[index].suspect, Probe{stamp_of(now)});
+    }
+    if (now >= suspicions_[index].ask_at) ask_witnesses(suspicions_[index]);
+    Suspicion& suspicion = suspicions_[index];
+    next = std::min({next, judge(suspicion), suspicion.probe_at, suspicion.ask_at});
+  }
+  return next;
+}
+
+void Suspicions::ask_witnesses(Suspicion& suspicion) {
+  const Time now = context_.now;
+  const Member suspect = suspicion.suspect;
+  const Members witnesses = witnesses_for(suspect.rank, suspicion.rounds);
+  for (const Member witness : witnesses) {
+    context_.send(witness, AskWitness{suspect, stamp_of(now), heartbeats_.hears_nobody()});
+  }
+  // A council of one seat can outlive every witness.
+  const bool last_alive = suspicion.rounds > kQuickRounds && !suspicion.finding &&
+                          context_.view->council() == std::vector{context_.self};
+  if (witnesses.empty() || last_alive) {
+    suspicion.finding = suspicion.refused ? Finding::kRefuses : Finding::kSilent;
+  }
+  const Duration round = timeouts_.stretch(kWitnessWait) + kRoundMargin;
+  suspicion.ask_at =
+      now + (suspicion.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
+  suspicion.first_asked = std::min(suspicion.first_asked, now);
+  if (suspicion.rounds++ > 0) return;
+  context_.count("witnesses_asked");
+
+  // If the suspect has failed, nobody is watching the ranks that it watched.
+  const uint32_t depth = suspicion.depth + 1;
+  if (depth > kMaxDepth || suspicion.needs_answer) return;
+  for (const Member orphan : watched_by(*context_.view, suspect.rank)) {
+    if (!heartbeats_.may_be_starting(orphan)) start(orphan, depth);
+  }
+}
+
+Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
+  const View& view = *context_.view;
+  const Layout& layout = view.layout();
+  const Rank self = context_.self.rank;
+  // The first round goes to ring neighbours, and later ones anywhere: these may be gone too.
+  const uint32_t skip = round == 0 ? 0 : context_.random() % layout.size();
+  // All the witnesses that are far from both ends may be dead too, and have nobody to report that.
+  const bool anyone = round >= kQuickRounds && round % 2 == 0;
+  Members best;
+  int best_independence = 0;
+  for (uint32_t steps = 0; steps < std::min(layout.size(), kWitnessSearch); ++steps) {
+    const Rank rank = view.ring().after(self, (skip + steps) % layout.size());
+    if (rank == self || rank == suspect || !view.is_up(rank)) continue;
+    const int independence =
+        anyone ? 7
+               : (layout.node_of(rank) != layout.node_of(suspect) ? 4 : 0) +
+                     (layout.node_of(rank) != layout.node_of(self) ? 2 : 0) +
+                     (layout.domain_of(rank) != layout.domain_of(suspect) ? 1 : 0);
+    if (independence > best_independence) best.clear();
+    best_independence = std::max(best_independence, independence);
+    if (independence == best_independence && best.size() < kWitnesses) {
+      best.push_back(view.member(rank));
+    }
+    if (best_independence == 7 && best.size() == kWitnesses) break;
+  }
+  return best;
+}
+
+Time Suspicions::judge(Suspicion& suspicion) {
+  if (!suspicion.finding) return kNever;
+  if (suspicion.refused && suspicion.finding == Finding::kRefuses) {
+    accuse(suspicion, suspicion.suspect, true);
+    return kNever;
+  }
+  if (suspicion.accused) return kNever;
+  const bool cut = suspicion.finding == Finding::kAnswers;
+  const Time due = suspicion.first_asked + timeouts_.stretch(cut ? kCutLinkWait : kWitnessWait);
+  if (context_.now < due) return due;
+  accuse(suspicion, cut ? end_to_suspend(suspicion.suspect) : suspicion.suspect, false);
+  return kNever;
+}
+
+void Suspicions::accuse(Suspicion& suspicion, Member who, bool dead) {
+  if (suspicion.accused == who && suspicion.accused_dead == dead) return;
+  if (suspicion.accused) council_client_.withdraw(*suspicion.accused);
+  suspicion.accused = who;
+  suspicion.accused_dead = dead;
+  context_.count(dead ? "accused_dead" : "accused_silent");
+  council_client_.accuse(who, dead);
+}
+
+// A rank that is cut off from two nodes which others can reach is itself the likelier fault.
+Member Suspicions::end_to_suspend(Member suspect) {
+  const NodeId node = context_.layout().node_of(suspect.rank);
+  if (context_.now < last_cut_counts_until_ && node != last_cut_node_) {
+    context_.count("cut_link_settled_against_self");
+    return context_.self;
+  }
+  last_cut_node_ = node;
+  last_cut_counts_until_ = context_.now + kCutLinkMemory;
+  context_.count("cut_link_settled");
+  return suspect;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/detector/detector_timeouts.h"
+
+namespace holdfast::core {
+
+class Heartbeats;
+class CouncilClient;
+
+enum class Doubt : uint8_t {
+  kOverdue,  // Its heartbeat is late.
+  kDeaf,     // It says that it hears nobody. Only an answer to a probe clears it.
+  kBlocks,   // It holds up one of this rank's ranges. Only an answer to a probe clears it.
+};
+
+// Follows up doubts about other ranks. A rank is accused only once a witness on another node has
+// also failed to reach it, so a rank that is itself cut off, deaf or starved accuses nobody.
+class Suspicions {
+ public:
+  Suspicions(Context& context, const DetectorTimeouts& timeouts, const Heartbeats& heartbeats,
+             CouncilClient& council_client)
+      : context_(context),
+        timeouts_(timeouts),
+        heartbeats_(heartbeats),
+        council_client_(council_client) {}
+
+  void open(Member suspect, Doubt doubt);
+  void on_heard(Member from);
+  void on_probe_answer(Member from, Time sent);
+  void on_testimony(const Testimony& testimony);
+  void on_broken(Member peer);
+  void on_refused(Member peer);
+  void on_view();
+  void listen_afresh();
+  Time tick();
+
+  // Whether an inquiry drags on, as all do once a restart has replaced this process.
+  [[nodiscard]] bool is_stuck() const;
+
+ private:
+  struct Suspicion {
+    Member suspect;
+    Epoch epoch;
+    Time opened;
+    Time ask_at;
+    Time probe_at = kNever;
+    Time first_asked = kNever;
+    uint32_t rounds = 0;
+    uint32_t breaks = 0;
+    uint32_t depth = 0;  // How many watchers in doubt lie between this rank and the suspect.
+    bool needs_answer = false;
+    bool blocks = false;
+    bool refused = false;
+    std::optional<Finding> finding;  // The latest testimony.
+    std::optional<Member> accused;
+    bool accused_dead = false;
+  };
+
+  Suspicion* find(Member suspect);
+  Suspicion* start(Member suspect, uint32_t depth);
+  void close_if(absl::FunctionRef<bool(const Suspicion&)> ends);
+  void ask_witnesses(Suspicion& suspicion);
+  [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
+  Time judge(Suspicion& suspicion);
+  void accuse(Suspicion& suspicion, Member who, bool dead);
+  [[nodiscard]] Member end_to_suspend(Member suspect);
+
+  Context& context_;
+  const DetectorTimeouts& timeouts_;
+  const Heartbeats& heartbeats_;
+  CouncilClient& council_client_;
+  std::vector<Suspicion> suspicions_;
+  NodeId last_cut_node_;
+  Time last_cut_counts_until_ = Time::min();
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,70 @@
+#include "membership/lifecycle/joins.h"
+
+#include "membership/council/council_client.h"
+#include "membership/council/requests.h"
+#include "membership/lifecycle/recoveries.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxPending = 1024;
+
+}  // namespace
+
+void Joins::on_call(CallId id, const Call& call) {
+  const std::optional<Join> join = decode_value<Join>(call.value);
+  if (!join || join->nonce == 0 || join->replaces.rank.value >= context_.layout().size()) {
+    return context_.host.complete(id, {Status::kInvalid});
+  }
+  if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
+  council_client_.request({.joins = {*join}});
+  on_view();
+  // Either half of a council of two is needed for a majority, even to replace that very half.
+  const auto& council = context_.view->council();
+  if (council.size() == 2 && context_.view->is_seated(join->replaces) &&
+      !is_settled(*join, *context_.view)) {
+    recoveries_.force_join(*join);
+  }
+}
+
+void Joins::on_view() {
+  const View& view = *context_.view;
+  Value image;
+  std::erase_if(pending_, [&](const Pending& pending) {
+    const Join& join = pending.join;
+    if (!is_settled(join, view)) return false;
+    const RankState& state = view.state(join.replaces.rank);
+    if (state.nonce == join.nonce) {
+      if (image.bytes().empty()) image = encode_value(view.image());
+      context_.count("join_granted");
+      context_.host.complete(pending.id, {.value = image});
+    } else if (view.admission_of(join) == Admission::kAllowed) {
+      context_.host.complete(pending.id, {});
+    } else {
+      context_.count("join_superseded");
+      context_.host.complete(pending.id, {Status::kConflict});
+    }
+    return true;
+  });
+}
+
+void Joins::end_all(Status status) {
+  for (const Pending& pending : std::exchange(pending_, {})) {
+    context_.host.complete(pending.id, {status});
+  }
+}
+
+Time Joins::tick() {
+  while (!pending_.empty() && context_.now >= pending_.front().deadline) {
+    const Pending late = pending_.front();
+    pending_.erase(pending_.begin());
+    if (std::ranges::count(pending_, late.join, &Pending::join) == 0)
+      council_client_.withdraw(late.join);
+    context_.host.complete(late.id, {Status::kUnavailable});
+  }
+  return pending_.empty() ? kNever : pending_.front().deadline;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+class CouncilClient;
+class Recoveries;
+
+// Serves Op::kJoin for restarted processes that have attached to this rank. The call ends kOk with
+// a ViewImage once that includes the process, kOk with nothing once its claim is granted, or
+// kConflict if the view rules the join out.
+class Joins {
+ public:
+  Joins(Context& context, CouncilClient& council_client, Recoveries& recoveries)
+      : context_(context), council_client_(council_client), recoveries_(recoveries) {}
+
+  void on_call(CallId id, const Call& call);
+  void on_view();
+  void end_all(Status status);
+  Time tick();
+
+ private:
+  struct Pending {
+    CallId id;
+    Join join;
+    Time deadline;
+  };
+
+  Context& context_;
+  CouncilClient& council_client_;
+  Recoveries& recoveries_;
+  std::vector<Pending> pending_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,58 @@
+#include "membership/lifecycle/old_values.h"
+
+#include <algorithm>
+#include <set>
+
+#include "membership/view/seating.h"
+
+namespace holdfast::core {
+namespace {
+
+bool is_declared(Rank rank, const Recovery& recovery) {
+  return std::ranges::binary_search(recovery.dead, rank);
+}
+
+// Whether the dead could have made a list that spans enough nodes or domains. It takes `needed` of
+// them, or all that are left once other ranks have gone. A survivor that this view does not show
+// leaving has not gone: it would have had to see a view that does.
+template <class PlaceOf>
+bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t needed,
+                      PlaceOf place_of) {
+  std::set<uint32_t> dead;
+  std::set<uint32_t> staying;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (is_declared(rank, recovery)) {
+      dead.insert(place_of(rank).value);
+    } else if (!view.is_leaving(rank)) {
+      staying.insert(place_of(rank).value);
+    }
+  }
+  return dead.size() >= needed || std::ranges::includes(dead, staying);
+}
+
+}  // namespace
+
+bool dead_held_majority(const Recovery& recovery, const View& view) {
+  const size_t seats = std::ranges::count_if(
+      view.council(), [&](Member seat) { return is_declared(seat.rank, recovery); });
+  return seats >= majority_of(view.council().size());
+}
+
+bool dead_could_have_written(const Recovery& recovery, const View& view, bool restarts_on_record) {
+  if (!dead_held_majority(recovery, view)) return false;
+  const Layout& layout = view.layout();
+  // A restart that the survivors never saw may have given the dead the node that they lacked.
+  const auto adds_a_node = [&](const Restart& restart) {
+    const auto [rank, incarnation] = restart.member;
+    return rank.value < layout.size() && view.is_of_this_era(incarnation) &&
+           incarnation > view.state(rank).incarnation &&
+           (restart.moved || !is_declared(rank, recovery));
+  };
+  if (!restarts_on_record || std::ranges::any_of(recovery.restarts, adds_a_node)) return true;
+  return dead_span_enough(recovery, view, view.floor().nodes,
+                          [&](Rank rank) { return layout.node_of(rank); }) &&
+         dead_span_enough(recovery, view, view.floor().domains,
+                          [&](Rank rank) { return layout.domain_of(rank); });
+}
+
+}  // namespace holdfast::core

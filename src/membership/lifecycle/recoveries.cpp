@@ -1,0 +1,216 @@
+#include "membership/lifecycle/recoveries.h"
+
+#include "flow/timing.h"
+#include "membership/lifecycle/old_values.h"
+#include "membership/view/seating.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kProbePause = milliseconds(50);
+constexpr size_t kProbeRounds = 10;
+// Rounds take the nodes in turn, so that a long list costs few descriptors at a time.
+constexpr size_t kProbesInRound = 64;
+
+bool includes(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
+  const auto changes = view.last_changes(view.epoch().value - since.value);
+  return std::ranges::any_of(changes,
+                             [&](const Change& change) { return change.recoveries == recoveries; });
+}
+
+}  // namespace
+
+void Recoveries::on_call(CallId id, const Call& call) {
+  std::optional<Recovery> recovery = decode_value<Recovery>(call.value);
+  const auto unknown = [&](Rank rank) { return rank.value >= context_.layout().size(); };
+  if (!recovery || std::ranges::any_of(recovery->dead, unknown)) {
+    return context_.host.complete(id, {Status::kInvalid});
+  }
+  if (attempt_) return context_.host.complete(id, {Status::kUnavailable});
+  std::vector<Rank>& dead = recovery->dead;
+  std::ranges::sort(dead);
+  dead.erase(std::unique(dead.begin(), dead.end()), dead.end());
+  begin(id, {.recoveries = {{dead, recovery->reset_lost}}}, *recovery);
+}
+
+void Recoveries::force_join(const Join& join) {
+  Change change{.joins = {join, join}};
+  change.joins.front().gone = true;
+  change.joins.front().confirmed = false;
+  change.joins.back().confirmed = true;
+  if (!attempt_) begin(std::nullopt, std::move(change), {{join.replaces.rank}});
+}
+
+void Recoveries::begin(std::optional<CallId> id, Change change, Recovery word) {
+  const Time now = context_.now;
+  const View& view = *context_.view;
+  attempt_ = {.id = id,
+              .change = std::move(change),
+              .word = std::move(word),
+              .first_epoch = view.epoch(),
+              .began = now,
+              .deadline = now + context_.settings.call_deadline,
+              .due = now};
+  if (risks_old_values()) return end(Status::kCancelled);
+  if (std::ranges::binary_search(attempt_->word.dead, context_.self.rank)) {
+    return end(Status::kConflict, {context_.self.rank});
+  }
+  to_probe_.clear();
+  for (const Rank rank : attempt_->word.dead) to_probe_.push_back(view.member(rank));
+  // If the list is too long to probe whole, the ranks that are up come first. Any other that
+  // lives would have asked to come back.
+  std::stable_partition(to_probe_.begin(), to_probe_.end(),
+                        [&](Member who) { return view.is_up(who); });
+}
+
+bool Recoveries::risks_old_values() const {
+  return !attempt_->word.accept_old_values &&
+         dead_could_have_written(attempt_->word, *context_.view,
+                                 context_.settings.restarts_on_record);
+}
+
+void Recoveries::on_probe_answer(Member from, Time sent) {
+  if (!attempt_ || sent < attempt_->began) return;
+  if (!std::ranges::binary_search(attempt_->word.dead, from.rank)) return;
+  if (std::ranges::count(attempt_->answering, from.rank) == 0) {
+    attempt_->answering.push_back(from.rank);
+  }
+}
+
+// A rank that restarted in a view which only it and the dead know is a stranger here, and has no
+// vote. A recovery that went ahead without that view would strand it.
+void Recoveries::on_later_view(Member from, Epoch epoch) {
+  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->word.dead, from.rank))
+    return;
+  attempt_->heard_of = std::max(attempt_->heard_of, epoch);
+}
+
+void Recoveries::on_refused(Member peer) {
+  if (attempt_ && !attempt_->id && peer == to_probe_.front()) attempt_->refused = true;
+}
+
+void Recoveries::on_view() {
+  if (!attempt_) return;
+  const View& view = *context_.view;
+  const Change& wanted = attempt_->change;
+  if (wanted.joins.empty() ? includes(view, wanted.recoveries, attempt_->first_epoch)
+                           : !view.is_current(wanted.joins.front().replaces)) {
+    return end(Status::kOk);
+  }
+  if (risks_old_values()) return end(Status::kCancelled);
+  // The user's word was about the processes that were probed, not about their replacements.
+  for (const Member who : to_probe_) {
+    const bool came_back =
+        view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
+    if (came_back) return end(Status::kConflict, {who.rank});
+  }
+}
+
+void Recoveries::listen_afresh() {
+  if (attempt_ && !attempt_->proposing) attempt_->probes = 0;
+}
+
+void Recoveries::end_all(Status status) {
+  if (attempt_) end(status);
+}
+
+void Recoveries::end(Status status, const std::vector<Rank>& ranks) {
+  if (has_proposer()) proposer_.stop();
+  const std::optional<CallId> id = std::exchange(attempt_, std::nullopt)->id;
+  if (id) context_.host.complete(*id, {.status = status, .value = encode_value(ranks)});
+}
+
+Time Recoveries::tick() {
+  if (!attempt_) return kNever;
+  const Time now = context_.now;
+  if (now >= attempt_->deadline) {
+    std::vector<Rank> missing;
+    if (has_proposer()) {
+      for (const Member voter : proposer_.unanswered()) {
+        if (!std::ranges::binary_search(attempt_->word.dead, voter.rank))
+          missing.push_back(voter.rank);
+      }
+    }
+    end(has_proposer() ? Status::kUnknown : Status::kUnavailable, missing);
+    return kNever;
+  }
+  if (attempt_->proposing) {
+    if (proposer_.idle()) propose();
+  } else if (now >= attempt_->due) {
+    if (!attempt_->answering.empty()) {
+      context_.count("recovery_refused");
+      end(Status::kConflict, std::vector(attempt_->answering));
+      return kNever;
+    }
+    if (may_propose()) {
+      propose();
+    } else {
+      probe();
+    }
+  }
+  return std::min(attempt_->due, attempt_->deadline);
+}
+
+bool Recoveries::may_propose() const {
+  if (!attempt_->id) return attempt_->refused;
+  const bool probed = attempt_->probes >= kProbeRounds || to_probe_.empty();
+  return probed && context_.view->epoch() >= attempt_->heard_of;
+}
+
+void Recoveries::probe() {
+  const size_t count = std::min(to_probe_.size(), kProbesInRound);
+  for (size_t index = 0; index < count; ++index) {
+    const Member who = to_probe_[(attempt_->probes * count + index) % to_probe_.size()];
+    context_.send(who, Probe{stamp_of(context_.now)});
+  }
+  ++attempt_->probes;
+  attempt_->due = context_.now + kProbePause;
+}
+
+void Recoveries::propose() {
+  const View& view = *context_.view;
+  attempt_->proposing = true;
+  attempt_->due = kNever;
+  const auto declared = [&](Rank rank) {
+    return std::ranges::binary_search(attempt_->word.dead, rank);
+  };
+  const auto survives = [&](Member who) {
+    return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
+  };
+  // This view may be old, and a rank that it calls dead may have restarted and know a later one.
+  // A forced join is exempt: the other seat of two has had a part in every decision.
+  const auto must_vote = [&](Member who) {
+    const bool seated = std::ranges::count(view.council(), who.rank, &Member::rank) > 0;
+    return attempt_->id || seated ? !declared(who.rank) : survives(who);
+  };
+  Change change = attempt_->change;
+  Electorate electorate = council_electorate(view);
+  if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
+    context_.count("recovery_without_council");
+    electorate = {.forks = dead_held_majority(attempt_->word, view)};
+    if (electorate.forks) {
+      const auto tag = static_cast<uint32_t>(context_.random());
+      change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};
+    }
+    std::vector<Rank> incumbents;
+    for (const Member seat : view.council()) incumbents.push_back(seat.rank);
+    for (uint32_t index = 0; index < view.layout().size(); ++index) {
+      const Member who = view.member({index});
+      if (must_vote(who)) {
+        electorate.voters.push_back(who);
+        if (!view.is_up(who)) change.resumed.push_back(who);
+      } else {
+        electorate.excluded.push_back(who.rank);
+      }
+    }
+    electorate.quorum = electorate.voters.size();
+    const auto eligible = [&](Rank rank) { return must_vote(view.member(rank)); };
+    for (const Rank rank : seat_council(view.layout(), incumbents, eligible)) {
+      change.council.push_back(view.member(rank));
+    }
+  }
+  proposer_.propose(std::move(electorate), [change] { return change; });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "membership/council/proposer.h"
+
+namespace holdfast::core {
+
+// Serves Op::kRecover. The ranks declared dead are probed first, and must not answer. Then this
+// rank proposes the recovery itself: to the council if a majority of it remains, and otherwise to
+// every survivor, all of whom must agree, as any of them may hold the council's last decision.
+//
+// If the dead held a majority, what they decided is given up, and the recovery begins an era.
+//
+// The call ends kOk; kCancelled if it needs Recovery::accept_old_values; kConflict with the ranks
+// that still answer; or kUnknown with the voters that did not answer (both as an encoded vector of
+// Rank); or kUnavailable while another is running.
+class Recoveries {
+ public:
+  Recoveries(Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
+
+  void on_call(CallId id, const Call& call);
+  // The same for a restart that needs the vote of the seat that it replaces. With no user's word
+  // to go on, silence is not enough: the old process's port must refuse connections.
+  void force_join(const Join& join);
+  void on_probe_answer(Member from, Time sent);
+  void on_later_view(Member from, Epoch epoch);
+  void on_refused(Member peer);
+  void on_view();
+  void listen_afresh();
+  void end_all(Status status);
+  Time tick();
+
+  [[nodiscard]] bool has_proposer() const { return attempt_ && attempt_->proposing; }
+
+ private:
+  struct Attempt {
+    std::optional<CallId> id;
+    Change change;
+    Recovery word;  // Its dead are sorted.
+    std::vector<Rank> answering;
+    Epoch first_epoch;
+    Epoch heard_of;  // The latest that a survivor is known to hold.
+    Time began;
+    Time deadline;
+    Time due;
+    size_t probes = 0;
+    bool proposing = false;
+    bool refused = false;
+  };
+
+  void begin(std::optional<CallId> id, Change change, Recovery word);
+  [[nodiscard]] bool risks_old_values() const;
+  [[nodiscard]] bool may_propose() const;
+  void probe();
+  void propose();
+  void end(Status status, const std::vector<Rank>& ranks = {});
+
+  Context& context_;
+  Proposer& proposer_;
+  std::optional<Attempt> attempt_;
+  std::vector<Member> to_probe_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,165 @@
+#include "membership/view/announcements.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMostNamed = 8;
+
+std::string counted(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string listed(std::string_view noun, std::span<const std::string> names) {
+  const size_t shown = std::min(names.size(), kMostNamed);
+  return fmt::format("{}{} {}{}", noun, names.size() > 1 ? "s" : "",
+                     fmt::join(names.first(shown), ","),
+                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
+}
+
+std::vector<Rank> ranks_in(std::span<const Member> members) {
+  std::vector<Rank> ranks;
+  for (const Member who : members) ranks.push_back(who.rank);
+  return ranks;
+}
+
+// One failure can take two views. The second names all of it, so that a whole domain reads as one.
+std::vector<Rank> with_earlier_part(std::span<const Member> members, const View& view) {
+  const Layout& layout = view.layout();
+  std::vector<Rank> ranks = ranks_in(members);
+  std::set<NodeId> nodes;
+  for (const Rank rank : ranks) nodes.insert(layout.node_of(rank));
+  const auto is_up = [&](Rank rank) { return view.is_up(rank); };
+  for (const NodeId node : nodes) {
+    const std::vector<Rank>& mates = layout.ranks_of(node);
+    if (std::ranges::none_of(mates, is_up)) ranks.insert(ranks.end(), mates.begin(), mates.end());
+  }
+  std::map<DomainId, size_t> nodes_hit;
+  for (const NodeId node : nodes) ++nodes_hit[layout.domain_of(layout.ranks_of(node).front())];
+  std::erase_if(nodes_hit, [](const auto& domain) { return domain.second < 2; });
+  for (Rank rank; rank.value < layout.size() && !nodes_hit.empty(); rank = rank.next()) {
+    if (is_up(rank)) nodes_hit.erase(layout.domain_of(rank));
+  }
+  std::ranges::copy_if(view.suspended(), std::back_inserter(ranks),
+                       [&](Rank rank) { return nodes_hit.contains(layout.domain_of(rank)); });
+  return ranks;
+}
+
+std::string describe_outage(const View& view, Outage outage) {
+  const uint32_t ranges = view.layout().size();
+  if (outage.lost > 0) {
+    return fmt::format(
+        "{} of {} ranges lost every copy: restart the job from a snapshot, or run `holdfast "
+        "recover --reset-lost` to carry on without their keys",
+        outage.lost, ranges);
+  }
+  if (outage.unavailable == 0) return "every range serves again";
+  return fmt::format(
+      "{} of {} ranges are unavailable until they are copied or their ranks return; if that "
+      "lasts and the nodes are gone for good, run `holdfast recover --dead NODE...`",
+      outage.unavailable, ranges);
+}
+
+}  // namespace
+
+std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
+  std::map<DomainId, std::map<NodeId, std::set<Rank>>> grouped;
+  for (const Rank rank : ranks) grouped[layout.domain_of(rank)][layout.node_of(rank)].insert(rank);
+  const auto whole = [&](const auto& node) {
+    return node.second.size() == layout.ranks_of(node.first).size();
+  };
+  std::vector<std::string> names;
+  for (const auto& [domain, nodes] : grouped) {
+    if (nodes.size() > 1 && nodes.size() == layout.nodes_in(domain) &&
+        std::ranges::all_of(nodes, whole)) {
+      names.push_back(fmt::format("domain {} ({} nodes)", layout.name_of(domain), nodes.size()));
+      continue;
+    }
+    std::vector<std::string> whole_nodes;
+    const bool own_domain = layout.name_of(domain) == layout.name_of(nodes.begin()->first);
+    const std::string place = own_domain ? "" : " in " + layout.name_of(domain);
+    for (const auto& node : nodes) {
+      const std::string& name = layout.name_of(node.first);
+      if (whole(node)) {
+        whole_nodes.push_back(name);
+        continue;
+      }
+      std::vector<std::string> numbers;
+      for (const Rank rank : node.second) numbers.push_back(std::to_string(rank.value));
+      names.push_back(fmt::format("{} on {}{}", listed("rank", numbers), name, place));
+    }
+    if (!whole_nodes.empty()) names.push_back(listed("node", whole_nodes) + place);
+  }
+  if (names.size() > kMostNamed) {
+    names.resize(kMostNamed);
+    names.push_back(fmt::format("and more ({} in all)",
+                                counted(std::set(ranks.begin(), ranks.end()).size(), "rank")));
+  }
+  std::string text = fmt::format("{}", fmt::join(names, ", "));
+  // Names come from the user, and must not forge log lines or drive a terminal.
+  std::ranges::replace_if(
+      text, [](unsigned char byte) { return byte < ' ' || byte == '\x7f'; }, '?');
+  return text;
+}
+
+Outage outage_of(const View& view) {
+  Outage outage;
+  for (uint32_t index = 0; index < view.layout().size(); ++index) {
+    if (view.serves({index})) continue;
+    ++outage.unavailable;
+    if (view.is_lost({index})) ++outage.lost;
+  }
+  return outage;
+}
+
+std::string describe_change(const Change& change, Outage before, const View& view) {
+  std::vector<std::string> parts;
+  const auto add = [&](std::string_view what, std::span<const Rank> ranks) {
+    if (ranks.empty()) return;
+    parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
+  };
+  add("now suspended for silence", with_earlier_part(change.silent, view));
+  std::vector<Member> dead;
+  std::vector<Member> left;
+  std::ranges::partition_copy(change.dead, std::back_inserter(left), std::back_inserter(dead),
+                              [&](Member who) { return view.is_leaving(who.rank); });
+  std::vector<Rank> restarted;
+  for (const Join& join : change.joins) {
+    const RankState& state = view.state(join.replaces.rank);
+    if (join.confirmed && state.nonce == join.nonce) restarted.push_back(join.replaces.rank);
+  }
+  std::vector<Rank> leaving;
+  for (const Leave& leave : change.leaves) {
+    if (leave.step == Departure::kAsked) leaving.push_back(leave.member.rank);
+  }
+  add("now dead", with_earlier_part(dead, view));
+  add("back up", ranks_in(change.resumed));
+  add("restarted empty", restarted);
+  if (!view.closing()) add("leaving without close", leaving);
+  add("now gone", ranks_in(left));
+  for (const Recovery& recovery : change.recoveries) {
+    add("declared dead by the user", recovery.dead);
+    if (recovery.reset_lost) parts.emplace_back("lost ranges were reset and are empty");
+  }
+  const Outage after = outage_of(view);
+  const bool ended = before.unavailable > 0 && after.unavailable == 0;
+  if (ended || (after.unavailable > 0 && after != before && !parts.empty())) {
+    parts.push_back(describe_outage(view, after));
+  }
+  if (parts.empty()) return {};
+  return fmt::format("view {}: {}", view.epoch().value, fmt::join(parts, "; "));
+}
+
+std::string describe_deadlock(const View& view, std::span<const Member> unanswered) {
+  return fmt::format(
+      "view {}: no failure can be acted on, because {} of the council's {} do not answer: {}; if "
+      "their nodes are gone for good, run `holdfast recover --dead NODE...`",
+      view.epoch().value, unanswered.size(), counted(view.council().size(), "seat"),
+      describe_ranks(view.layout(), ranks_in(unanswered)));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "membership/view/view.h"
+
+// The job's log lines.
+namespace holdfast::core {
+
+// Such as "domain c2 (64 nodes), nodes n7,n8 in c3, rank 5 on n9 in c3". Long lists are cut short.
+std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks);
+
+struct Outage {
+  size_t unavailable = 0;  // Ranges that do not serve, lost ones included.
+  size_t lost = 0;
+  bool operator==(const Outage&) const = default;
+};
+Outage outage_of(const View& view);
+
+// The line for `change`, which made `view`. Empty if users have no reason to care.
+std::string describe_change(const Change& change, Outage before, const View& view);
+std::string describe_deadlock(const View& view, std::span<const Member> unanswered);
+
+}  // namespace holdfast::core

@@ -1,0 +1,242 @@
+#include "membership/view/view.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "kademlia/capacity.h"
+#include "kademlia/odds.h"
+#include "kademlia/placement.h"
+#include "membership/view/restoring.h"
+#include "membership/view/seating.h"
+
+namespace holdfast::core {
+namespace {
+
+// An incarnation is this many times its era's count, plus the rank's restarts.
+constexpr uint32_t kIncarnationsInEra = 1'000'000;
+
+void require(bool condition, const char* problem) {
+  if (!condition) throw std::invalid_argument(std::string("bad view: ") + problem);
+}
+
+}  // namespace
+
+ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
+                     Generation first_generation, bool restoring,
+                     std::span<const uint64_t> budgets) {
+  require(addresses.size() == layout->size(), "each rank needs one address");
+  const auto everyone = [](Rank) { return true; };
+  auto view = std::make_shared<View>();
+  view->ranks_.reserve(addresses.size());
+  view->ranges_.reserve(addresses.size());
+  for (uint32_t index = 0; index < addresses.size(); ++index) {
+    view->ranks_.push_back({.address = addresses[index]});
+    RangeState range{first_generation, first_generation};
+    for (const Rank rank : place(*layout, {index}, everyone)) range.holders.push_back({rank});
+    view->ranges_.push_back(std::move(range));
+  }
+  for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
+  view->floor_ = full_floor(*layout);
+  if (budgets.size() == layout->size()) view->capacity_ = safe_capacity(*layout, budgets);
+  if (restoring) view->restore_ = restore_of(*layout);
+  view->ring_ = std::make_shared<Ring>(*layout);
+  view->layout_ = std::move(layout);
+  return view;
+}
+
+ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) {
+  if (!layout) layout = std::make_shared<Layout>(std::move(image.sites), image.copies);
+  const size_t size = layout->size();
+  require(image.ranks.size() == size && image.ranges.size() == size, "its sizes disagree");
+  const auto known = [&](std::span<const Member> members) {
+    return !members.empty() && std::ranges::all_of(members, [&](Member who) {
+      return who.rank.value < size && who.incarnation <= image.ranks[who.rank.value].incarnation;
+    });
+  };
+  require(known(image.council), "its council is empty or names an unknown rank");
+  for (const RangeState& range : image.ranges) {
+    require(known(range.holders), "a range has no holder or an unknown one");
+  }
+  require(std::ranges::all_of(image.restore.shares, [&](Rank share) { return share.value < size; }),
+          "its restore names an unknown rank");
+  require(std::ranges::is_sorted(image.moves, {}, &Move::rank), "its moves are out of order");
+  auto view = std::make_shared<View>();
+  view->ring_ = std::make_shared<Ring>(layout->at_launch());
+  view->layout_ = Layout::with_moves(layout, std::move(image.moves));
+  view->epoch_ = image.epoch;
+  view->era_ends_ = std::move(image.era_ends);
+  view->ranks_ = std::move(image.ranks);
+  view->ranges_ = std::move(image.ranges);
+  view->council_ = std::move(image.council);
+  view->floor_ = image.floor;
+  view->capacity_ = image.capacity;
+  view->closing_ = image.closing;
+  view->restore_ = std::move(image.restore);
+  view->index_suspended();
+  return view;
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): its count of owners is what matters.
+ViewPtr View::advance(ViewPtr view, const Change& change) {
+  if (view->successor_ && *view->successor_->history_.back() == change) return view->successor_;
+  const bool shared = view.use_count() > 1;
+  // Every view is made by make_shared<View>, so the object itself is not const.
+  auto next = shared ? std::make_shared<View>(*view) : std::const_pointer_cast<View>(view);
+  next->successor_ = nullptr;
+  next->apply(change);
+  if (shared) view->successor_ = next;
+  return next;
+}
+
+ViewImage View::image() const {
+  return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,   council_,
+          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_};
+}
+
+std::optional<std::vector<Change>> View::changes_since(Epoch since) const {
+  if (since.era != epoch_.era || since > epoch_ || epoch_.value - since.value > history_.size()) {
+    return std::nullopt;
+  }
+  return last_changes(epoch_.value - since.value);
+}
+
+std::vector<Change> View::last_changes(size_t count) const {
+  std::vector<Change> changes;
+  for (const auto& change : std::span(history_).last(std::min(count, history_.size()))) {
+    changes.push_back(*change);
+  }
+  return changes;
+}
+
+Epoch View::epoch_after(const Change& change) const {
+  const bool forks = change.fork && change.fork->after == epoch_;
+  return {epoch_.next().value, forks ? change.fork->era : epoch_.era};
+}
+
+bool View::has_abandoned(Epoch other) const {
+  if (other.era == epoch_.era || other.era.count > epoch_.era.count) return false;
+  return std::ranges::none_of(era_ends_,
+                              [&](Epoch end) { return end.era == other.era && other <= end; });
+}
+
+bool View::is_seated(Member who) const { return std::ranges::count(council_, who) > 0; }
+
+bool View::has_handed_over(Member who) const {
+  return is_leaving(who.rank) && !is_seated(who) && ranges_of(who).empty();
+}
+
+Incarnation View::next_incarnation(Rank rank) const {
+  const uint32_t restarts = state(rank).incarnation.value % kIncarnationsInEra;
+  return {epoch_.era.count * kIncarnationsInEra + restarts + 1};
+}
+
+bool View::is_of_this_era(Incarnation incarnation) const {
+  return incarnation.value / kIncarnationsInEra == epoch_.era.count;
+}
+
+Admission View::admission_of(const Join& join) const {
+  const Member old = join.replaces;
+  if (!is_current(old) || join.incarnation != next_incarnation(old.rank) ||
+      (join.confirmed && state(old.rank).claimant != join.nonce)) {
+    return Admission::kOutdated;
+  }
+  if (is_dead(old) || (join.gone && !join.confirmed)) return Admission::kAllowed;
+  if (is_up(old)) return Admission::kUp;
+  return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
+}
+
+bool View::holds_last_copy(Member who) const {
+  if (!last_holders_) {
+    last_holders_.emplace();
+    for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+      if (!primary(id)) std::ranges::copy(range(id).holders, std::back_inserter(*last_holders_));
+    }
+    std::ranges::sort(*last_holders_);
+  }
+  return std::ranges::binary_search(*last_holders_, who);
+}
+
+std::optional<Member> View::primary(RangeId id) const {
+  for (const Member holder : range(id).holders) {
+    if (is_up(holder)) return holder;
+  }
+  return std::nullopt;
+}
+
+bool View::serves(RangeId id) const {
+  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_up(who); });
+}
+
+bool View::is_lost(RangeId id) const {
+  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_dead(who); });
+}
+
+bool View::lacks_only_the_dead(RangeId id) const {
+  return std::ranges::all_of(range(id).holders,
+                             [&](Member who) { return is_up(who) || is_dead(who); });
+}
+
+bool View::meets_floor(std::span<const Member> holders) const {
+  Floor floor = floor_;
+  if (staying_ && std::ranges::none_of(holders, [&](Member who) { return is_leaving(who.rank); })) {
+    floor = lower_of(floor, *staying_);
+  }
+  return !holders.empty() && lower_of(span_of(holders), floor) == floor;
+}
+
+std::vector<RangeId> View::ranges_of(Member who) const {
+  std::vector<RangeId> found;
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    const Members& holders = ranges_[index].holders;
+    if (std::ranges::find(holders, who) != holders.end()) found.push_back({index});
+  }
+  return found;
+}
+
+Members View::those_up(std::span<const Member> members) const {
+  Members up;
+  for (const Member who : members) {
+    if (is_up(who)) up.push_back(who);
+  }
+  return up;
+}
+
+Floor View::span_of(std::span<const Member> members) const {
+  Floor span;
+  for (size_t index = 0; index < members.size(); ++index) {
+    const Rank rank = members[index].rank;
+    bool new_node = true;
+    bool new_domain = true;
+    for (const Member earlier : members.first(index)) {
+      new_node = new_node && layout_->node_of(earlier.rank) != layout_->node_of(rank);
+      new_domain = new_domain && layout_->domain_of(earlier.rank) != layout_->domain_of(rank);
+    }
+    span.nodes += new_node ? 1 : 0;
+    span.domains += new_domain ? 1 : 0;
+  }
+  return span;
+}
+
+Floor View::span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const {
+  std::vector<bool> nodes(layout_->node_count());
+  std::vector<bool> domains(layout_->domain_count());
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!counts(state(rank))) continue;
+    nodes[layout_->node_of(rank).value] = true;
+    domains[layout_->domain_of(rank).value] = true;
+  }
+  const auto count = [](const std::vector<bool>& set) {
+    return static_cast<uint32_t>(std::count(set.begin(), set.end(), true));
+  };
+  return {count(nodes), count(domains)};
+}
+
+Floor lower_of(Floor one, Floor other) {
+  return {std::min(one.nodes, other.nodes), std::min(one.domains, other.domains)};
+}
+
+Floor full_floor(const Layout& layout) {
+  return lower_of({kHoldersToServe, 2}, {layout.node_count(), layout.domain_count()});
+}
+
+}  // namespace holdfast::core

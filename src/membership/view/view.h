@@ -1,0 +1,144 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "kademlia/layout.h"
+#include "membership/view/ring.h"
+#include "wire/view_image.h"
+
+namespace holdfast::core {
+
+class View;
+using ViewPtr = std::shared_ptr<const View>;
+
+// The floor at launch: three nodes in two domains, or all that the job has.
+Floor full_floor(const Layout& layout);
+Floor lower_of(Floor one, Floor other);
+
+// What a view makes of a Join.
+enum class Admission : uint8_t {
+  kAllowed,
+  kOutdated,  // The rank has changed hands, or the claim has lapsed.
+  kUp,        // The process that it would replace is not suspended.
+  kLastCopy,  // That process is only silent, and a range has no other holder that is up.
+};
+
+// The agreed answer to "who is up, and who holds each range now?".
+class View {
+ public:
+  // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
+  static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
+                        Generation first_generation = {1}, bool restoring = false,
+                        std::span<const uint64_t> budgets = {});
+  // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
+  static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
+  // The next view: a pure function of its arguments. Ranks in one thread that share a view also
+  // share its successor, and a view with one owner is changed in place. So whoever keeps a
+  // running rank's view keeps every later one alive too: copy out what is needed instead.
+  static ViewPtr advance(ViewPtr view, const Change& change);
+
+  [[nodiscard]] ViewImage image() const;
+  // The changes that led here from view `since`, oldest first. Nothing if they are forgotten, or
+  // if that view is of another era.
+  [[nodiscard]] std::optional<std::vector<Change>> changes_since(Epoch since) const;
+  // As many as are remembered, up to `count`, of whatever era.
+  [[nodiscard]] std::vector<Change> last_changes(size_t count) const;
+  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  [[nodiscard]] const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
+  [[nodiscard]] const Ring& ring() const { return *ring_; }
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] Epoch epoch_after(const Change& change) const;
+  // Whether no view that follows this one can have view `other` in its past.
+  [[nodiscard]] bool has_abandoned(Epoch other) const;
+  [[nodiscard]] const std::vector<Member>& council() const { return council_; }
+  [[nodiscard]] bool is_seated(Member who) const;
+  [[nodiscard]] Floor floor() const { return floor_; }
+  [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
+  [[nodiscard]] bool closing() const { return closing_; }
+  [[nodiscard]] const RestoreState& restore() const { return restore_; }
+  [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
+
+  [[nodiscard]] const RankState& state(Rank rank) const { return ranks_[rank.value]; }
+  [[nodiscard]] Member member(Rank rank) const { return {rank, state(rank).incarnation}; }
+  [[nodiscard]] bool is_up(Rank rank) const { return state(rank).standing == Standing::kUp; }
+  [[nodiscard]] bool is_current(Member who) const {
+    return who.rank.value < ranks_.size() && member(who.rank) == who;
+  }
+  // Whether `who` is known to have lost its memory: it was found dead, or a restart replaced it.
+  [[nodiscard]] bool is_dead(Member who) const {
+    return !is_current(who) || state(who.rank).standing == Standing::kDead;
+  }
+  [[nodiscard]] bool is_up(Member who) const { return is_current(who) && is_up(who.rank); }
+  [[nodiscard]] bool is_leaving(Rank rank) const {
+    return state(rank).departure != Departure::kNone;
+  }
+  // Whether the rank may be given a copy or a seat.
+  [[nodiscard]] bool takes_roles(Rank rank) const { return is_up(rank) && !is_leaving(rank); }
+  // Whether a rank that is leaving has no copy and no seat left. Takes time in proportion to the
+  // job.
+  [[nodiscard]] bool has_handed_over(Member who) const;
+  [[nodiscard]] const std::vector<Rank>& suspended() const { return suspended_; }  // Sorted.
+  // More nodes are silent than one domain plus 5%: overload is likelier than so many failures.
+  [[nodiscard]] bool mass_suspicion() const { return mass_suspicion_; }
+
+  // Counts restarts, and is above all that an abandoned view may have given out.
+  [[nodiscard]] Incarnation next_incarnation(Rank rank) const;
+  [[nodiscard]] bool is_of_this_era(Incarnation incarnation) const;
+  [[nodiscard]] Admission admission_of(const Join& join) const;
+
+  [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
+  [[nodiscard]] std::optional<Member> primary(RangeId id) const;
+  // Whether every listed holder is up. If not, too few are, and the range is unavailable. Both
+  // this and the primary stay the same throughout a generation.
+  [[nodiscard]] bool serves(RangeId id) const;
+  [[nodiscard]] bool is_lost(RangeId id) const;  // Every holder is known to be dead.
+  // A value stored on a thin list would not survive what an acknowledgement promises.
+  [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
+  [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // Its other holders are up.
+  // Once the other ranks have left, all the nodes and domains that stay are enough.
+  [[nodiscard]] bool meets_floor(std::span<const Member> holders) const;
+  // The ranges that list `who`. Takes time in proportion to the job.
+  [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;
+
+ private:
+  void apply(const Change& change);
+  // Returns the members that went up or down, sorted.
+  std::vector<Member> apply_standings(const Change& change);
+  void admit(const Join& join, std::vector<Move>& moves);
+  void apply_promotion(const Promotion& promotion);
+  bool drop_suspended(RangeState& range) const;
+  void lower_floor();
+  void waive_floor();
+  void raise_floor();
+  void reset_lost();
+  void index_suspended();
+  void index_departures();
+  void remember(const Change& change);
+  [[nodiscard]] bool holds_last_copy(Member who) const;
+  [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
+  [[nodiscard]] Members those_up(std::span<const Member> members) const;
+  [[nodiscard]] Floor span_of(std::span<const Member> members) const;
+
+  std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const Ring> ring_;
+  Epoch epoch_;
+  std::vector<Epoch> era_ends_;
+  std::vector<RankState> ranks_;
+  std::vector<RangeState> ranges_;
+  std::vector<Rank> suspended_;
+  std::vector<Member> council_;
+  Floor floor_;
+  std::optional<Floor> staying_;  // What the others span, if any rank's departure is confirmed.
+  uint64_t capacity_ = 0;
+  RestoreState restore_;
+  bool closing_ = false;
+  bool mass_suspicion_ = false;
+  std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
+  mutable ViewPtr successor_;
+  mutable std::optional<std::vector<Member>> last_holders_;  // Sorted; found when first needed.
+};
+
+}  // namespace holdfast::core

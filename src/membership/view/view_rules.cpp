@@ -1,0 +1,238 @@
+// How a Change turns one view into the next. Replication's safety rests on two rules here:
+// a list is replaced only by one that meets the floor, and a range's generation rises whenever
+// its list changes or one of its holders goes up or down.
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "kademlia/placement.h"
+#include "membership/view/restoring.h"
+#include "membership/view/view.h"
+
+namespace holdfast::core {
+namespace {
+
+// Older or heavier changes are forgotten, and a rank that needs them is sent a whole view.
+constexpr size_t kMaxHistory = 512;
+constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
+
+size_t entries_in(const Change& change) {
+  return change.silent.size() + change.dead.size() + change.resumed.size() +
+         change.finished.size() + change.joins.size() + change.promotions.size() +
+         change.loads.size() + change.leaves.size();
+}
+
+}  // namespace
+
+void View::apply(const Change& change) {
+  const Epoch before = std::exchange(epoch_, epoch_after(change));
+  if (before.era != epoch_.era) era_ends_.push_back(before);
+  closing_ = closing_ || change.closing;
+  apply_reports(restore_, change.loads);
+  const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
+  if (!change.council.empty() && std::ranges::all_of(change.council, exists)) {
+    council_ = change.council;
+  }
+
+  const std::vector<Member> moved = apply_standings(change);
+  const bool recovering = !change.recoveries.empty();
+  if (recovering) lower_floor();
+  if (!moved.empty() || recovering) {
+    std::vector<bool> rank_moved(ranks_.size());
+    for (const Member who : moved) rank_moved[who.rank.value] = true;
+    for (RangeState& range : ranges_) {
+      const bool affected = std::ranges::any_of(range.holders, [&](Member who) {
+        return rank_moved[who.rank.value] && std::ranges::binary_search(moved, who);
+      });
+      const bool dropped = (affected || recovering) && drop_suspended(range);
+      if (affected || dropped) range.generation = range.generation.next();
+    }
+  }
+  for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
+  if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  if (recovering) waive_floor();
+  if (!recovering && !change.promotions.empty()) raise_floor();
+  last_holders_.reset();
+  remember(change);
+}
+
+std::vector<Member> View::apply_standings(const Change& change) {
+  std::map<Member, bool> was_up;
+  const auto set = [&](Member who, Standing standing) {
+    if (!is_current(who) || state(who.rank).standing == standing) return;
+    was_up.try_emplace(who, is_up(who));
+    ranks_[who.rank.value].standing = standing;
+    ranks_[who.rank.value].since = epoch_;
+    if (standing == Standing::kUp) ranks_[who.rank.value].claimant = 0;
+  };
+  for (const Member who : change.resumed) set(who, Standing::kUp);
+  for (const Member who : change.silent) {
+    if (is_up(who)) set(who, Standing::kSilent);
+  }
+  for (const Member who : change.dead) set(who, Standing::kDead);
+  for (const Recovery& recovery : change.recoveries) {
+    for (const Rank rank : recovery.dead) {
+      if (rank.value < ranks_.size()) set(member(rank), Standing::kDead);
+    }
+  }
+  for (const Member who : change.finished) {
+    if (is_current(who)) ranks_[who.rank.value].finished = true;
+  }
+  for (const Leave& leave : change.leaves) {
+    if (!is_current(leave.member)) continue;
+    RankState& leaver = ranks_[leave.member.rank.value];
+    leaver.finished = true;
+    leaver.departure = std::max(leaver.departure, leave.step);
+  }
+  last_holders_.reset();
+  std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
+  for (const Join& join : change.joins) {
+    if (admission_of(join) != Admission::kAllowed) continue;
+    if (join.gone || join.confirmed) set(join.replaces, Standing::kDead);
+    ranks_[join.replaces.rank.value].claimant = join.nonce;
+    if (join.confirmed) admit(join, moves);
+  }
+  if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
+  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
+
+  std::vector<Member> moved;
+  for (const auto& [who, up] : was_up) {
+    if (up != is_up(who)) moved.push_back(who);
+  }
+  return moved;
+}
+
+void View::admit(const Join& join, std::vector<Move>& moves) {
+  const Rank rank = join.replaces.rank;
+  ranks_[rank.value] = {.incarnation = join.incarnation,
+                        .address = join.address,
+                        .nonce = join.nonce,
+                        .since = epoch_};
+  // Votes are about one view only, so the new process can take the seat from the next one on.
+  std::ranges::replace(council_, join.replaces, member(rank));
+
+  std::erase_if(moves, [&](const Move& move) { return move.rank == rank; });
+  Site site = join.site;
+  // Processes that race to one new node, each with another domain, must not pass for two nodes.
+  for (const Move& other : moves) {
+    if (other.site.node == site.node && is_up(other.rank)) site.domain = other.site.domain;
+  }
+  if (site == layout_->sites()[rank.value]) return;
+  moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
+}
+
+bool View::drop_suspended(RangeState& range) const {
+  Members up = those_up(range.holders);
+  if (up.size() == range.holders.size() || !meets_floor(up)) return false;
+  range = {range.generation, range.born, std::move(up)};
+  return true;
+}
+
+void View::apply_promotion(const Promotion& promotion) {
+  if (promotion.range.value >= ranges_.size()) return;
+  RangeState& range = ranges_[promotion.range.value];
+  if (range.generation != promotion.generation) return;
+  range.generation = range.generation.next();
+
+  if (promotion.thin) {
+    // A silent holder stays listed, as it may yet be the only one left.
+    if (!lacks_only_the_dead(promotion.range) || is_lost(promotion.range)) return;
+    range.holders = those_up(range.holders);
+    range.thin = !meets_floor(range.holders);
+    return;
+  }
+
+  // A rank that is leaving goes once no list names it, so none may name it anew.
+  Members wanted;
+  std::ranges::copy_if(those_up(promotion.holders), std::back_inserter(wanted), [&](Member who) {
+    return !is_leaving(who.rank) || std::ranges::count(range.holders, who) > 0;
+  });
+  const KademliaId target = layout_->id_of(promotion.range);
+  std::ranges::sort(wanted, {},
+                    [&](Member who) { return distance(layout_->id_of(who.rank), target); });
+  wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
+  if (meets_floor(wanted)) range = {range.generation, range.born, std::move(wanted)};
+}
+
+void View::lower_floor() {
+  floor_ = lower_of(floor_, span_of_ranks([](const RankState& state) {
+                      return state.standing != Standing::kDead;
+                    }));
+}
+
+void View::waive_floor() {
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    RangeState& range = ranges_[id.value];
+    range.waived = lacks_only_the_dead(id) && (range.thin || !serves(id));
+  }
+}
+
+// The floor follows the weakest list back up, so no list is ever below it.
+void View::raise_floor() {
+  Floor weakest = full_floor(*layout_);
+  if (lower_of(floor_, weakest) == weakest) return;
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    weakest = lower_of(weakest, span_of(ranges_[index].holders));
+    // A list that waits for repair may name dead ranks, and a higher floor could strand it.
+    if (!serves({index}) && !is_lost({index})) return;
+  }
+  floor_ = {std::max(floor_.nodes, weakest.nodes), std::max(floor_.domains, weakest.domains)};
+}
+
+void View::reset_lost() {
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    if (!is_lost({index})) continue;
+    const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {
+      Members holders;
+      for (const Rank rank : place(*layout_, {index}, eligible)) holders.push_back(member(rank));
+      return holders;
+    };
+    Members holders = place_on([&](Rank rank) { return takes_roles(rank); });
+    if (!meets_floor(holders)) {
+      holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
+    }
+    if (!meets_floor(holders)) continue;
+    const Generation generation = ranges_[index].generation.next();
+    ranges_[index] = {generation, generation, std::move(holders)};
+  }
+}
+
+void View::index_suspended() {
+  suspended_.clear();
+  std::map<NodeId, DomainId> silent_nodes;
+  for (uint32_t index = 0; index < ranks_.size(); ++index) {
+    const Rank rank{index};
+    if (!is_up(rank)) suspended_.push_back(rank);
+    if (state(rank).standing == Standing::kSilent) {
+      silent_nodes.emplace(layout_->node_of(rank), layout_->domain_of(rank));
+    }
+  }
+  index_departures();
+  std::map<DomainId, size_t> in_domain;
+  size_t largest = 0;
+  for (const auto& [node, domain] : silent_nodes) largest = std::max(largest, ++in_domain[domain]);
+  // The 5% is rounded up, as any two nodes may fail in a job of any size.
+  mass_suspicion_ = silent_nodes.size() > largest + (layout_->node_count() + 19) / 20;
+}
+
+// The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list
+// ever being made without it.
+void View::index_departures() {
+  const auto stays = [](const RankState& each) { return each.departure != Departure::kConfirmed; };
+  staying_.reset();
+  if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
+}
+
+void View::remember(const Change& change) {
+  history_.push_back(std::make_shared<const Change>(change));
+  size_t kept = 1;
+  size_t entries = entries_in(change);
+  for (; kept < std::min(history_.size(), kMaxHistory); ++kept) {
+    entries += entries_in(*history_[history_.size() - 1 - kept]);
+    if (entries > kMaxHistoryEntries) break;
+  }
+  history_.erase(history_.begin(), history_.end() - static_cast<ptrdiff_t>(kept));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,191 @@
+#include "rank/rank.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "base/block_pool.h"
+#include "bootstrap/startup.h"
+#include "guest/gateway.h"
+#include "peer/peer.h"
+#include "rank/record_keeper.h"
+#include "runtime/address.h"
+#include "runtime/background_tasks.h"
+#include "runtime/links.h"
+#include "runtime/loop_endpoint.h"
+
+namespace holdfast::core {
+namespace {
+
+// How long a rank that shuts down waits for its peers to take its last messages.
+constexpr Duration kLastWords = 500ms;
+constexpr Duration kTidyInterval = 1s;
+
+uint32_t ranks_on_host(const View& view, Rank self) {
+  const Address& own = view.state(self).address;
+  uint32_t count = 0;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const Address& address = view.state(rank).address;
+    if (address.ip == own.ip || (is_loopback(address) && is_loopback(own))) ++count;
+  }
+  return count;
+}
+
+// Connects a Peer to the network, the clock and the job's directory.
+class RankMachine final : public Machine, private Host, private Links::Receiver {
+ public:
+  explicit RankMachine(RankConfig config) : config_(std::move(config)) {
+    ViewPtr view = start_up(config_, station_);
+    layout_ = view->shared_layout();
+    Settings settings = config_.settings;
+    settings.restarts_on_record = config_.rendezvous.empty();
+    settings.link_budget =
+        std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);
+    if (config_.memory_budget) {
+      settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
+    }
+    if (view->capacity() > 0 && self() == Member{}) {
+      log(fmt::format(
+          "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
+          "after "
+          "any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
+          static_cast<double>(view->capacity()) / (1 << 20)));
+    }
+    links_.emplace(reactor(), station_.identity, config_.settings.link_budget,
+                   static_cast<Links::Receiver&>(*this));
+    peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
+                  random_number());
+    station_.identity.serving = true;
+    station_.listener->on_connection = [this](ConnectionPtr got) { adopt(std::move(got)); };
+    station_.listener->set_paused(false);
+  }
+
+  Reactor& reactor() { return station_.reactor; }
+  [[nodiscard]] const Peer& peer() const { return *peer_; }
+  [[nodiscard]] Member self() const { return station_.identity.self; }
+  [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+
+  void set_time(Time now) override { peer_->set_time(now); }
+  void submit(CallId id, Call&& call, Duration waited) override {
+    peer_->submit(id, std::move(call), waited);
+  }
+
+  Time flush() override {
+    const Time due = peer_->flush();
+    if (peer_->replaced()) gateway_.close();
+    review_view();
+    if (reactor().now() >= next_tidy_) {
+      next_tidy_ = reactor().now() + kTidyInterval;
+      release_idle_memory();
+    }
+    return std::min(due, next_tidy_ + kTidyInterval);
+  }
+
+  void stop(std::string_view failure) override {
+    stopping_ = true;
+    if (failure.empty()) {
+      reactor().poll_all();
+      reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
+                          reactor().tick() + kLastWords);
+    } else {
+      log(fmt::format("rank {} has left the job after an internal error ({}); start it again",
+                      self().rank.value, failure));
+    }
+    station_.listener.reset();
+    gateway_.close();
+    links_.reset();
+    background_.finish();  // The application may go on to remove the job's directory.
+  }
+
+ private:
+  void send(Member to, const Address& address, Envelope&& envelope) override {
+    if (peer_) review_view();
+    links_->send(to, address, std::move(envelope));
+  }
+  void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
+  void log(std::string_view line) override {
+    if (config_.log)
+      background_.post([sink = config_.log, text = std::string(line)] { sink(text); });
+  }
+  Outcome snapshot(RangeId range, std::string_view description) override {
+    if (!config_.snapshot) return {.status = Status::kUnavailable};
+    return config_.snapshot(*peer_, range, description);
+  }
+
+  [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
+  bool job_has_ended() override {
+    background_.post([directory = Directory(config_.dir), secret = station_.identity.secret,
+                      ended = job_ended_] {
+      const auto job = directory.read_job();
+      if (job && job->secret == secret && job->finished) *ended = true;
+    });
+    return *job_ended_;
+  }
+
+  void receive(Member from, Envelope&& envelope) override {
+    if (!stopping_) peer_->receive(from, std::move(envelope));
+  }
+  void link_lost(Member other, LinkLoss loss) override {
+    if (!stopping_) peer_->link_lost(other, loss);
+  }
+
+  void review_view() {
+    const View& view = peer_->view();
+    if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
+    keeper_.review(view);
+    links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
+  }
+
+  void adopt(ConnectionPtr connection) {
+    const Purpose purpose = connection->purpose();
+    if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
+      if (!stopping_ && !peer_->replaced()) gateway_.adopt(std::move(connection));
+    } else if (purpose != Purpose::kProbe && connection->peer().rank.value < layout_->size()) {
+      links_->adopt(std::move(connection));
+    }
+  }
+
+  RankConfig config_;
+  BackgroundTasks background_;
+  Station station_;
+  std::shared_ptr<const Layout> layout_;
+  std::optional<Links> links_;
+  Gateway gateway_{*this, station_.identity.self, [this] { return peer_->replaced(); }};
+  std::optional<Peer> peer_;
+  RecordKeeper keeper_{config_, station_.identity, background_};
+  std::optional<Epoch> reviewed_;
+  Time next_tidy_;
+  std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);
+  bool stopping_ = false;
+};
+
+class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
+ public:
+  using LoopEndpoint::LoopEndpoint;
+
+  void inspect(const std::function<void(const Peer&)>& look) override {
+    loop().locked([&] { look(machine().peer()); });
+  }
+  std::vector<Rank> down_ranks() override {
+    std::vector<Rank> down;
+    inspect([&](const Peer& peer) {
+      const View& view = peer.view();
+      for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+        if (view.state(rank).is_down()) down.push_back(rank);
+      }
+    });
+    return down;
+  }
+  [[nodiscard]] std::shared_ptr<const Layout> layout() const override { return machine().layout(); }
+  [[nodiscard]] Member self() const override { return machine().self(); }
+};
+
+}  // namespace
+
+std::unique_ptr<LocalRank> open_rank(RankConfig config) {
+  // The application may change its working directory later.
+  if (!config.dir.empty()) config.dir = std::filesystem::absolute(config.dir);
+  return std::make_unique<TcpRank>(std::move(config));
+}
+
+}  // namespace holdfast::core

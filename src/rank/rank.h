@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "bootstrap/rank_config.h"
+#include "runtime/endpoint.h"
+
+namespace holdfast::core {
+
+// This process's rank. If it shuts down without Op::kClose first, the others see a crash.
+class LocalRank : public Endpoint {
+ public:
+  // Runs `look` while the rank stands still. It must be quick, and must not call the rank.
+  virtual void inspect(const std::function<void(const Peer&)>& look) = 0;
+  [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;
+  [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
+  [[nodiscard]] virtual Member self() const = 0;
+  // Whether this process replaced a dead rank of a running job.
+  [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
+};
+
+// Starts a rank of a new job together with the others, or rejoins the job that runs in
+// config.dir. Throws StartError.
+std::unique_ptr<LocalRank> open_rank(RankConfig config);
+
+}  // namespace holdfast::core

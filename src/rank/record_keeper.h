@@ -1,0 +1,29 @@
+#pragma once
+
+#include "bootstrap/rank_config.h"
+#include "directory/directory.h"
+#include "runtime/background_tasks.h"
+#include "runtime/connection.h"
+
+namespace holdfast::core {
+
+// Keeps the job's record current, so that guests and restarts find ranks that still live. The
+// first rank that is up writes it: in the job, or on each node if they share no directory.
+class RecordKeeper {
+ public:
+  RecordKeeper(const RankConfig& config, const Identity& identity, BackgroundTasks& tasks)
+      : config_(config), identity_(identity), background_(tasks) {}
+
+  // Call once for each view.
+  void review(const View& view);
+
+ private:
+  [[nodiscard]] bool is_keeper(const View& view) const;
+
+  const RankConfig& config_;
+  const Identity& identity_;
+  BackgroundTasks& background_;
+  JobRecord written_;
+};
+
+}  // namespace holdfast::core

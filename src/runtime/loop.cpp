@@ -1,0 +1,353 @@
+#include "runtime/loop.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+#include "flow/deadlines.h"
+#include "runtime/background_tasks.h"
+
+namespace holdfast::core {
+namespace {
+
+// Callers that never have to wait still poll the sockets this often.
+constexpr Duration kPollInterval = 200us;
+// A clock that is this far past the machine's next timer shows that the process stood still.
+constexpr Duration kPause = 20ms;
+constexpr int kMaxPollsAfterPause = 8;
+// A long batch lets the rank serve the job after each so many calls.
+constexpr size_t kCallsPerTurn = 512;
+constexpr Duration kLongestWaitForMemory = 1500ms;
+
+// Small values are copied again when they are sent, perhaps all of a batch's in one step.
+bool lacks_memory_for(const Call& call, uint64_t batch_bytes, SpareMemory spare) {
+  constexpr uint64_t kFromReserve = reserve::kBytes / 8;
+  if (!is_write(call.op) || call.value.size() == 0) return false;
+  return call.value.is_refused() || spare.critical ||
+         batch_bytes - std::min(batch_bytes, kFromReserve) > spare.bytes;
+}
+
+// A thread's first exception allocates the runtime's record of it, and aborts if that fails.
+void prepare_to_throw() {
+  [[maybe_unused]] const volatile int pending = std::uncaught_exceptions();
+}
+
+}  // namespace
+
+// A caller's stay inside the loop. It holds the lock, except while it waits.
+class Loop::Visit {
+ public:
+  explicit Visit(Loop& loop) : loop_(loop) {
+    ++loop.callers_;
+    loop.mutex_.lock();
+    loop.burst_.enter(loop.reactor_.tick());
+  }
+  Visit(const Visit&) = delete;
+  Visit& operator=(const Visit&) = delete;
+  ~Visit() {
+    loop_.hand_over();
+    loop_.mutex_.unlock();
+  }
+
+  // Deadlines count from here, as a starved rank can keep a caller waiting for the lock.
+  [[nodiscard]] Time began() const { return began_; }
+
+ private:
+  Time began_ = read_clock();
+  Loop& loop_;
+  ReserveAccess reserve_{Need::kVital, &loop_.wait_for_memory_};
+};
+
+Loop::Loop(Reactor& reactor, Machine& machine)
+    : reactor_(reactor),
+      machine_(machine),
+      watchdog_([] { return timerfd_create(kClock, TFD_CLOEXEC); }) {
+  prepare_to_throw();
+  try {
+    if (!watchdog_) throw std::system_error(errno, std::generic_category());
+    reactor_.wake();
+    background_ = start_thread("holdfast", [this] { serve_in_background(); });
+  } catch (const std::system_error& error) {
+    throw StartError("cannot start the background thread (" + error.code().message() +
+                     "); raise `ulimit -u` and `ulimit -n`");
+  }
+}
+
+void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
+  struct Batch {
+    std::span<Outcome> outcomes;
+    size_t left;
+  } batch{outcomes, calls.size()};
+  const PendingCalls::Done done = [&batch](size_t index, Outcome&& outcome) {
+    batch.outcomes[index] = std::move(outcome);
+    --batch.left;
+  };
+  Duration longest{};
+  for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
+
+  const Visit visit(*this);
+  submit(calls, {std::shared_ptr<void>(), &done}, visit.began());
+  const Time deadline = after(visit.began(), longest) + kBackstop;
+  if (!await({[&] { return batch.left == 0; }, deadline})) {
+    machine_.calls.give_up(&done, Status::kUnavailable);
+  }
+}
+
+void Loop::start(std::span<Call> calls, PendingCalls::Done done, Duration waited) {
+  const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
+  const Visit visit(*this);
+  submit(calls, shared, visit.began() - waited);
+}
+
+bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
+  const Visit visit(*this);
+  guarded([&] { catch_up(); });
+  return await({ready, after(visit.began(), timeout)});
+}
+
+void Loop::locked(absl::FunctionRef<void()> action) {
+  ++lockers_;
+  const absl::Cleanup leave = [this] { --lockers_; };
+  const ReserveAccess access(Need::kVital);
+  const std::lock_guard lock(mutex_);
+  action();
+}
+
+void Loop::shutdown() {
+  locked([&] { stop({}); });
+  std::call_once(joined_, [&] { background_.join(); });
+}
+
+void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+                  Time began) {
+  const Time give_up = began + kLongestSubmit;
+  size_t next = 0;
+  uint64_t inline_bytes = 0;
+  while (next < calls.size() && !stopped_ && (next == 0 || reactor_.now() < give_up)) {
+    guarded([&] {
+      poll_if_behind();
+      for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
+        const CallId id = machine_.calls.add(calls[next].op, done, next);
+        Call& call = calls[next++];
+        inline_bytes += inline_size(call.value);
+        if (lacks_memory_for(call, inline_bytes, machine_.memory.spare())) {
+          machine_.calls.complete(id, {Status::kFull});
+        } else {
+          machine_.submit(id, std::move(call), reactor_.now() - began);
+        }
+      }
+      settle();
+    });
+    if (next == calls.size()) return;
+    // Other callers may have their answers, or their deadlines, by now.
+    mutex_.unlock();
+    mutex_.lock();
+    reactor_.tick();
+  }
+  const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
+  for (; next < calls.size(); ++next) (*done)(next, {.status = refusal});
+}
+
+// Takes at least one turn unless `ready` holds, so that a call which ran out of time during a
+// pause gets the machine's own verdict.
+bool Loop::await(Waiter waiter) {
+  while (!waiter.ready()) {
+    if (stopped_) return false;
+    const bool expired = reactor_.now() >= waiter.deadline;
+    if (leader_ == nullptr) {
+      leader_ = &waiter;
+      turn(!expired);
+    } else if (expired) {
+      guarded([&] { catch_up(); });
+    } else {
+      guarded([&] { follow(waiter); });
+    }
+    if (expired) return waiter.ready();
+  }
+  return true;
+}
+
+void Loop::follow(Waiter& waiter) {
+  std::condition_variable_any woken;
+  waiter.woken = &woken;
+  followers_.push_back(&waiter);
+  woken.wait_for(mutex_, waiter.deadline - reactor_.now());
+  std::erase(followers_, &waiter);
+  reactor_.tick();
+}
+
+// Makes sure that someone drives after this caller has left.
+void Loop::hand_over() {
+  const bool last = --callers_ == 0;
+  // Read after the count has dropped: if the watchdog went off and found a caller, this sees it.
+  const Time now = read_clock();
+  burst_.leave(now);
+  const Duration linger = burst_.linger();
+  if (stopped_ || leader_ != nullptr) return;
+  if (!followers_.empty()) {
+    followers_.front()->woken->notify_one();
+  } else if (!parked_) {
+    if (reactor_.has_work()) reactor_.wake();
+  } else if (last && (watchdog_at_ <= now + linger / 2 || watchdog_at_ > now + linger)) {
+    watchdog_at_ = now + linger;
+    set_alarm(watchdog_, watchdog_at_);
+  }
+}
+
+// A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
+// waiter. The thread parks only if it is woken all the same.
+void Loop::serve_in_background() {
+  prepare_to_throw();
+  const ReserveAccess access(Need::kVital, &wait_for_memory_);
+  const std::lock_guard lock(mutex_);
+  while (!stopped_) {
+    if (callers_ > 0) {
+      park();
+    } else {
+      turn(true);
+    }
+  }
+  while (leader_ != nullptr) {
+    reactor_.wake();
+    mutex_.unlock();
+    std::this_thread::yield();
+    mutex_.lock();
+  }
+  try {
+    const ReserveAccess without_waiting(Need::kVital);
+    machine_.stop(failure_);
+  } catch (const std::exception&) {
+    // The sockets then close with the machine, unflushed.
+  }
+}
+
+void Loop::park() {
+  parked_ = true;
+  mutex_.unlock();
+  do {
+    uint64_t expiries = 0;
+    [[maybe_unused]] const ssize_t ignored = read(watchdog_.get(), &expiries, sizeof expiries);
+  } while (callers_ > 0 && !stopped_);
+  mutex_.lock();
+  parked_ = false;
+}
+
+void Loop::turn(bool block) {
+  const Waiter* const caller = leader_;
+  const Time now = reactor_.now();
+  block = block && !reactor_.has_work();
+  if (block && caller != nullptr) reactor_.arm(caller->deadline);
+  if (block && caller == nullptr) reactor_.postpone(due_);
+  // With the background thread in epoll, a packet would wake it instead of the spinning caller.
+  const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
+  Reactor::Events events;
+  mutex_.unlock();
+  if (spin) poller_.spin(reactor_, events);
+  if (events.count == 0) reactor_.wait(events, block);
+  mutex_.lock();
+  if (caller != nullptr) leader_ = nullptr;
+  guarded([&] {
+    absorb(events);
+    settle(caller);
+  });
+}
+
+// Brings the machine up to the present for a caller that may not get to poll otherwise.
+void Loop::catch_up() {
+  if (poll_if_behind()) settle();
+}
+
+bool Loop::poll_if_behind() {
+  const Time now = reactor_.now();
+  const bool unwatched = parked_ && leader_ == nullptr && now - last_poll_ >= kPollInterval;
+  machine_.set_time(now);
+  machine_.memory.review(now);
+  if (now < due_ && !unwatched) return false;
+  poll();
+  return true;
+}
+
+void Loop::poll() {
+  Reactor::Events events;
+  reactor_.wait(events, false);
+  absorb(events);
+}
+
+void Loop::absorb(const Reactor::Events& events) {
+  last_poll_ = reactor_.tick();
+  more_to_poll_ = events.count == events.list.size();
+  machine_.set_time(last_poll_);
+  machine_.memory.review(last_poll_);
+  reactor_.dispatch(events);
+}
+
+// The clock is read after the last message, so that nothing is judged by a time before it came.
+// After a pause the sockets are read first: what waits there shows that the peers were not silent.
+// They are read once each, as a starved rank would never find them all empty.
+void Loop::flush() {
+  if (reactor_.tick() - kPause > due_) {
+    poll();
+    for (int polls = 1; more_to_poll_ && polls < kMaxPollsAfterPause; ++polls) poll();
+    reactor_.tick();
+  }
+  machine_.set_time(reactor_.now());
+  reactor_.run_timers();
+  due_ = machine_.flush();
+  reactor_.send_all();
+}
+
+// Small messages go out before any bulk work is done, and a caller that has its answer does none.
+void Loop::settle(const Waiter* driver) {
+  flush();
+  if (reactor_.has_work() && (driver == nullptr || !driver->ready())) {
+    reactor_.work();
+    flush();
+  }
+  reactor_.arm(leader_ != nullptr ? std::min(due_, leader_->deadline) : due_);
+  wake_waiters();
+}
+
+void Loop::wake_waiters() {
+  for (Waiter* follower : followers_) {
+    if (stopped_ || follower->ready()) follower->woken->notify_one();
+  }
+  if (leader_ != nullptr && (reactor_.has_work() || leader_->ready())) reactor_.wake();
+}
+
+// A machine that has thrown is in no known state. It ends as if it had crashed, which the job
+// survives, and the application carries on.
+template <class Step>
+void Loop::guarded(Step step) {
+  if (stopped_) return;
+  missed_since_ = kNever;
+  try {
+    step();
+  } catch (const std::exception& error) {
+    stop(error.what());
+  }
+}
+
+// With even the reserve gone, the machine stands still in mid-step. To the job that is a pause,
+// which loses nothing. But a caller must return, and may be the very thread that could free memory.
+bool Loop::wait_for_memory() {
+  const Time now = read_clock();
+  if (callers_ + lockers_ > 0) missed_since_ = std::min(missed_since_, now);
+  if (now - kLongestWaitForMemory > missed_since_) return false;
+  std::this_thread::sleep_for(1ms);
+  return true;
+}
+
+void Loop::stop(std::string_view failure) {
+  if (stopped_.exchange(true)) return;
+  try {
+    machine_.calls.give_up(nullptr, Status::kClosed);
+    failure_ = failure;
+  } catch (const std::bad_alloc&) {
+    failure_ = "out of memory";  // Short enough to need none.
+  }
+  set_alarm(watchdog_, {});
+  wake_waiters();
+  reactor_.wake();
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "runtime/busy_poller.h"
+#include "runtime/call_burst.h"
+#include "runtime/memory_gauge.h"
+#include "runtime/pending_calls.h"
+#include "runtime/reactor.h"
+
+namespace holdfast::core {
+
+// What a Loop drives: a rank or a guest. Its methods run under the loop's lock.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+  virtual void set_time(Time now) = 0;
+  virtual void submit(CallId id, Call&& call, Duration waited) = 0;  // As in Peer.
+  virtual Time flush() = 0;  // Returns when to call it again at the latest.
+  // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
+  virtual void stop(std::string_view failure) = 0;
+
+  PendingCalls calls;
+  MemoryGauge memory;
+};
+
+// Decides which thread drives a machine. A caller that has to wait does so in epoll itself, as a
+// hand-off between threads costs more than a message; further callers follow that leader. The
+// background thread drives whenever no caller is inside.
+class Loop {
+ public:
+  Loop(Reactor& reactor, Machine& machine);  // Throws StartError.
+  ~Loop() { shutdown(); }
+
+  // As in Endpoint.
+  void run(std::span<Call> calls, std::span<Outcome> outcomes);
+  void start(std::span<Call> calls, PendingCalls::Done done, Duration waited);
+  bool drive(absl::FunctionRef<bool()> ready, Duration timeout);
+  void shutdown();
+
+  void locked(absl::FunctionRef<void()> action);
+
+ private:
+  // A thread that unlocks and at once locks again goes behind one that was waiting.
+  class FairMutex {
+   public:
+    void lock() {
+      const std::lock_guard turn(turnstile_);
+      inner_.lock();
+    }
+    void unlock() { inner_.unlock(); }
+
+   private:
+    std::mutex turnstile_;
+    std::mutex inner_;
+  };
+
+  struct Waiter {
+    absl::FunctionRef<bool()> ready;
+    Time deadline;
+    std::condition_variable_any* woken = nullptr;  // Only for a follower.
+  };
+  class Visit;
+
+  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
+              Time began);
+  bool await(Waiter waiter);
+  void follow(Waiter& waiter);
+  void hand_over();
+  void serve_in_background();
+  void park();
+
+  void turn(bool block);
+  void catch_up();
+  bool poll_if_behind();
+  void poll();
+  void absorb(const Reactor::Events& events);
+  void flush();
+  void settle(const Waiter* driver = nullptr);
+  void wake_waiters();
+  template <class Step>
+  void guarded(Step step);
+  void stop(std::string_view failure);
+  bool wait_for_memory();
+
+  Reactor& reactor_;
+  Machine& machine_;
+  FairMutex mutex_;
+  std::atomic<int> callers_ = 0;  // Inside, or waiting for the lock.
+  std::atomic<int> lockers_ = 0;  // Likewise, in locked().
+  std::function<bool()> wait_for_memory_ = [this] { return wait_for_memory(); };
+  Time missed_since_ = kNever;  // By a caller, while the machine waits for memory.
+  std::atomic<bool> stopped_ = false;
+  std::string failure_;
+  Time due_;
+  Time last_poll_;
+  bool more_to_poll_ = false;  // The last poll filled its list.
+  CallBurst burst_;
+  BusyPoller poller_;         // The leader's.
+  Waiter* leader_ = nullptr;  // Set while it is in epoll.
+  std::vector<Waiter*> followers_;
+
+  bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.
+  Descriptor watchdog_;
+  Time watchdog_at_;
+  std::once_flag joined_;
+  std::thread background_;
+};
+
+}  // namespace holdfast::core

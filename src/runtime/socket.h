@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/errors.h"
+#include "runtime/address.h"
+#include "runtime/descriptor.h"
+
+// TCP sockets. All are non-blocking, closed on exec, and give up on a path that has gone silent.
+namespace holdfast::core {
+
+// Listens at `ip`, or everywhere if it is empty. `seed` picks the first port to try in the range.
+// Throws StartError.
+Descriptor listen_socket(const Address& ip, PortRange ports, uint32_t seed);
+
+// Begins to connect, from `source` if that has an IP. Empty on failure, with errno set.
+Descriptor dial_socket(const Address& target, const Address& source);
+
+// Empty on failure, with errno set.
+Descriptor accept_socket(const Descriptor& listener);
+
+// Whether TCP has resent the same data in vain, and now waits longer each time.
+bool is_backing_off(const Descriptor& socket);
+
+Address local_address(const Descriptor& socket);
+// It has no IP unless the socket is connected.
+Address remote_address(const Descriptor& socket);
+
+// The IP from which this host would reach `target`, if it has a route. Nothing is sent.
+Address route_source(const Address& target);
+
+}  // namespace holdfast::core

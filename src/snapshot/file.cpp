@@ -1,0 +1,85 @@
+#include "snapshot/file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "runtime/descriptor.h"
+
+namespace holdfast::core {
+namespace {
+
+std::string_view advice_for(std::error_code cause) {
+  switch (cause.value()) {
+    case ENOENT:
+      return "; check the path, and that every node mounts its file system";
+    case EACCES:
+    case EROFS:
+      return "; check the permissions, or use another directory";
+    case ENOSPC:
+    case EDQUOT:
+      return "; free some space, or use another file system";
+    case EFBIG:
+      return "; raise the job's limit on file size (ulimit -f)";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+SnapshotError::SnapshotError(std::string_view action, const std::filesystem::path& path,
+                             std::error_code cause)
+    : std::runtime_error(fmt::format("cannot {} {}: {}{}", action, quoted_path(path),
+                                     cause.message(), advice_for(cause))) {}
+
+std::string quoted_path(const std::filesystem::path& path) {
+  return fmt::format("{:?}", path.native());
+}
+
+File::File(std::filesystem::path path, Mode mode)
+    : path_(std::move(path)),
+      descriptor_(mode == Mode::kRead
+                      ? open_to_read(AT_FDCWD, path_.c_str())
+                      : open_at(AT_FDCWD, path_.c_str(), O_WRONLY | O_CREAT | O_EXCL)) {
+  if (descriptor_ < 0) fail(mode == Mode::kRead ? "open" : "create");
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+size_t File::read(std::span<char> buffer) {
+  size_t filled = 0;
+  while (filled < buffer.size()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::read(descriptor_, buffer.data() + filled, buffer.size() - filled));
+    if (count < 0) fail("read");
+    if (count == 0) break;
+    filled += static_cast<size_t>(count);
+  }
+  return filled;
+}
+
+void File::write(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
+    if (count < 0) fail("write");
+    bytes.remove_prefix(static_cast<size_t>(count));
+  }
+}
+
+void File::sync_and_close() {
+  // EINVAL: the file system has no sync for this kind of file, as some have none for directories.
+  if (TEMP_FAILURE_RETRY(fsync(descriptor_)) != 0 && errno != EINVAL) fail("sync");
+  if (close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("close");
+}
+
+void File::fail(std::string_view action) const {
+  throw SnapshotError(action, path_, {errno, std::generic_category()});
+}
+
+}  // namespace holdfast::core

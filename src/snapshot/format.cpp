@@ -1,0 +1,146 @@
+#include "snapshot/format.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "wire/frame.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Preamble {
+  std::array<char, 8> magic{'H', 'O', 'L', 'D', 'F', 'A', 'S', 'T'};
+  uint32_t format = kSnapshotFormat;
+};
+using PreambleBytes = std::array<char, sizeof(Preamble)>;
+
+// Leaves the restored job half of the generations that a version can hold.
+constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
+
+[[noreturn]] void refuse(const fs::path& path, std::string_view fault) {
+  throw SnapshotError(
+      fmt::format("the snapshot file {} is damaged: {}; restore from another "
+                  "snapshot, or from a good copy of this one",
+                  quoted_path(path), fault));
+}
+
+// Reads a file whose frames are all T. Returns its size and hash.
+template <class T>
+SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visit) {
+  File file(path, File::Mode::kRead);
+  PreambleBytes start{};
+  SnapshotPart found{.bytes = file.read(start)};
+  const auto preamble = std::bit_cast<Preamble>(start);
+  if (found.bytes != start.size() || preamble.magic != Preamble().magic) {
+    refuse(path, "it does not start as a snapshot file does");
+  }
+  if (preamble.format != kSnapshotFormat) {
+    throw SnapshotError(fmt::format(
+        "the snapshot file {} has format {}, and this Holdfast reads format {}; use the version "
+        "that wrote it",
+        quoted_path(path), preamble.format, kSnapshotFormat));
+  }
+  RunningHash hash;
+  hash.add({start.data(), start.size()});
+  FrameReader<T> reader;
+  std::string scratch(kCacheStepBytes, '\0');
+  while (true) {
+    const std::span<char> buffer = reader.next_buffer(scratch);
+    const size_t count = file.read(buffer);
+    if (count == 0) break;
+    hash.add({buffer.data(), count});
+    found.bytes += count;
+    if (!reader.received(buffer.first(count), visit)) {
+      refuse(path, fmt::format("a check failed within its first {} bytes", found.bytes));
+    }
+  }
+  if (reader.mid_frame()) refuse(path, "it ends in the middle of a record");
+  found.hash = hash.result();
+  return found;
+}
+
+bool is_plain_name(const SnapshotPart& part) {
+  return !part.name.empty() && part.name.find_first_of({'/', '\0'}) == std::string::npos;
+}
+
+bool is_storable(const Item& item) {
+  return !item.key.empty() && item.key.size() <= kMaxKeyBytes && item.version != 0 &&
+         item.value.size() <= kMaxValueBytes;
+}
+
+}  // namespace
+
+SnapshotFileWriter::SnapshotFileWriter(const fs::path& path)
+    : file_(path, File::Mode::kCreate), part_{.name = path.filename()} {
+  const auto start = std::bit_cast<PreambleBytes>(Preamble());
+  write({start.data(), start.size()});
+}
+
+void SnapshotFileWriter::add(const std::vector<Item>& items) {
+  if (!items.empty()) add_frame(items);
+  part_.keys += items.size();
+}
+
+void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manifest); }
+
+SnapshotPart SnapshotFileWriter::finish() {
+  file_.sync_and_close();
+  part_.hash = hash_.result();
+  return part_;
+}
+
+template <class T>
+void SnapshotFileWriter::add_frame(const T& item) {
+  FrameWriter frame;
+  if (!frame.push(item))
+    throw SnapshotError("a record is too large for " + quoted_path(part_.name));
+  for (iovec piece{}; frame.gather({&piece, 1}) > 0; frame.consume(piece.iov_len)) {
+    write({static_cast<const char*>(piece.iov_base), piece.iov_len});
+  }
+}
+
+void SnapshotFileWriter::write(std::string_view bytes) {
+  hash_.add(bytes);
+  file_.write(bytes);
+  part_.bytes += bytes.size();
+}
+
+SnapshotManifest read_manifest(const fs::path& directory) {
+  const fs::path path = directory / kManifestName;
+  std::optional<SnapshotManifest> manifest;
+  read_frames<SnapshotManifest>(path, [&](SnapshotManifest&& found) {
+    if (manifest) refuse(path, "it goes on after its list of files");
+    manifest = std::move(found);
+  });
+  if (!manifest) refuse(path, "it ends before its list of files");
+  if (manifest->generation.value >= kMaxGeneration) refuse(path, "its generation is out of range");
+  if (!std::ranges::all_of(manifest->parts, is_plain_name)) {
+    refuse(path, "it lists a file outside the snapshot");
+  }
+  return *std::move(manifest);
+}
+
+void read_part(const fs::path& directory, const SnapshotPart& part,
+               absl::FunctionRef<void(std::vector<Item>&&)> visit) {
+  const fs::path path = directory / part.name;
+  const SnapshotPart found = read_frames<std::vector<Item>>(path, [&](std::vector<Item>&& items) {
+    if (!std::ranges::all_of(items, is_storable)) refuse(path, "it holds an impossible key");
+    if (std::ranges::any_of(items, &Value::is_refused, &Item::value)) {
+      throw SnapshotError(
+          fmt::format("the system refused the memory to read {}; raise `ulimit -v` and `ulimit -d`",
+                      quoted_path(path)));
+    }
+    visit(std::move(items));
+  });
+  if (found.bytes != part.bytes) {
+    refuse(path, fmt::format("it has {} bytes, and the manifest says {}", found.bytes, part.bytes));
+  }
+  if (found.hash != part.hash) refuse(path, "its checksum is not the one in the manifest");
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/checksum.h"
+#include "snapshot/file.h"
+#include "wire/call.h"
+
+// The files of a snapshot. docs/snapshot-format.md gives their bytes.
+namespace holdfast::core {
+
+inline constexpr uint32_t kSnapshotFormat = 1;
+inline constexpr std::string_view kManifestName = "manifest";
+
+// One range's file.
+struct SnapshotPart {
+  std::string name;
+  uint64_t keys = 0;
+  uint64_t bytes = 0;
+  uint64_t hash = 0;  // Of the whole file.
+  HOLDFAST_FIELDS(name, keys, bytes, hash)
+};
+
+struct SnapshotManifest {
+  Generation generation;  // No version that the job had given out is of a later one.
+  std::vector<SnapshotPart> parts;
+  HOLDFAST_FIELDS(generation, parts)
+};
+
+// Writes a new file. Like everything here, it throws SnapshotError.
+class SnapshotFileWriter {
+ public:
+  explicit SnapshotFileWriter(const std::filesystem::path& path);
+
+  void add(const std::vector<Item>& items);
+  void add(const SnapshotManifest& manifest);
+  SnapshotPart finish();  // Syncs and closes the file.
+
+  [[nodiscard]] uint64_t bytes() const { return part_.bytes; }
+
+ private:
+  template <class T>
+  void add_frame(const T& item);
+  void write(std::string_view bytes);
+
+  File file_;
+  RunningHash hash_;
+  SnapshotPart part_;
+};
+
+SnapshotManifest read_manifest(const std::filesystem::path& directory);
+
+// Hands over the items a page at a time, each checked first. Only the end of the file shows whether
+// it is the one that the manifest lists, so the items count for nothing if this throws.
+void read_part(const std::filesystem::path& directory, const SnapshotPart& part,
+               absl::FunctionRef<void(std::vector<Item>&&)> visit);
+
+}  // namespace holdfast::core

@@ -1,0 +1,188 @@
+#include "snapshot/restore.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <thread>
+
+#include "membership/view/restoring.h"
+#include "snapshot/retrier.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kBatchItems = size_t{1} << 14;
+constexpr size_t kBatchBytes = size_t{4} << 20;
+
+// Small items of one range travel as one write, which is then one entry of its log.
+std::vector<Call> calls_for(std::vector<Item>&& items, const Layout& layout) {
+  struct Parcel {
+    std::vector<Item> items;
+    size_t bytes = 0;
+  };
+  constexpr size_t kMostParcelBytes = kLargeValueBytes - 16;  // The rest is for the list's length.
+  std::vector<Call> calls;
+  const auto send = [&](Parcel parcel) {
+    calls.push_back({Op::kRestore, parcel.items.front().key, encode_value(parcel.items)});
+  };
+  std::map<RangeId, Parcel> parcels;
+  for (Item& item : items) {
+    const size_t bytes = encoded_size(item);
+    if (bytes > kMostParcelBytes / 4) {
+      calls.push_back({Op::kRestore, std::move(item.key), std::move(item.value), item.version});
+      continue;
+    }
+    Parcel& parcel = parcels[layout.range_of(item.key)];
+    if (parcel.bytes + bytes > kMostParcelBytes) send(std::exchange(parcel, {}));
+    parcel.bytes += bytes;
+    parcel.items.push_back(std::move(item));
+  }
+  for (auto& [range, parcel] : parcels) send(std::move(parcel));
+  return calls;
+}
+
+// This rank stops for a reason that is not the snapshot's, so another may load its share.
+class Abandoned : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
+
+// The restore has ended, well or badly, while this rank was still loading.
+class Overtaken : public std::exception {};
+
+// One rank's part in a restore. Loading a key twice changes nothing, and primaries refuse to load
+// any once they serve users. So a write can simply be repeated, and a share loaded by two ranks.
+class Loader {
+ public:
+  Loader(Endpoint& endpoint, const Layout& layout, const RestoreRole& role)
+      : endpoint_(endpoint), layout_(layout), role_(role) {}
+
+  // `read_share` hands each item of a share to load().
+  void run(absl::FunctionRef<void(Rank)> read_share) {
+    std::set<Rank> tried;
+    Retrier retrier(role_.timeout);
+    for (uint32_t left = 0;;) {
+      const LoadOrders orders = ask();
+      if (!orders.failure.empty()) {
+        // Leaving at once could take the view with the reason away from the others.
+        endpoint_.run({.op = Op::kClose, .timeout = role_.timeout});
+        throw SnapshotError(orders.failure);
+      }
+      if (orders.shares_left == 0) return;
+      if (std::exchange(left, orders.shares_left) != left) retrier.renew_limit();
+      const auto share =
+          std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
+      if (share == orders.shares.end()) {
+        rest(retrier, fmt::format("only {} of {} shares of the snapshot were loaded",
+                                  layout_.size() - left, layout_.size()));
+      } else {
+        load_share(*share, read_share);
+        retrier.renew();
+      }
+    }
+  }
+
+  void load(std::vector<Item>&& items) {
+    for (Item& item : items) {
+      batch_bytes_ += item.value.size();
+      batch_.push_back(std::move(item));
+      if (batch_.size() == kBatchItems || batch_bytes_ >= kBatchBytes) flush();
+    }
+  }
+
+ private:
+  void load_share(Rank share, absl::FunctionRef<void(Rank)> read_share) {
+    LoadReport report{share};
+    try {
+      read_share(share);
+      flush();
+    } catch (const Overtaken&) {
+      return;
+    } catch (const Abandoned&) {
+      throw;
+    } catch (const SnapshotError& error) {
+      report.failure = fmt::format("the restore failed on rank {}: {}", role_.rank, error.what());
+    }
+    ask(encode_value(report));
+  }
+
+  LoadOrders ask(Value report = {}) {
+    if (role_.interrupted && role_.interrupted()) throw Abandoned("the restore was interrupted");
+    const Outcome outcome = endpoint_.run({.op = Op::kLoaded, .value = std::move(report)});
+    const std::optional<LoadOrders> orders = decode_value<LoadOrders>(outcome.value);
+    if (!orders || (outcome.status != Status::kOk && !has_ended(*orders))) {
+      throw Abandoned("the job closed during the restore, or a restart replaced this rank");
+    }
+    return *orders;
+  }
+
+  static bool has_ended(const LoadOrders& orders) {
+    return orders.shares_left == 0 || !orders.failure.empty();
+  }
+
+  void flush() {
+    std::vector<Call> open = calls_for(std::exchange(batch_, {}), layout_);
+    batch_bytes_ = 0;
+    for (Retrier retrier(role_.timeout);; rest(retrier, "the store stayed unavailable")) {
+      if (has_ended(ask())) throw Overtaken();
+      std::vector<Call> calls = open;
+      std::vector<Outcome> outcomes(calls.size());
+      endpoint_.run(calls, outcomes);
+      calls.clear();
+      for (size_t index = 0; index < open.size(); ++index) {
+        if (outcomes[index].status == Status::kFull) {
+          throw SnapshotError("the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY");
+        }
+        if (outcomes[index].status != Status::kOk) calls.push_back(std::move(open[index]));
+      }
+      if (calls.empty()) return;
+      if (calls.size() < open.size()) retrier.renew();
+      open = std::move(calls);
+    }
+  }
+
+  static void rest(Retrier& retrier, std::string_view trouble) {
+    if (retrier.exhausted()) {
+      throw Abandoned(fmt::format(
+          "the restore timed out: {}; see `holdfast status`, or start again with a longer timeout",
+          trouble));
+    }
+    std::this_thread::sleep_for(retrier.rest());
+  }
+
+  Endpoint& endpoint_;
+  const Layout& layout_;
+  const RestoreRole& role_;
+  std::vector<Item> batch_;
+  size_t batch_bytes_ = 0;
+};
+
+}  // namespace
+
+Restore::Restore(std::string path) : path_(std::move(path)) {
+  try {
+    manifest_ = read_manifest(path_);
+  } catch (const SnapshotError& error) {
+    problem_ = fmt::format("HOLDFAST_RESTORE names no usable snapshot: {}", error.what());
+  }
+}
+
+// The manifest has the hash of every file.
+uint64_t Restore::snapshot_id() const { return hash_of(encode(manifest_)) | 1; }
+
+void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
+  // The ranks have agreed on the snapshot's ID, so none of them could read the manifest.
+  if (!problem_.empty() && !role.rejoined) throw SnapshotError(problem_);
+  Loader loader(endpoint, layout, role);
+  loader.run([&](Rank share) {
+    if (!problem_.empty()) throw SnapshotError(problem_);
+    for (size_t index = share.value; index < manifest_.parts.size(); index += layout.size()) {
+      read_part(path_, manifest_.parts[index],
+                [&](std::vector<Item>&& items) { loader.load(std::move(items)); });
+    }
+  });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "kademlia/layout.h"
+#include "runtime/endpoint.h"
+#include "snapshot/format.h"
+
+namespace holdfast::core {
+
+struct RestoreRole {
+  uint32_t rank = 0;
+  bool rejoined = false;  // Such a rank needs the snapshot only if the restore is still under way.
+  Duration timeout = std::chrono::seconds(300);  // For any wait in which nothing advances.
+  std::function<bool()> interrupted;             // Optional; polled on the calling thread.
+};
+
+// Loads a snapshot into a job of any size, as it opens. Its files are dealt into one share for each
+// rank, and the view says which shares are left and who should load them
+// (membership/view/restoring.h).
+class Restore {
+ public:
+  // Reads the manifest. A failure is kept for run(), because a rank learns only later whether it
+  // is rejoining, and then it may need no snapshot: the job may have deleted it since.
+  explicit Restore(std::string path);
+
+  // For RankConfig: new versions are above all that the saved job had given out.
+  [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
+  // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
+  [[nodiscard]] uint64_t snapshot_id() const;
+  // Why the manifest could not be read; empty if it could.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
+  // Every rank calls this before its first other call. It returns when all keys are in the store.
+  // If a share cannot be loaded, all ranks close the job and throw SnapshotError with the reason.
+  void run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const;
+
+ private:
+  std::string path_;
+  SnapshotManifest manifest_;
+  std::string problem_;
+};
+
+}  // namespace holdfast::core

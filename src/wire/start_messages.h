@@ -1,0 +1,97 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/value.h"
+#include "wire/batch_job.h"
+#include "wire/view_image.h"
+
+// What ranks tell each other before the job runs.
+namespace holdfast::core {
+
+// How one rank would take part in one network.
+struct Attachment {
+  enum class Kind : uint8_t {
+    kNone,
+    kRouted,  // Only through an interface that seems to be on another network.
+    kDirect,  // In the same subnet, or through an interface of the same name.
+    kLast = kDirect
+  };
+  Kind kind = Kind::kNone;
+  Address address;  // With no IP: whichever rank 0 takes, as they share a host.
+  HOLDFAST_FIELDS(kind, address)
+};
+
+// What a rank knows of the machine that it runs on.
+struct MachineFacts {
+  bool named_by_user = false;
+  std::string kernel;  // Empty if it cannot be read.
+  std::vector<Address> addresses;
+  HOLDFAST_FIELDS(named_by_user, kernel, addresses)
+};
+
+// A rank's word to rank 0 that it is ready to start. It repeats this while it waits.
+struct Registration {
+  Rank rank;
+  uint32_t size = 0;
+  uint32_t copies = 0;
+  Generation first_generation;
+  uint64_t snapshot_id = 0;
+  BatchJob batch_job;
+  Site site;
+  MachineFacts machine;
+  Address address;                      // At which rank 0 can reach it now.
+  bool fixed = false;                   // HOLDFAST_ADDRESS gave the address.
+  std::vector<Attachment> attachments;  // One for each address of the meeting.
+  uint64_t process = 0;   // A random number, which tells two claimants of a rank apart.
+  uint64_t replaces = 0;  // An earlier claimant that was found dead.
+  uint64_t budget = 0;    // HOLDFAST_MEMORY, if that is set.
+  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
+                  address, fixed, attachments, process, replaces, budget)
+};
+
+// One try to launch the job, on one network.
+struct Trial {
+  uint64_t leader = 0;  // Rank 0's process.
+  uint32_t number = 0;
+  bool last = true;  // There is no other network to fall back on.
+  bool operator==(const Trial&) const = default;
+  HOLDFAST_FIELDS(leader, number, last)
+};
+
+// How the start stands. It answers a Registration or a Roster, and ends the start.
+struct Progress {
+  enum class Stage : uint8_t {
+    kWaiting,
+    kTaken,
+    kReady,
+    kUnconnected,  // The trial has failed, and another network may do.
+    kLaunched,
+    kFailed,
+    kLast = kFailed
+  };
+  Stage stage = Stage::kWaiting;
+  std::string reason;    // What the job waits for, or why it failed.
+  Address address;       // For kTaken: the process that has the rank.
+  uint64_t process = 0;  // Likewise.
+  Trial trial;           // For kWaiting: the one under way.
+  HOLDFAST_FIELDS(stage, reason, address, process, trial)
+};
+
+// What view 0 is made from.
+struct Roster {
+  std::vector<Site> sites;
+  std::vector<Address> addresses;
+  std::vector<uint64_t> budgets;
+  HOLDFAST_FIELDS(sites, addresses, budgets)
+};
+
+// A Roster on its way down the tree, encoded once for all of a rank's children.
+struct EncodedRoster {
+  Trial trial;
+  Value bytes;
+  HOLDFAST_FIELDS(trial, bytes)
+};
+
+}  // namespace holdfast::core

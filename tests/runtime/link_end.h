@@ -1,0 +1,68 @@
+#pragma once
+
+#include "runtime/address.h"
+#include "runtime/links.h"
+#include "runtime/socket.h"
+#include "runtime/station.h"
+#include "test_job.h"
+
+namespace holdfast::core {
+
+// A rank's links with no protocol behind them. It runs only when the test gives it a turn.
+class LinkEnd : public Links::Receiver {
+ public:
+  LinkEnd(Member self, const Secret& secret, size_t budget = 384) {
+    station.identity = {.secret = secret, .self = self, .serving = true};
+    station.listener.emplace(station.reactor, station.identity, listen_socket(address, {}, 0));
+    address.port = station.listener->port();
+    links.emplace(station.reactor, station.identity, budget, *this);
+    station.listener->on_connection = [this](ConnectionPtr got) { links->adopt(std::move(got)); };
+  }
+
+  [[nodiscard]] Member self() const { return station.identity.self; }
+  [[nodiscard]] size_t connections() const { return station.reactor.socket_count() - 1; }
+
+  void send(Member to, const Address& at, uint64_t number, const Value& value = {}) {
+    station.reactor.tick();
+    links->send(to, at, {{}, Request{.value = value, .argument = number}});
+  }
+  void send(const LinkEnd& to, uint64_t number, const Value& value = {}) {
+    send(to.self(), to.address, number, value);
+  }
+  // One view suspends `peer`, and the next takes it back.
+  void hear_of_return(Member peer) {
+    const auto member_of = [peer](Rank /*rank*/) { return peer; };
+    links->on_view({peer.rank}, member_of);
+    links->on_view({}, member_of);
+  }
+  void turn() {
+    station.reactor.run_until([] { return false; }, station.reactor.tick());
+  }
+
+  void receive(Member from, Envelope&& envelope) override {
+    received[from].push_back(std::get<Request>(envelope.message).argument);
+  }
+  void link_lost(Member /*peer*/, LinkLoss loss) override { losses.push_back(loss); }
+
+  Station station;
+  Address address = *parse_ip("127.0.0.1");
+  std::optional<Links> links;
+  std::map<Member, std::vector<uint64_t>> received;
+  std::vector<LinkLoss> losses;
+};
+
+// Gives the ends turns until `holds`.
+inline bool run(const std::vector<LinkEnd*>& ends, const std::function<bool()>& holds) {
+  for (const Time deadline = read_clock() + kLong; read_clock() < deadline;) {
+    for (LinkEnd* end : ends) end->turn();
+    if (holds()) return true;
+    std::this_thread::sleep_for(50us);
+  }
+  return false;
+}
+
+inline void run_for(const std::vector<LinkEnd*>& ends, Duration length) {
+  run(ends, [end = read_clock() + length] { return read_clock() >= end; });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,226 @@
+#include <barrier>
+#include <cstring>
+#include <fstream>
+#include <list>
+#include <map>
+#include <thread>
+
+#include "config/options.h"
+#include "directory/directory.h"
+#include "directory/file_claim.h"
+#include "runtime/address.h"
+#include "runtime/socket.h"
+#include "test_job.h"
+#include "wire/codec.h"
+
+// A directory serves one job at a time, and that job takes only its own ranks.
+namespace holdfast::core {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+std::function<void(RankConfig&)> in_batch_job(const BatchJob& batch_job) {
+  return [batch_job](RankConfig& config) { config.batch_job = batch_job; };
+}
+
+RankConfig batch_config(const TestJob& job, uint32_t rank, const BatchJob& batch_job) {
+  RankConfig config = job.config(rank);
+  config.batch_job = batch_job;
+  return config;
+}
+
+JobRecord record_in(const TestJob& job) {
+  return Directory(job.dir()).read_job().value_or(JobRecord{});
+}
+
+TEST(OneJob, OfProcessesThatOpenAsTheOnlyRankOneGetsAStore) {
+  constexpr int kRivals = 6;
+  enum class Way : uint8_t { kDirectory, kAllGather, kRendezvous };
+  for (const Way way : {Way::kDirectory, Way::kAllGather, Way::kRendezvous}) {
+    for (int round = 0; round < 4; ++round) {
+      const TestJob job(1);
+      std::barrier together(kRivals);
+      std::vector<Opened> opening;
+      for (int rival = 0; rival < kRivals; ++rival) {
+        RankConfig config = job.config(0);
+        if (way == Way::kAllGather) {
+          config.all_gather = [](const void* mine, void* all, size_t bytes) {
+            std::memcpy(all, mine, bytes);
+          };
+        } else if (way == Way::kRendezvous) {
+          // Each as if on a host of its own, where the port is free.
+          config.address = "127.0.0." + std::to_string(2 + rival);
+          const Address ip = parse_ip(config.address).value_or(Address{});
+          config.rendezvous = address_text(local_address(listen_socket(ip, {}, 0)));
+          config.secret = "a secret of this test";
+        }
+        opening.push_back(std::async(std::launch::async, [&together, config] {
+          together.arrive_and_wait();
+          return open_rank(config);
+        }));
+      }
+      Ranks stores;
+      for (Opened& opened : opening) {
+        const std::string error = error_of([&] { stores.push_back(opened.get()); });
+        EXPECT_THAT(error, testing::ContainsRegex("no error|already running|still runs"));
+      }
+      ASSERT_EQ(stores.size(), 1) << static_cast<int>(way);
+    }
+  }
+}
+
+TEST(OneJob, NoRevisionOfTheRecordIsLost) {
+  const TestJob job(1);
+  {
+    std::vector<std::jthread> writers(4);
+    for (std::jthread& writer : writers) {
+      writer = std::jthread([&] {
+        for (int count = 0; count < 10; ++count) {
+          Directory(job.dir()).revise_job([](const std::optional<JobRecord>& old) {
+            return JobRecord{.host = old.value_or(JobRecord{}).host + "x"};
+          });
+        }
+      });
+    }
+  }
+  EXPECT_EQ(record_in(job).host.size(), 40);
+}
+
+TEST(OneJob, AStalledClaimIsEvictedAndCannotCommit) {
+  const TestJob job(1);
+  FileClaim stalled(Directory(job.dir()).job_path());
+  std::ofstream(stalled.draft()) << "stale";
+  stalled.acquire();
+  const Ranks ranks = job.open();
+  EXPECT_FALSE(stalled.commit());
+  EXPECT_TRUE(stores(*attach(job.dir()), "key", "value"));
+}
+
+TEST(OneJob, ARankOfAnotherBatchJobIsRefusedAtLaunchAndHarmsNobody) {
+  const TestJob job(3);
+  Opened zero = open_async(batch_config(job, 0, {"7", 1}));
+  RankConfig stranger = batch_config(job, 1, {"8", 1});
+  EXPECT_THAT(error_of(open_async(stranger)),
+              AllOf(HasSubstr(R"(belongs to batch job "7")"), HasSubstr("HOLDFAST_JOB")));
+  stranger.size = 9;
+  EXPECT_THAT(error_of(open_async(stranger)), HasSubstr("HOLDFAST_JOB"));
+  Opened by_hand = open_async(job.config(1));
+  Ranks ranks = job.open(in_batch_job({"7", 1}), 2);
+  ranks[0] = zero.get();
+  ranks[1] = by_hand.get();
+  EXPECT_TRUE(stores(*ranks[2], "key", "value"));
+}
+
+TEST(OneJob, OnlyItsOwnRanksAndThoseStartedOnPurposeRejoin) {
+  const TestJob job(5);
+  Ranks ranks = job.open(in_batch_job({"7", 2}));
+  ASSERT_TRUE(stores(*ranks[1], "key", "value"));
+  // Rank 0 keeps the record, which must go on naming the batch job whoever takes its place.
+  for (const BatchJob& own : {BatchJob{}, BatchJob{"7"}, BatchJob{"7", 2}}) {
+    ranks[0].reset();
+    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"8", 2}))),
+                HasSubstr(R"(belongs to batch job "7", and this rank to batch job "8")"));
+    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"7", 1}))), HasSubstr("to run 1"));
+    ranks[0] = open_rank(batch_config(job, 0, own));
+    EXPECT_EQ(fetch(*ranks[0], "key"), "value");
+  }
+}
+
+class Requeue : public testing::TestWithParam<bool> {
+ protected:
+  RankConfig config(uint32_t rank, uint32_t run) {
+    RankConfig config = batch_config(job, rank, {"7", run});
+    if (GetParam()) {
+      config.rendezvous = address_text(meeting_points_[std::max(run, 1U) % 2]);
+      config.secret = "the same in every run";
+    }
+    return config;
+  }
+  Ranks open(uint32_t run) {
+    return job.open([&](RankConfig& each) { each = config(each.rank, run); });
+  }
+
+  TestJob job{4};
+
+ private:
+  static std::array<Address, 2> free_addresses() {
+    const Address ip = parse_ip("127.0.0.1").value_or(Address{});
+    const std::array sockets{listen_socket(ip, {}, 0), listen_socket(ip, {}, 0)};
+    return {local_address(sockets[0]), local_address(sockets[1])};
+  }
+  std::array<Address, 2> meeting_points_ = free_addresses();
+};
+INSTANTIATE_TEST_SUITE_P(AtARendezvous, Requeue, testing::Bool());
+
+TEST_P(Requeue, StartsBesideASilentRunWhoseSurvivorsLeaveTheRecordAlone) {
+  std::list<Child> old;
+  for (uint32_t rank = 0; rank < 4; ++rank) old.emplace_back(config(rank, 1));
+  ASSERT_TRUE(eventually([&] { return Directory(job.dir()).read_job().has_value(); }));
+  const auto old_guest = attach(job.dir());
+  ASSERT_TRUE(stores(*old_guest, "key", "old"));
+  for (const Child& child : old) child.pause();
+
+  const Ranks ranks = open(2);
+  EXPECT_FALSE(ranks[0]->rejoined());
+  const Secret secret = record_in(job).secret;
+  // The survivors lose a rank, which they would note in the record.
+  old.pop_back();
+  for (const Child& child : old) child.resume();
+  ASSERT_TRUE(eventually([&] {
+    const auto view = decode_value<ViewImage>(old_guest->run({.op = Op::kView}).value);
+    return view && view->ranks[3].standing != Standing::kUp;
+  }));
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(record_in(job).secret, secret);
+  EXPECT_EQ(fetch(*attach(job.dir()), "key"), "(no value)");
+}
+
+TEST_P(Requeue, StartsBesideARunThatStillGathers) {
+  Opened old = open_async(config(0, 1));
+  ASSERT_TRUE(eventually([&] { return Directory(job.dir()).read_meeting().has_value(); }));
+  const Ranks ranks = open(2);
+  EXPECT_TRUE(stores(*ranks[1], "key", "value"));
+  EXPECT_NE(error_of(std::move(old)), "(no error)");
+}
+
+TEST(OneJob, ARankStartedByHandFindsALaterRunAtItsRendezvous) {
+  const TestJob job(4);
+  const Address ip = parse_ip("127.0.0.1").value_or(Address{});
+  const std::string rendezvous = address_text(local_address(listen_socket(ip, {}, 0)));
+  int host = 0;
+  BatchJob batch_job{"7", 3};
+  const auto on_a_new_host = [&](RankConfig& config) {
+    config.dir += std::to_string(++host);
+    config.rendezvous = rendezvous;
+    config.secret = "the same in every run";
+    config.batch_job = batch_job;
+  };
+  Ranks ranks = job.open(on_a_new_host);
+  ranks.pop_back();
+  batch_job = {};
+  EXPECT_TRUE(job.open(on_a_new_host, 3).back()->rejoined());
+}
+
+TEST(OneJob, TheBatchJobComesFromTheOutermostSystem) {
+  std::map<std::string, std::string> variables{
+      {"HOLDFAST_DIR", "d"}, {"HOLDFAST_RANK", "0"}, {"HOLDFAST_SIZE", "1"}};
+  const auto with = [&](const char* name, const char* value) {
+    variables[name] = value;
+    return rank_options(holdfast_default_options(), [&](const char* key) { return variables[key]; })
+        .config.batch_job;
+  };
+  EXPECT_EQ(with("FLUX_JOB_ID", ""), BatchJob{});
+  EXPECT_EQ(with("FLUX_JOB_ID", "f2"), BatchJob{"f2"});
+  EXPECT_EQ(with("FLUX_ENCLOSING_ID", "f1"), BatchJob{"f1"});
+  EXPECT_EQ(with("PBS_JOBID", "5.server"), BatchJob{"5.server"});
+  EXPECT_EQ(with("LSB_JOBID", "6"), BatchJob{"6"});
+  EXPECT_EQ(with("LSB_JOBINDEX", "3"), BatchJob{"6[3]"});
+  EXPECT_EQ(with("SLURM_JOB_ID", "7"), (BatchJob{"7", 1}));
+  EXPECT_EQ(with("SLURM_RESTART_COUNT", "2"), (BatchJob{"7", 3}));
+  EXPECT_EQ(with("HOLDFAST_JOB", "4"), BatchJob{"4"});
+  EXPECT_EQ(with("HOLDFAST_JOB", "none"), BatchJob{});
+}
+
+}  // namespace
+}  // namespace holdfast::core

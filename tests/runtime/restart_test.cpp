@@ -1,0 +1,112 @@
+#include <list>
+
+#include "directory/directory.h"
+#include "peer/peer.h"
+#include "test_job.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::HasSubstr;
+
+// Every rank is up, and holds all that it held at launch.
+bool is_whole(LocalRank& rank) {
+  bool whole = true;
+  rank.inspect([&](const Peer& peer) {
+    const View& view = peer.view();
+    whole = view.suspended().empty();
+    for (RangeId range; range.value < view.layout().size(); range = range.next()) {
+      whole = whole && view.range(range).holders.size() >= view.layout().copies();
+    }
+  });
+  return whole;
+}
+
+TEST(Restart, EveryRankInTurnUntilNoFirstAddressIsLeft) {
+  const TestJob job(5);
+  Ranks ranks = job.open();
+  ASSERT_TRUE(stores(*ranks[0], "key", "value"));
+  for (uint32_t index = 0; index < ranks.size(); ++index) {
+    ranks[index].reset();
+    ranks[index] = open_rank(job.config(index));
+    EXPECT_TRUE(ranks[index]->rejoined());
+    EXPECT_EQ(fetch(*ranks[index], "key"), "value");
+    ASSERT_TRUE(eventually([&] { return is_whole(*ranks[index]); }));
+  }
+  EXPECT_EQ(fetch(*attach(job.dir()), "key"), "value");
+}
+
+TEST(Restart, OnTheSamePort) {
+  const TestJob job(5);
+  Ranks ranks = job.open();
+  ASSERT_TRUE(stores(*ranks[0], "key", "value"));
+  RankConfig config = job.config(3);
+  const uint16_t port = Directory(job.dir()).read_job()->contacts[3].address.port;
+  config.ports = {port, port};
+  ranks[3].reset();
+  EXPECT_EQ(fetch(*open_rank(config), "key"), "value");
+}
+
+TEST(Restart, ReplacesASilentProcess) {
+  const TestJob job(5);
+  const Child zero(job.config(0));
+  Ranks ranks = job.open(nullptr, 1);
+  ASSERT_TRUE(stores(*ranks[1], "key", "value"));
+  zero.pause();
+  ranks[0] = open_rank(job.config(0));
+  EXPECT_TRUE(ranks[0]->rejoined());
+  zero.resume();
+  EXPECT_EQ(fetch(*ranks[0], "key"), "value");
+}
+
+TEST(Restart, AJobLaunchedTwiceLeavesTheFirstAlone) {
+  const TestJob job(4);
+  const Ranks ranks = job.open();
+  ASSERT_TRUE(stores(*ranks[0], "key", "value"));
+  for (uint32_t rank = 0; rank < 4; ++rank) {
+    EXPECT_THAT(error_of(open_async(job.config(rank))), HasSubstr("is already running"));
+  }
+  RankConfig larger = job.config(6);
+  larger.size = 8;
+  EXPECT_THAT(error_of(open_async(larger)), HasSubstr("a job of 4 ranks still runs"));
+  EXPECT_EQ(fetch(*ranks[2], "key"), "value");
+}
+
+class ProcessJob : public testing::Test {
+ protected:
+  ProcessJob() {
+    for (uint32_t rank = 0; rank < 3; ++rank) children.emplace_back(job.config(rank));
+    EXPECT_TRUE(eventually([&] { return Directory(job.dir()).read_job().has_value(); }));
+    EXPECT_TRUE(stores(*attach(job.dir()), "key", "value"));
+  }
+
+  TestJob job{3};
+  std::list<Child> children;
+};
+
+TEST_F(ProcessJob, NoJobStartsBesideOneThatIsOnlyPaused) {
+  for (const Child& child : children) child.pause();
+  std::vector<Opened> opening;
+  for (uint32_t rank = 0; rank < 3; ++rank) {
+    RankConfig config = job.config(rank);
+    config.open_timeout = 4s;
+    opening.push_back(open_async(config));
+  }
+  for (Opened& opened : opening) {
+    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("may still be running"));
+  }
+  for (const Child& child : children) child.resume();
+  EXPECT_EQ(fetch(*attach(job.dir()), "key"), "value");
+}
+
+TEST_F(ProcessJob, OneSilentNodeOfADeadJobDoesNotBlockTheNext) {
+  for (const Child& child : children) child.pause();
+  children.pop_back();
+  children.pop_back();
+  const Ranks ranks = job.open();
+  EXPECT_FALSE(ranks[0]->rejoined());
+  EXPECT_EQ(fetch(*ranks[0], "key"), "(no value)");
+}
+
+}  // namespace
+}  // namespace holdfast::core

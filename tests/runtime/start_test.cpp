@@ -1,0 +1,273 @@
+#include <sys/stat.h>
+
+#include <barrier>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "directory/directory.h"
+#include "peer/peer.h"
+#include "runtime/address.h"
+#include "runtime/socket.h"
+#include "test_job.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+void expect_working(const Ranks& ranks) {
+  ASSERT_TRUE(stores(*ranks.front(), "key", "value"));
+  for (const auto& rank : ranks) {
+    EXPECT_FALSE(rank->rejoined());
+    EXPECT_EQ(fetch(*rank, "key"), "value");
+  }
+}
+
+Address address_of(LocalRank& rank) {
+  Address address;
+  rank.inspect([&](const Peer& peer) { address = peer.view().state(rank.self().rank).address; });
+  return address;
+}
+
+uint16_t free_port() { return local_address(listen_socket(*parse_ip("127.0.0.1"), {}, 0)).port; }
+
+TEST(Start, OneRank) { expect_working(TestJob(1).open()); }
+
+TEST(Start, ManyRanksShareOnePrivateFile) {
+  const TestJob job(20);  // Two levels of the launch tree.
+  Ranks ranks = job.open();
+  expect_working(ranks);
+  close_all(ranks);
+  const std::vector<std::filesystem::directory_entry> files(
+      std::filesystem::directory_iterator(job.dir()), {});
+  ASSERT_EQ(files.size(), 1);
+  EXPECT_EQ(files[0].status().permissions(), std::filesystem::perms{0600});
+}
+
+TEST(Start, RanksThatComeBeforeRankZeroWaitForIt) {
+  const TestJob job(3);
+  auto early = std::async(std::launch::async, [&] { return job.open(nullptr, 1); });
+  std::this_thread::sleep_for(200ms);
+  auto zero = open_rank(job.config(0));
+  Ranks ranks = early.get();
+  ranks[0] = std::move(zero);
+  expect_working(ranks);
+}
+
+TEST(Start, IgnoresHalfWrittenFiles) {
+  const TestJob job(3);
+  const Directory directory(job.dir());
+  directory.write(Meeting{.addresses = {Address{}}});
+  directory.write(JobRecord{.contacts = {Contact{}}});
+  for (const auto& file : std::filesystem::directory_iterator(job.dir())) {
+    std::filesystem::resize_file(file, file.file_size() - 3);
+  }
+  expect_working(job.open());
+}
+
+TEST(Start, ReusesTheDirectoryOfAFinishedOrDeadJob) {
+  const TestJob job(4);
+  for (const bool finish : {true, false, true}) {
+    Ranks ranks = job.open();
+    EXPECT_EQ(fetch(*ranks[1], "key"), "(no value)");
+    expect_working(ranks);
+    if (finish) close_all(ranks);
+  }
+}
+
+TEST(Start, EachRankMayReopenAsSoonAsItHasClosed) {
+  const TestJob job(5);
+  std::vector<std::jthread> threads;
+  for (uint32_t index = 0; index < 5; ++index) {
+    threads.emplace_back([&job, index] {
+      for (int round = 0; round < 5; ++round) {
+        const auto rank = open_rank(job.config(index));
+        EXPECT_FALSE(rank->rejoined());
+        EXPECT_EQ(rank->run({.op = Op::kClose, .timeout = kLong}).status, Status::kOk);
+      }
+    });
+  }
+}
+
+TEST(Start, SurvivesRankZeroBeingRestartedWhileItGathers) {
+  const TestJob job(3);
+  Child first(job.config(0));
+  Opened one = open_async(job.config(1));
+  ASSERT_TRUE(eventually([&] { return Directory(job.dir()).read_meeting().has_value(); }));
+  std::this_thread::sleep_for(200ms);
+  first.kill();
+  Opened zero = open_async(job.config(0));
+  Ranks ranks = job.open(nullptr, 2);
+  ranks[0] = zero.get();
+  ranks[1] = one.get();
+  expect_working(ranks);
+}
+
+TEST(Start, ARankThatDiesWhileWaitingCanBeStartedAgain) {
+  const TestJob job(3);
+  Child first(job.config(1));
+  Opened zero = open_async(job.config(0));
+  std::this_thread::sleep_for(400ms);
+  first.kill();
+  Opened one = open_async(job.config(1));
+  std::this_thread::sleep_for(1s);
+  Ranks ranks = job.open(nullptr, 2);
+  ranks[0] = zero.get();
+  ranks[1] = one.get();
+  expect_working(ranks);
+}
+
+TEST(Start, EveryRankNamesThoseThatNeverArrived) {
+  const TestJob job(7);
+  RankConfig zero = job.config(0);
+  zero.open_timeout = 2s;
+  std::vector<Opened> opening;
+  for (const auto& config : {job.config(1), job.config(5), zero}) {
+    opening.push_back(open_async(config));
+  }
+  for (Opened& opened : opening) {
+    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("ranks 2-4, 6 never arrived (4 of 7)"));
+  }
+  expect_working(job.open());  // The failure on file does not carry over.
+}
+
+TEST(Start, NamesRankZeroIfItNeverArrives) {
+  const TestJob job(2);
+  RankConfig config = job.config(1);
+  config.open_timeout = 50ms;
+  EXPECT_THAT(error_of(open_async(config)), AllOf(HasSubstr("rank 0 never"), HasSubstr(job.dir())));
+}
+
+TEST(Start, RefusesOneOfTwoProcessesWithTheSameRank) {
+  for (const uint32_t doubled : {0, 1}) {
+    const TestJob job(3);
+    std::array twins{open_async(job.config(doubled)), open_async(job.config(doubled))};
+    Opened other = open_async(job.config(1 - doubled));
+    const auto ended = [](Opened& opened) {
+      return opened.wait_for(0s) == std::future_status::ready;
+    };
+    ASSERT_TRUE(eventually([&] { return ended(twins[0]) || ended(twins[1]); }));
+    if (ended(twins[1])) std::swap(twins[0], twins[1]);
+    EXPECT_THAT(error_of(std::move(twins[0])), HasSubstr("is already running"));
+    Ranks ranks = job.open(nullptr, 2);
+    ranks[0] = other.get();
+    ranks[1] = twins[1].get();
+    expect_working(ranks);
+  }
+}
+
+TEST(Start, BothSidesHearOfSettingsThatDiffer) {
+  const std::vector<std::pair<std::function<void(RankConfig&)>, std::string>> cases{
+      {[](RankConfig& config) { config.size = 9; }, "rank 1 has HOLDFAST_SIZE 9, but rank 0 has 2"},
+      {[](RankConfig& config) { config.copies = 3; }, "HOLDFAST_COPIES 3, but rank 0 has unset"},
+      {[](RankConfig& config) { config.first_generation = {7}; }, "HOLDFAST_RESTORE"}};
+  for (const auto& [spoil, text] : cases) {
+    const TestJob job(2);
+    RankConfig odd = job.config(1);
+    spoil(odd);
+    Opened zero = open_async(job.config(0));
+    EXPECT_THAT(error_of(open_async(odd)), HasSubstr(text));
+    EXPECT_THAT(error_of(std::move(zero)), HasSubstr(text));
+  }
+}
+
+TEST(Start, RefusesBadSettingsByName) {
+  const TestJob job(1);
+  const auto error_with = [&](const std::function<void(RankConfig&)>& spoil) {
+    return error_of([&] { (void)job.open(spoil); });
+  };
+  EXPECT_THAT(error_with([](auto& config) { config.rank = 1; }), HasSubstr("HOLDFAST_RANK"));
+  EXPECT_THAT(error_with([](auto& config) { config.dir = ""; }), HasSubstr("HOLDFAST_DIR"));
+  EXPECT_THAT(error_with([](auto& config) { config.dir = "/dev/null/job"; }),
+              HasSubstr("Not a directory"));
+  EXPECT_THAT(error_with([](auto& config) { config.address = "192.0.2.1"; }),
+              HasSubstr("not an address of"));
+  EXPECT_THAT(error_with([](auto& config) { config.address = "no such\ninterface"; }),
+              AllOf(HasSubstr(R"("no such\ninterface")"), HasSubstr("lo (127.0.0.1)")));
+  EXPECT_THAT(error_with([](auto& config) { config.rendezvous = "127.0.0.1:1"; }),
+              HasSubstr("HOLDFAST_SECRET"));
+  EXPECT_THAT(error_with([](auto& config) {
+                config.secret = std::string(16, 'x');
+                config.rendezvous = "127.0.0.1:99999";
+              }),
+              HasSubstr("HOLDFAST_RENDEZVOUS is"));
+}
+
+TEST(Start, ListensWithinThePortRangeOrSaysThatItIsFull) {
+  const Descriptor taken = listen_socket(*parse_ip("127.0.0.1"), {20000, 29000}, getpid());
+  const uint16_t port = local_address(taken).port;
+  const auto last = static_cast<uint16_t>(port + 40);
+  for (const auto& rank : TestJob(3).open([&](auto& config) { config.ports = {port, last}; })) {
+    EXPECT_THAT(address_of(*rank).port, AllOf(testing::Gt(port), testing::Le(last)));
+  }
+  const auto only_taken = [&](RankConfig& config) { config.ports = {port, port}; };
+  EXPECT_THAT(error_of([&] { (void)TestJob(1).open(only_taken); }), HasSubstr("HOLDFAST_PORTS"));
+}
+
+TEST(Start, CanBeInterrupted) {
+  const TestJob job(2);
+  RankConfig config = job.config(0);
+  config.interrupted = [polls = 0]() mutable { return ++polls > 2; };
+  EXPECT_THAT(error_of(open_async(config)), HasSubstr("interrupted"));
+}
+
+TEST(Start, AtARendezvousWithNoSharedDirectory) {
+  const TestJob job(5);
+  const std::string rendezvous = "127.0.0.1:" + std::to_string(free_port());
+  int host = 0;
+  const auto on_a_new_host = [&](RankConfig& config) {
+    config.dir += std::to_string(++host);
+    config.rendezvous = rendezvous;
+    config.secret = "a secret of this test";
+  };
+  Ranks ranks = job.open(on_a_new_host);
+  expect_working(ranks);
+  ranks.pop_back();
+  EXPECT_EQ(fetch(*job.open(on_a_new_host, 4).back(), "key"), "value");
+}
+
+class ThreadGather {
+ public:
+  explicit ThreadGather(uint32_t size) : parts_(size), barrier_(size) {}
+
+  void serve(RankConfig& config) {
+    config.dir.clear();
+    config.all_gather = [this, rank = config.rank](const void* mine, void* all, size_t bytes) {
+      parts_[rank] = mine;
+      barrier_.arrive_and_wait();
+      for (size_t index = 0; index < parts_.size(); ++index) {
+        std::memcpy(static_cast<char*>(all) + index * bytes, parts_[index], bytes);
+      }
+      barrier_.arrive_and_wait();
+    };
+  }
+
+ private:
+  std::vector<const void*> parts_;
+  std::barrier<> barrier_;
+};
+
+TEST(Start, FromAnAllGatherWithNoDirectory) {
+  ThreadGather gather(4);
+  expect_working(TestJob(4).open([&](RankConfig& config) { gather.serve(config); }));
+}
+
+TEST(Start, AnAllGatherGivesOneRanksErrorToAll) {
+  const TestJob job(3);
+  ThreadGather gather(3);
+  std::vector<Opened> opening;
+  for (uint32_t rank = 0; rank < 3; ++rank) {
+    RankConfig config = job.config(rank);
+    gather.serve(config);
+    if (rank == 2) config.address = "192.0.2.1";
+    opening.push_back(open_async(config));
+  }
+  for (Opened& opened : opening) {
+    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("rank 2: HOLDFAST_ADDRESS"));
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::core
