@@ -47,16 +47,17 @@ class Host {
   virtual bool job_has_ended() { return false; }
 };
 
-// What the parts of one rank's state machine share.
+// What the parts of one rank's state machine share. Peer owns it and the parts hold it as const, so
+// they can send, count and draw numbers, but only read the rest.
 struct Context {
   Member self;
   Settings settings;
   Host& host;
   ViewPtr view;
   Time now;
-  std::minstd_rand random;
-  Stats stats;
-  std::map<std::string_view, uint64_t> events;
+  mutable std::minstd_rand random;
+  mutable Stats stats;
+  mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   bool stranded = false;  // A recovery has abandoned this rank's view.
 
@@ -66,15 +67,15 @@ struct Context {
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
 
   // Drops a message for a replaced incarnation, whose address is gone from the view.
-  void send(Member to, Message&& message) {
+  void send(Member to, Message&& message) const {
     if (!view->is_current(to) || to == self) return;
     ++stats.messages_sent;
     host.send(to, view->state(to.rank).address, {view->epoch(), std::move(message)});
   }
-  void send(Rank to, Message&& message) { send(view->member(to), std::move(message)); }
+  void send(Rank to, Message&& message) const { send(view->member(to), std::move(message)); }
 
   // Counts a rare path, so that tests can prove that they reach it. `name` is a literal.
-  void count(std::string_view name) { ++events[name]; }
+  void count(std::string_view name) const { ++events[name]; }
 };
 
 }  // namespace holdfast::core

@@ -23,8 +23,9 @@ class Membership::Roles {
  public:
   Roles(Context& context, Router& router, std::function<void(const ViewNews&)> on_view)
       : context_(context),
+        congestion_(context.congestion),
         tell_owner_(std::move(on_view)),
-        broadcast_(context, router,
+        broadcast_(context, context.view, context.stranded, router,
                    [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
         proposer_(context, acceptor_, [this](const Change& change) { broadcast_.decide(change); }),
         council_client_(context, router, council_) {}
@@ -98,7 +99,7 @@ class Membership::Roles {
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
     const Time sent = time_of(answer.stamp);
-    context_.congestion.note(context_.now - sent, context_.now);
+    congestion_.note(context_.now - sent, context_.now);
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
     node_death_check_.on_probe_answer(from, sent);
@@ -226,7 +227,8 @@ class Membership::Roles {
         {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
 
-  Context& context_;
+  const Context& context_;
+  Congestion& congestion_;
   std::function<void(const ViewNews&)> tell_owner_;
   ViewBroadcast broadcast_;
   Acceptor acceptor_;

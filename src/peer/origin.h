@@ -17,7 +17,7 @@ namespace holdfast::core {
 // and what is said when time runs out. Only the origin ever repeats a write.
 class Origin {
  public:
-  Origin(Context& context, const Router& router)
+  Origin(const Context& context, const Router& router)
       : context_(context), router_(router), tickets_(context), budget_(context.now) {}
 
   void submit(CallId id, Call&& call, Time began);
@@ -89,7 +89,7 @@ class Origin {
   void refill(Queue queue);
   void retry_by(Pending& pending, Time time);
 
-  Context& context_;
+  const Context& context_;
   const Router& router_;
   Tickets tickets_;
   RetryBudget budget_;

@@ -23,7 +23,7 @@ class Peer::Parts final : private RouterHost {
         router(context.layout(), self.rank, settings.link_budget, *this),
         membership(context, router, [this](const ViewNews& news) { on_view(news); }),
         replier(context),
-        ranges(context, membership, replier),
+        ranges(context, membership, replier, context.congestion),
         origin_(context, router),
         relay_(context, router, replier, origin_) {}
 

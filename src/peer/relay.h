@@ -14,7 +14,7 @@ namespace holdfast::core {
 // that a hot key's primary hears from each neighbour once a round trip.
 class Relay {
  public:
-  Relay(Context& context, const Router& router, Replier& replier, Origin& origin)
+  Relay(const Context& context, const Router& router, Replier& replier, Origin& origin)
       : context_(context), router_(router), replier_(replier), origin_(origin) {}
 
   // `epoch` is that of the sender's view.
@@ -49,7 +49,7 @@ class Relay {
   void send_next(Group& group);
   void send_again(absl::FunctionRef<bool(const Group&)> affected);
 
-  Context& context_;
+  const Context& context_;
   const Router& router_;
   Replier& replier_;
   Origin& origin_;

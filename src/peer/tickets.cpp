@@ -10,7 +10,7 @@ constexpr uint64_t kIncarnations = 32;
 
 }  // namespace
 
-Tickets::Tickets(Context& context)
+Tickets::Tickets(const Context& context)
     : context_(context),
       salt_(
           ((context.self.incarnation.value % kIncarnations << kRankBits) ^ context.self.rank.value)

@@ -13,7 +13,7 @@ namespace holdfast::core {
 // so a ticket that the user never looks at ties up nothing in its range.
 class Tickets {
  public:
-  explicit Tickets(Context& context);
+  explicit Tickets(const Context& context);
 
   uint64_t issue(uint64_t number);
   void resolve(uint64_t number, const Outcome& outcome);
@@ -29,7 +29,7 @@ class Tickets {
     Time deadline;
   };
 
-  Context& context_;
+  const Context& context_;
   uint64_t salt_;  // Keeps the tickets of different processes apart.
   absl::btree_map<uint64_t, std::optional<Outcome>> outcomes_;
   std::vector<Asker> askers_;  // By rising deadline.

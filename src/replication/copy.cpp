@@ -19,7 +19,8 @@ constexpr uint64_t kLeastRate = uint64_t{2} << 20;
 
 }  // namespace
 
-Copy::Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number)
+Copy::Copy(const Services& services, const Replica& replica, Term term, Member learner,
+           uint32_t number)
     : services_(services),
       replica_(replica),
       term_(term),
@@ -38,7 +39,7 @@ void Copy::start() {
 }
 
 void Copy::on(CopyAsk&& ask) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   start_again_at_ = kNever;
   context.stats.repair_bytes_received += repair_bytes(ask);
   if (!std::exchange(asked_, true) && replica_.table.data_bytes() > kPacedPageBytes) {
@@ -73,14 +74,14 @@ Duration Copy::stagger() const {
 }
 
 Time Copy::tick(Pipeline& pipeline) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   if (pipeline.find(learner_)->round > 0) start_again_at_ = kNever;
   if (context.now >= start_again_at_) start();
   if (!ask_) return start_again_at_;
 
   // A range that cannot serve waits for no budget.
   const bool paced = context.view->serves(term_.range);
-  const Time free_at = std::max(pacer_.free_at(), services_.repair_out.free_at());
+  const Time free_at = std::max(pacer_.free_at(), services_.repair.out.free_at());
   if (paced && context.now < free_at) return free_at;
 
   CopyPage page = page_for(*ask_, paced ? kPacedPageBytes : kUrgentPageBytes);
@@ -92,7 +93,7 @@ Time Copy::tick(Pipeline& pipeline) {
   context.stats.repair_bytes_sent += bytes;
   if (paced) {
     pacer_.spend(context.now, bytes, rate());
-    services_.repair_out.spend(context.now, bytes, context.settings.repair_rate);
+    services_.repair.out.spend(context.now, bytes, context.settings.repair_rate);
   }
   context.send(learner_, std::move(page));
   return kNever;

@@ -9,7 +9,8 @@ namespace holdfast::core {
 // The sending end of one copy: answers a learner's manifests with what differs, at a set pace.
 class Copy {
  public:
-  Copy(Services& services, const Replica& replica, Term term, Member learner, uint32_t number);
+  Copy(const Services& services, const Replica& replica, Term term, Member learner,
+       uint32_t number);
 
   [[nodiscard]] Member learner() const { return learner_; }
   [[nodiscard]] uint32_t number() const { return number_; }
@@ -27,7 +28,7 @@ class Copy {
   [[nodiscard]] uint64_t rate() const;
   [[nodiscard]] Duration stagger() const;
 
-  Services& services_;
+  const Services& services_;
   const Replica& replica_;
   Term term_;
   Member learner_;

@@ -8,14 +8,15 @@ constexpr Duration kStagedLife = std::chrono::seconds(10);
 
 }  // namespace
 
-Follower::Follower(Services& services, Replica& replica, Term term, Member primary)
+Follower::Follower(const Services& services, Replica& replica, Term term, Member primary)
     : services_(services),
       replica_(replica),
       term_(term),
       primary_(primary),
       matched_(replica.committed()) {}
 
-Follower::Follower(Services& services, Replica& replica, Member primary, const CopyStart& start)
+Follower::Follower(const Services& services, Replica& replica, Member primary,
+                   const CopyStart& start)
     : Follower(services, replica, start.term, primary) {
   replica_.restart(start);
   matched_ = start.committed;

@@ -12,9 +12,9 @@ namespace holdfast::core {
 class Follower {
  public:
   // A holder.
-  Follower(Services& services, Replica& replica, Term term, Member primary);
+  Follower(const Services& services, Replica& replica, Term term, Member primary);
   // A learner.
-  Follower(Services& services, Replica& replica, Member primary, const CopyStart& start);
+  Follower(const Services& services, Replica& replica, Member primary, const CopyStart& start);
 
   void on(Append&& append);
   void on(Stage&& stage);
@@ -32,7 +32,7 @@ class Follower {
   // A learner that lacks room gives up its copy, instead of making writes end as full.
   [[nodiscard]] bool can_give_up() const { return learner_ && !learner_->done(); }
 
-  Services& services_;
+  const Services& services_;
   Replica& replica_;
   Term term_;
   Member primary_;

@@ -28,7 +28,7 @@ uint64_t repair_bytes(const CopyPage& page) {
   return bytes;
 }
 
-Learner::Learner(Services& services, Replica& replica, Member primary, const CopyStart& start)
+Learner::Learner(const Services& services, Replica& replica, Member primary, const CopyStart& start)
     : services_(services),
       replica_(replica),
       primary_(primary),
@@ -36,11 +36,11 @@ Learner::Learner(Services& services, Replica& replica, Member primary, const Cop
       ask_{start.term, start.copy},
       ask_at_(services.context.now) {
   prepare_ask({});
-  services_.learners.push_back(this);
+  services_.repair.learners.push_back(this);
   give_up_if_over();
 }
 
-Learner::~Learner() { std::erase(services_.learners, this); }
+Learner::~Learner() { std::erase(services_.repair.learners, this); }
 
 void Learner::prepare_ask(std::string from) {
   written_.clear();
@@ -74,7 +74,7 @@ void Learner::give_up_if_over() {
   // A failure starts many copies at once, and each must count on the others' room being taken.
   const uint64_t used = services_.memory_bytes();
   uint64_t needed = used;
-  for (const Learner* learner : services_.learners) needed += learner->bytes_to_come();
+  for (const Learner* learner : services_.repair.learners) needed += learner->bytes_to_come();
   // A range that cannot serve cannot be erased from either, so no room would ever come free. Its
   // copy may overdraw the budget: an outage for good is worse.
   const Context& context = services_.context;
@@ -96,7 +96,7 @@ void Learner::on(CopyPage&& page) {
   if (is_starved || std::ranges::any_of(page.items, &Value::is_refused, &Item::value)) {
     return give_up();
   }
-  Context& context = services_.context;
+  const Context& context = services_.context;
   for (const Fingerprint& fingerprint : page.drop) drop(fingerprint);
   for (const Item& item : page.items) {
     if (written_.contains(item.key)) {
@@ -115,8 +115,8 @@ void Learner::on(CopyPage&& page) {
     return;
   }
   if (context.view->serves(ask_.term.range)) {
-    services_.repair_in.spend(context.now, bytes, context.settings.repair_rate);
-    ask_at_ = services_.repair_in.free_at();
+    services_.repair.in.spend(context.now, bytes, context.settings.repair_rate);
+    ask_at_ = services_.repair.in.free_at();
   }
   prepare_ask(std::move(page.to));
   give_up_if_over();
@@ -139,7 +139,7 @@ void Learner::on_link_lost(Member peer) {
 }
 
 Time Learner::tick() {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   if (context.now >= ask_at_) {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);

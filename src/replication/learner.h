@@ -13,7 +13,7 @@ namespace holdfast::core {
 // sent only what differs. An empty rank and one back from a pause take the same path.
 class Learner {
  public:
-  Learner(Services& services, Replica& replica, Member primary, const CopyStart& start);
+  Learner(const Services& services, Replica& replica, Member primary, const CopyStart& start);
   Learner(const Learner&) = delete;
   Learner& operator=(const Learner&) = delete;
   ~Learner();
@@ -34,7 +34,7 @@ class Learner {
   void drop(const Fingerprint& fingerprint);
   [[nodiscard]] uint64_t bytes_to_come() const;
 
-  Services& services_;
+  const Services& services_;
   Replica& replica_;
   Member primary_;
   uint64_t whole_bytes_;  // What the range took at the primary.

@@ -16,7 +16,7 @@ constexpr Duration kComplainAfter = milliseconds(400);
 
 }  // namespace
 
-Pipeline::Pipeline(Services& services, Replica& replica, Term term)
+Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
     : services_(services),
       replica_(replica),
       term_(term),
@@ -43,7 +43,7 @@ void Pipeline::remove_learner(Member member) {
   std::erase_if(links_, [&](const Link& link) { return link.member == member; });
 }
 
-Pipeline::Link* Pipeline::find(Member member) {
+const Pipeline::Link* Pipeline::find(Member member) const {
   const auto link = std::ranges::find(links_, member, &Link::member);
   return link == links_.end() ? nullptr : &*link;
 }
@@ -89,11 +89,12 @@ void Pipeline::use_room(uint64_t bytes) {
 }
 
 void Pipeline::on(Member from, const Appended& appended) {
-  Link* link = find(from);
+  Link* link = link_to(from);
   if (link == nullptr || link->copy != appended.copy) return;
   const auto before = std::pair(confirmed(), matched());
-  if (Context& context = services_.context; link->round < round_ && appended.round == round_) {
-    context.congestion.note(context.now - round_began_, context.now);
+  if (const Context& context = services_.context;
+      link->round < round_ && appended.round == round_) {
+    services_.congestion.note(context.now - round_began_, context.now);
   }
   link->round = std::max(link->round, appended.round);
   // A follower may have committed more than this primary knows to be, but never holds more.
@@ -108,14 +109,14 @@ void Pipeline::on(Member from, const Appended& appended) {
 }
 
 void Pipeline::on_value_restaged(Member from) {
-  Link* link = find(from);
+  Link* link = link_to(from);
   if (link != nullptr && link->lacks_value) {
     rewind(*link);
   }
 }
 
 void Pipeline::on_link_lost(Member peer) {
-  if (Link* link = find(peer); link != nullptr && owes(*link)) {
+  if (Link* link = link_to(peer); link != nullptr && owes(*link)) {
     link->restage_at = std::min(link->restage_at, services_.context.now + kChaseInterval);
     chase_at_ = std::min(chase_at_, services_.context.now + kChaseAfterLinkLoss);
   }
@@ -129,7 +130,7 @@ void Pipeline::rewind(Link& link) {
 }
 
 void Pipeline::restage(Link& link) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   if (context.now < link.restage_at) return;
   link.restage_at = context.now + wait_before_repeat(link.restages++);
   for (Sequence sequence = link.matched + 1; sequence <= replica_.last(); ++sequence) {

@@ -27,12 +27,12 @@ class Pipeline {
     uint32_t restages = 0;
   };
 
-  Pipeline(Services& services, Replica& replica, Term term);
+  Pipeline(const Services& services, const Replica& replica, Term term);
 
   void add_learner(Member member, uint32_t copy);
   void remove_learner(Member member);
   [[nodiscard]] const std::vector<Link>& links() const { return links_; }
-  [[nodiscard]] Link* find(Member member);
+  [[nodiscard]] const Link* find(Member member) const;
 
   // The number of a round that begins after this call.
   uint64_t want_round();
@@ -56,6 +56,7 @@ class Pipeline {
   Time flush();
 
  private:
+  [[nodiscard]] Link* link_to(Member member) { return const_cast<Link*>(find(member)); }
   [[nodiscard]] bool owes(const Link& link) const;
   void begin_round();
   void ship(Link& link);
@@ -63,8 +64,8 @@ class Pipeline {
   void restage(Link& link);
   void chase();
 
-  Services& services_;
-  Replica& replica_;
+  const Services& services_;
+  const Replica& replica_;
   Term term_;
   Sequence inherited_;
   std::vector<Link> links_;

@@ -12,7 +12,7 @@ size_t queued_bytes_of(const Request& request) {
 
 }  // namespace
 
-Primary::Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited,
+Primary::Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
                  Time leases_end)
     : services_(services),
       replica_(replica),

@@ -14,7 +14,7 @@ namespace holdfast::core {
 class Primary {
  public:
   // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
-  Primary(Services& services, Replica& replica, Term term, const RanksUntil& awaited,
+  Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
           Time leases_end);
 
   [[nodiscard]] bool serves() const { return serves_; }
@@ -39,7 +39,7 @@ class Primary {
   [[nodiscard]] size_t queue_limit() const;
   void advance();
 
-  Services& services_;
+  const Services& services_;
   Replica& replica_;
   bool serves_;
   Pipeline pipeline_;

@@ -10,7 +10,7 @@ constexpr Duration kKeepUnlisted = std::chrono::seconds(60);
 
 }  // namespace
 
-Range::Range(Services& services, RangeId id) : services_(services), id_(id) { on_view(); }
+Range::Range(const Services& services, RangeId id) : services_(services), id_(id) { on_view(); }
 
 void Range::on_view() {
   const RangeState& state = services_.context.view->range(id_);
@@ -21,7 +21,7 @@ void Range::on_view() {
 
 // Dropping the old role is what fences an old primary: nothing here answers its generation again.
 void Range::begin_generation(const RangeState& state) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   primary_.reset();
   follower_.reset();
   newest_copy_ = 0;

@@ -11,7 +11,7 @@ namespace holdfast::core {
 // while it is kept only in case the rank is taken back.
 class Range {
  public:
-  Range(Services& services, RangeId id);
+  Range(const Services& services, RangeId id);
 
   void on_view();
   // Messages of the current generation.
@@ -36,7 +36,7 @@ class Range {
   void consider_discarding();
   [[nodiscard]] Learner* learner() const { return follower_ ? follower_->learner() : nullptr; }
 
-  Services& services_;
+  const Services& services_;
   RangeId id_;
   Replica replica_;
   RangeState state_;

@@ -8,8 +8,10 @@ constexpr Duration kHoldAfterMassSuspicion = std::chrono::seconds(2);
 
 }  // namespace
 
-Ranges::Ranges(Context& context, Membership& membership, Replier& replier)
-    : services_{context, membership, replier, [this] { return memory_bytes(); }} {
+Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
+               Congestion& congestion)
+    : services_{context,    membership, replier,
+                congestion, repair_,    [this] { return memory_bytes(); }} {
   add_listed();
 }
 

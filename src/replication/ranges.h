@@ -11,7 +11,7 @@ namespace holdfast::core {
 // All the ranges that one rank keeps.
 class Ranges {
  public:
-  Ranges(Context& context, Membership& membership, Replier& replier);
+  Ranges(const Context& context, Membership& membership, Replier& replier, Congestion& congestion);
 
   void on_view(const ViewNews& news);
   void on(Request&& request);
@@ -36,6 +36,7 @@ class Ranges {
   void add_listed();
   [[nodiscard]] uint64_t memory_bytes() const;
 
+  RepairShare repair_;
   Services services_;
   std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
 };

@@ -13,7 +13,7 @@ namespace holdfast::core {
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
  public:
-  Reads(Services& services, const Table& table) : services_(services), table_(table) {}
+  Reads(const Services& services, const Table& table) : services_(services), table_(table) {}
 
   // Every follower has confirmed the generation since `request` arrived.
   void answer(Request&& request);
@@ -32,7 +32,7 @@ class Reads {
   void release(std::vector<Waiter>& waiters, const Outcome& outcome,
                absl::FunctionRef<bool(const Waiter&)> due);
 
-  Services& services_;
+  const Services& services_;
   const Table& table_;
   absl::btree_map<std::string, std::vector<Waiter>> waiters_;
   size_t waiter_count_ = 0;

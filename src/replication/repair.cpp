@@ -15,7 +15,7 @@ bool contains(const Members& members, Member member) {
 
 }  // namespace
 
-Repair::Repair(Services& services, const Replica& replica, Pipeline& pipeline, Term term,
+Repair::Repair(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
                const RanksUntil& awaited)
     : services_(services),
       replica_(replica),
@@ -99,7 +99,7 @@ Members Repair::choose_list(const Members& wanted) const {
 }
 
 void Repair::plan() {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   plan_at_ = kNever;
   if (asked_) return;
   next_list_ = choose_list(wanted_ranks());
@@ -132,7 +132,7 @@ void Repair::plan() {
 
 // A range that does not serve cannot be erased from either, so no room would ever come free.
 void Repair::thin_if_no_room() {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   const View& view = *context.view;
   const bool no_room =
       std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
@@ -157,7 +157,7 @@ void Repair::stop(Member learner) {
 }
 
 void Repair::on(Member from, CopyAsk&& ask) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   const auto copy = std::ranges::find(copies_, ask.copy, &Copy::number);
   if (copy == copies_.end() || copy->learner() != from) {
     context.send(from, CopyStop{term_, ask.copy});

@@ -16,7 +16,7 @@ using RanksUntil = absl::btree_map<Rank, Time>;
 class Repair {
  public:
   // `awaited` names the holders that fell silent, and how long their places are kept.
-  Repair(Services& services, const Replica& replica, Pipeline& pipeline, Term term,
+  Repair(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
          const RanksUntil& awaited);
 
   void on_view() { plan_at_ = services_.context.now; }
@@ -34,7 +34,7 @@ class Repair {
   void stop(Member learner);
   void promote_if_ready();
 
-  Services& services_;
+  const Services& services_;
   const Replica& replica_;
   Pipeline& pipeline_;
   Term term_;

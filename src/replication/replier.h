@@ -11,7 +11,7 @@ namespace holdfast::core {
 // that many ranks want at once goes down a tree of those ranks, so that no one port carries it all.
 class Replier {
  public:
-  explicit Replier(Context& context) : context_(context) {}
+  explicit Replier(const Context& context) : context_(context) {}
 
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
@@ -44,7 +44,7 @@ class Replier {
 
   void remember(Member through, const Reply& reply);
 
-  Context& context_;
+  const Context& context_;
   std::deque<Sent> sent_;  // Oldest first.
   std::vector<Transfer> transfers_;
 };

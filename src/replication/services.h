@@ -32,16 +32,22 @@ constexpr Duration wait_before_repeat(uint32_t repeats) {
 
 class Learner;
 
-// What all the ranges of one rank share.
+// What a rank's copies, of all its ranges, take turns at.
+struct RepairShare {
+  Pacer out;
+  Pacer in;
+  std::vector<const Learner*> learners;
+};
+
+// What all the ranges of one rank share. Ranges owns it, and the roles hold it as const.
 struct Services {
-  Context& context;
+  const Context& context;
   Membership& membership;
   Replier& replier;
+  Congestion& congestion;
+  RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
-  Pacer repair_out;
-  Pacer repair_in;
   Time copying_held_until = Time::min();
-  std::vector<const Learner*> learners;
   size_t ranges_kept = 0;
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }

@@ -14,7 +14,7 @@ namespace holdfast::core {
 // the links, so one whose call has expired is never sent.
 class Staging {
  public:
-  Staging(Context& context, Pipeline& pipeline, Term term)
+  Staging(const Context& context, const Pipeline& pipeline, Term term)
       : context_(context), pipeline_(pipeline), term_(term) {}
 
   void add(Request&& request);
@@ -35,8 +35,8 @@ class Staging {
 
   void begin(Pending&& pending);
 
-  Context& context_;
-  Pipeline& pipeline_;
+  const Context& context_;
+  const Pipeline& pipeline_;
   Term term_;
   std::deque<Pending> queued_;
   size_t queued_bytes_ = 0;

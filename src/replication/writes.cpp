@@ -18,7 +18,8 @@ Outcome outcome_of(const WriteResult& result) {
 
 }  // namespace
 
-Writes::Writes(Services& services, Replica& replica, Pipeline& pipeline, Generation generation)
+Writes::Writes(const Services& services, Replica& replica, Pipeline& pipeline,
+               Generation generation)
     : services_(services), replica_(replica), pipeline_(pipeline), generation_(generation) {
   for (Sequence sequence = replica.committed() + 1; sequence <= replica.last(); ++sequence) {
     services_.context.count("tail_inherited");
@@ -41,7 +42,7 @@ void Writes::index(Sequence sequence) {
 }
 
 bool Writes::admit(Request& request) {
-  Context& context = services_.context;
+  const Context& context = services_.context;
   const WriteId id = request.write_id();
   if (const WriteResult* result = replica_.records.find(id)) {
     context.count("write_repeated_after_commit");

@@ -18,7 +18,7 @@ inline constexpr size_t kMaxWaitingBytes = size_t{256} << 20;
 // goes through the log, so a conflict never rests on a write that might be lost.
 class Writes {
  public:
-  Writes(Services& services, Replica& replica, Pipeline& pipeline, Generation generation);
+  Writes(const Services& services, Replica& replica, Pipeline& pipeline, Generation generation);
 
   // Whether the write is new. If not, it is answered now, or when it commits, or never.
   bool admit(Request& request);
@@ -37,7 +37,7 @@ class Writes {
   [[nodiscard]] KeyState state_of(const Request& request) const;
   void index(Sequence sequence);
 
-  Services& services_;
+  const Services& services_;
   Replica& replica_;
   Pipeline& pipeline_;
   Generation generation_;

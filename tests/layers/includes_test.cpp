@@ -19,7 +19,7 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"holdfast", {}},
     {"base", {}},
     {"wire", {"base"}},
-    {"storage", {"base"}},
+    {"storage", {"wire"}},
     {"kademlia", {"wire"}},
     {"flow", {"wire"}},
     {"membership", {"kademlia", "flow"}},

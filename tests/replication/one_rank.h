@@ -23,7 +23,9 @@ class OneRank : public testing::Test, Host, RouterHost {
   Router router{context.layout(), kSelf.rank, context.settings.link_budget, *this};
   Membership membership{context, router, [](const ViewNews&) {}};
   Replier replier{context};
-  Services services{context, membership, replier, [] { return uint64_t{0}; }};
+  RepairShare repair;
+  Services services{
+      context, membership, replier, context.congestion, repair, [] { return uint64_t{0}; }};
   Replica replica;
 
  private:

@@ -9,7 +9,7 @@ namespace holdfast::core {
 // A seat's agenda: gathers the requests that reach it, and proposes them in batches.
 class Council {
  public:
-  Council(Context& context, Proposer& proposer, const CouncilUpkeep& upkeep,
+  Council(const Context& context, Proposer& proposer, const CouncilUpkeep& upkeep,
           NodeDeathCheck& node_death_check)
       : context_(context),
         proposer_(proposer),
@@ -31,7 +31,7 @@ class Council {
   void report_deadlock();
   void greet_other_seats();
 
-  Context& context_;
+  const Context& context_;
   Proposer& proposer_;
   const CouncilUpkeep& upkeep_;
   NodeDeathCheck& node_death_check_;

@@ -13,7 +13,7 @@ class Council;
 // and forwards those of others, so that a seat hears from its neighbours and not from every rank.
 class CouncilClient {
  public:
-  CouncilClient(Context& context, const Router& router, Council& council)
+  CouncilClient(const Context& context, const Router& router, Council& council)
       : context_(context), router_(router), council_(council) {}
 
   void request(Requests&& requests);
@@ -36,7 +36,7 @@ class CouncilClient {
   void forward(Petition&& petition, uint32_t choice);
   [[nodiscard]] Rank seat_for(uint32_t attempt) const;
 
-  Context& context_;
+  const Context& context_;
   const Router& router_;
   Council& council_;
   Requests own_;

@@ -19,7 +19,7 @@ bool is_steward(const View& view, Member who) {
 
 }  // namespace
 
-CouncilUpkeep::CouncilUpkeep(Context& context) : context_(context), review_at_(kNever) {
+CouncilUpkeep::CouncilUpkeep(const Context& context) : context_(context), review_at_(kNever) {
   if (context.view->epoch() != Epoch{}) on_view(true);
 }
 

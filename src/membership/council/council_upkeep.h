@@ -11,7 +11,7 @@ namespace holdfast::core {
 // itself: filling seats, and closing the job.
 class CouncilUpkeep {
  public:
-  explicit CouncilUpkeep(Context& context);
+  explicit CouncilUpkeep(const Context& context);
 
   void on_probe_answer(Member from, Time sent);
   void on_view(bool standings_changed);
@@ -29,7 +29,7 @@ class CouncilUpkeep {
   // Returns whether some standings have just become old.
   bool forget_old();
 
-  Context& context_;
+  const Context& context_;
   std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
   Epoch settled_;                              // Standings from before this view are old.
   Time review_at_;

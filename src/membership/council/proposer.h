@@ -25,7 +25,7 @@ class Proposer {
   // change ends the attempt.
   using Draft = std::function<std::optional<Change>()>;
 
-  Proposer(Context& context, Acceptor& acceptor, std::function<void(const Change&)> decide)
+  Proposer(const Context& context, Acceptor& acceptor, std::function<void(const Change&)> decide)
       : context_(context), acceptor_(acceptor), decide_(std::move(decide)) {}
 
   // Replaces any attempt that is under way.
@@ -49,7 +49,7 @@ class Proposer {
   bool count_vote(Member from);
   void on_promise(Member from, Promise&& promise);
 
-  Context& context_;
+  const Context& context_;
   Acceptor& acceptor_;
   std::function<void(const Change&)> decide_;
   Electorate electorate_;

@@ -77,7 +77,7 @@ void ViewBroadcast::advance(std::span<const Change> changes) {
     reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
     const bool own = change.author == context_.self;
     const Outage outage = own ? outage_of(*context_.view) : Outage{};
-    context_.view = View::advance(std::move(context_.view), change);
+    view_ = View::advance(std::move(view_), change);
     const std::string line = own ? describe_change(change, outage, *context_.view) : "";
     if (!line.empty()) context_.host.log(line);
   }
@@ -94,7 +94,7 @@ void ViewBroadcast::adopt(ViewImage&& image) {
   if (view->has_abandoned(context_.view->epoch())) {
     // What this rank holds may come from generations that the new era gives out again.
     context_.count("stranded_by_recovery");
-    context_.stranded = true;
+    stranded_ = true;
     return on_view_({}, false);
   }
   context_.count("view_image_adopted");
@@ -103,7 +103,7 @@ void ViewBroadcast::adopt(ViewImage&& image) {
     const RankState& state = context_.view->state({index});
     if (state != view->state({index})) before.emplace(Rank{index}, state);
   }
-  context_.view = std::move(view);
+  view_ = std::move(view);
   publish(before, true);
 }
 

@@ -15,8 +15,14 @@ namespace holdfast::core {
 class ViewBroadcast {
  public:
   using OnView = std::function<void(const ViewNews&, bool standings_changed)>;
-  ViewBroadcast(Context& context, Router& router, OnView on_view)
-      : context_(context), router_(router), on_view_(std::move(on_view)) {}
+  // `view` and `stranded` are those of `context`.
+  ViewBroadcast(const Context& context, ViewPtr& view, bool& stranded, Router& router,
+                OnView on_view)
+      : context_(context),
+        view_(view),
+        stranded_(stranded),
+        router_(router),
+        on_view_(std::move(on_view)) {}
 
   // This rank's proposer has had `change` accepted.
   void decide(const Change& change);
@@ -42,7 +48,9 @@ class ViewBroadcast {
   // Unlike Context::send, reaches a member that is not current in this rank's view.
   void send_at(Member to, const Address& address, MembershipMessage&& message);
 
-  Context& context_;
+  const Context& context_;
+  ViewPtr& view_;
+  bool& stranded_;
   Router& router_;
   OnView on_view_;
   Epoch wanted_;

@@ -24,7 +24,8 @@ constexpr uint32_t kMaxStarted = UINT8_MAX;
 
 }  // namespace
 
-Heartbeats::Heartbeats(Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions)
+Heartbeats::Heartbeats(const Context& context, const DetectorTimeouts& timeouts,
+                       Suspicions& suspicions)
     : context_(context),
       timeouts_(timeouts),
       suspicions_(suspicions),

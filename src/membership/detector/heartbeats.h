@@ -12,7 +12,7 @@ class Suspicions;
 // Sends this rank's heartbeats, and notices when those of the ranks that it watches stop.
 class Heartbeats {
  public:
-  Heartbeats(Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions);
+  Heartbeats(const Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions);
 
   void on_heard(Member from);
   void on_heartbeat(Member from, const Heartbeat& heartbeat);
@@ -40,7 +40,7 @@ class Heartbeats {
   void note_started(Member from, uint32_t started_before_it);
   [[nodiscard]] bool sets_pace() const;
 
-  Context& context_;
+  const Context& context_;
   const DetectorTimeouts& timeouts_;
   Suspicions& suspicions_;
   Members watchers_;

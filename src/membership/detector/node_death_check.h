@@ -13,7 +13,7 @@ namespace holdfast::core {
 // one probes its neighbours, and gives up on them if a second is dead and none has answered.
 class NodeDeathCheck {
  public:
-  NodeDeathCheck(Context& context, const DetectorTimeouts& timeouts)
+  NodeDeathCheck(const Context& context, const DetectorTimeouts& timeouts)
       : context_(context), timeouts_(timeouts) {}
 
   void on_dead(Member dead);
@@ -32,7 +32,7 @@ class NodeDeathCheck {
   [[nodiscard]] NodeId node_of(const Check& check) const;
   [[nodiscard]] Members remaining(const Check& check) const;
 
-  Context& context_;
+  const Context& context_;
   const DetectorTimeouts& timeouts_;
   std::vector<Check> checks_;
 };

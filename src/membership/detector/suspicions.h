@@ -21,7 +21,7 @@ enum class Doubt : uint8_t {
 // also failed to reach it, so a rank that is itself cut off, deaf or starved accuses nobody.
 class Suspicions {
  public:
-  Suspicions(Context& context, const DetectorTimeouts& timeouts, const Heartbeats& heartbeats,
+  Suspicions(const Context& context, const DetectorTimeouts& timeouts, const Heartbeats& heartbeats,
              CouncilClient& council_client)
       : context_(context),
         timeouts_(timeouts),
@@ -69,7 +69,7 @@ class Suspicions {
   void accuse(Suspicion& suspicion, Member who, bool dead);
   [[nodiscard]] Member end_to_suspend(Member suspect);
 
-  Context& context_;
+  const Context& context_;
   const DetectorTimeouts& timeouts_;
   const Heartbeats& heartbeats_;
   CouncilClient& council_client_;

@@ -10,7 +10,7 @@ namespace holdfast::core {
 // Probes a suspect for another rank, and tells that rank what it found.
 class Witness {
  public:
-  Witness(Context& context, const DetectorTimeouts& timeouts)
+  Witness(const Context& context, const DetectorTimeouts& timeouts)
       : context_(context), timeouts_(timeouts) {}
 
   void on_ask(Member asker, const AskWitness& ask);
@@ -32,7 +32,7 @@ class Witness {
 
   void testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies);
 
-  Context& context_;
+  const Context& context_;
   const DetectorTimeouts& timeouts_;
   std::vector<Check> checks_;
 };

@@ -15,7 +15,7 @@ class RollCall;
 // then does.
 class Closer {
  public:
-  Closer(Context& context, CouncilClient& council_client, RollCall& roll_call)
+  Closer(const Context& context, CouncilClient& council_client, RollCall& roll_call)
       : context_(context), council_client_(council_client), roll_call_(roll_call) {}
 
   void on_call(CallId id, const Call& call);
@@ -45,7 +45,7 @@ class Closer {
 
   void advance(Walk& walk, bool forward);
 
-  Context& context_;
+  const Context& context_;
   CouncilClient& council_client_;
   RollCall& roll_call_;
   std::vector<Pending> pending_;

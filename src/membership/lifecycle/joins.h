@@ -14,7 +14,7 @@ class Recoveries;
 // kConflict if the view rules the join out.
 class Joins {
  public:
-  Joins(Context& context, CouncilClient& council_client, Recoveries& recoveries)
+  Joins(const Context& context, CouncilClient& council_client, Recoveries& recoveries)
       : context_(context), council_client_(council_client), recoveries_(recoveries) {}
 
   void on_call(CallId id, const Call& call);
@@ -29,7 +29,7 @@ class Joins {
     Time deadline;
   };
 
-  Context& context_;
+  const Context& context_;
   CouncilClient& council_client_;
   Recoveries& recoveries_;
   std::vector<Pending> pending_;

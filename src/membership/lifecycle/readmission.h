@@ -10,7 +10,7 @@ class CouncilClient;
 // time, since every return costs its ranges another stall; but not if a range needs it to serve.
 class Readmission {
  public:
-  Readmission(Context& context, CouncilClient& council_client)
+  Readmission(const Context& context, CouncilClient& council_client)
       : context_(context), council_client_(council_client) {}
 
   void on_view();
@@ -19,7 +19,7 @@ class Readmission {
  private:
   [[nodiscard]] bool must_hurry() const;
 
-  Context& context_;
+  const Context& context_;
   CouncilClient& council_client_;
   Epoch suspension_;  // The view that began the latest one.
   uint32_t strikes_ = 0;

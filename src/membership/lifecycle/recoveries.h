@@ -18,7 +18,7 @@ namespace holdfast::core {
 // Rank); or kUnavailable while another is running.
 class Recoveries {
  public:
-  Recoveries(Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
+  Recoveries(const Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
 
   void on_call(CallId id, const Call& call);
   // The same for a restart that needs the vote of the seat that it replaces. With no user's word
@@ -57,7 +57,7 @@ class Recoveries {
   void propose();
   void end(Status status, const std::vector<Rank>& ranks = {});
 
-  Context& context_;
+  const Context& context_;
   Proposer& proposer_;
   std::optional<Attempt> attempt_;
   std::vector<Member> to_probe_;

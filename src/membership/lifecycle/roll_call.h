@@ -15,7 +15,7 @@ namespace holdfast::core {
 // their last copies.
 class RollCall {
  public:
-  explicit RollCall(Context& context) : context_(context) {}
+  explicit RollCall(const Context& context) : context_(context) {}
 
   void start();
   void stop();
@@ -31,7 +31,7 @@ class RollCall {
   [[nodiscard]] bool council_is_missing() const;
   void ask_the_rest();
 
-  Context& context_;
+  const Context& context_;
   // By rank: the process that is known to have finished or died. Empty unless started.
   std::vector<std::optional<Incarnation>> done_;
   std::vector<Member> unanswered_seats_;  // In this round.
