@@ -49,10 +49,16 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const uint64_t number = draw_number();
   Pending& pending =
       pending_.emplace(number, Pending{id, std::move(call), range, began, deadline}).first->second;
+  if (op == Op::kWait) waits_.emplace(id, number);
   due_at_ = std::min(due_at_, give_up_at(pending));
   pending.queued =
       takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
   if (!pending.queued && context_.now < give_up_at(pending)) send(number, pending);
+}
+
+void Origin::cancel(CallId id) {
+  const auto found = waits_.find(id);
+  if (found != waits_.end()) finish(found->second, {Status::kCancelled});
 }
 
 bool Origin::lacks_memory_for(const Call& call) const {
@@ -147,6 +153,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   const auto found = pending_.find(number);
   const Op op = found->second.call.op;
   const Queue queue = queue_of(found->second);
+  if (op == Op::kWait) waits_.erase(found->second.id);
   if (op != Op::kSettle || found->second.call.author) {
     report(found->second, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {

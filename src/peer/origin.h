@@ -21,6 +21,7 @@ class Origin {
       : context_(context), router_(router), tickets_(context), budget_(context.now) {}
 
   void submit(CallId id, Call&& call, Time began);
+  void cancel(CallId id);
   void on(Reply&& reply);
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
@@ -98,6 +99,7 @@ class Origin {
   RoundTrips round_trips_;
   uint64_t last_number_ = 0;
   absl::flat_hash_map<uint64_t, Pending> pending_;
+  absl::flat_hash_map<CallId, uint64_t> waits_;  // Their numbers.
   absl::flat_hash_map<Queue, Window> windows_;
   size_t pending_bytes_ = 0;
   Time due_at_ = kNever;

@@ -44,6 +44,8 @@ class Peer::Parts final : private RouterHost {
     }
   }
 
+  void cancel(CallId id) { origin_.cancel(id); }
+
   void receive(Member from, Envelope&& envelope) {
     if (!is_rank(from.rank)) return;
     membership.on_heard(from, envelope.epoch);
@@ -245,6 +247,7 @@ void Peer::set_time(Time now) { parts_->context.now = now; }
 void Peer::submit(CallId id, Call&& call, Duration waited) {
   parts_->submit(id, std::move(call), parts_->context.now - waited);
 }
+void Peer::cancel(CallId id) { parts_->cancel(id); }
 void Peer::receive(Member from, Envelope&& envelope) { parts_->receive(from, std::move(envelope)); }
 void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss); }
 Time Peer::flush() { return parts_->flush(); }
@@ -253,6 +256,10 @@ bool Peer::replaced() const { return parts_->context.replaced(); }
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 Stats Peer::stats() const { return parts_->stats(); }
+uint64_t Peer::free_budget() const {
+  const uint64_t budget = parts_->context.settings.memory_budget;
+  return budget - std::min(budget, parts_->ranges.memory_bytes());
+}
 std::vector<Rank> Peer::neighbours() const { return parts_->router.neighbours(); }
 const Replica* Peer::replica(RangeId range) const { return parts_->ranges.replica(range); }
 const Table* Peer::table(RangeId range) const {

@@ -24,6 +24,8 @@ class Peer {
   // Host::complete follows exactly once, perhaps at once. The caller checks key and value sizes.
   // `waited` is how long ago the call was made, and counts against its deadline.
   void submit(CallId id, Call&& call, Duration waited = {});
+  // Ends a pending kWait with kCancelled. It does nothing for any other call.
+  void cancel(CallId id);
   void receive(Member from, Envelope&& envelope);
   void link_lost(Member peer, LinkLoss loss);
   // Sends what has been batched and runs due timers. Returns when to flush again at the latest.
@@ -34,6 +36,8 @@ class Peer {
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;
+  // What this rank's copies leave of its memory budget.
+  [[nodiscard]] uint64_t free_budget() const;
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.

@@ -28,13 +28,13 @@ class Ranges {
   Time flush();
 
   [[nodiscard]] const Replica* replica(RangeId id) const;
+  [[nodiscard]] uint64_t memory_bytes() const;
   void add_to(Stats& stats) const;
 
  private:
   [[nodiscard]] Range* find(RangeId id) const;
   Range& add(RangeId id);
   void add_listed();
-  [[nodiscard]] uint64_t memory_bytes() const;
 
   RepairShare repair_;
   Services services_;

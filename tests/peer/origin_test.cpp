@@ -43,6 +43,9 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     context_.now += span;
     origin_.tick();
   }
+  void cancel_all() {
+    for (CallId id = 1; id <= last_call_; ++id) origin_.cancel(id);
+  }
   void run_late(Duration late) { origin_.note_lateness(late); }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
@@ -79,6 +82,18 @@ TEST_F(Unanswered, CallsAreRepeatedAtATrickleAndStillEndOnTime) {
 
   pass(10s);
   EXPECT_EQ(take_sent().size(), 100);
+}
+
+TEST_F(Unanswered, OnlyWaitsAreCancelledAndTheyAreNotSentAgain) {
+  start(Op::kWait, 1000);
+  start(Op::kGet, 10);
+  take_sent();
+  cancel_all();
+  cancel_all();
+  pass(10s);
+  EXPECT_EQ(ended(Status::kCancelled), 1000);
+  EXPECT_EQ(ended(Status::kUnavailable), 10);
+  EXPECT_EQ(std::ranges::count(take_sent(), Op::kWait, &Request::op), 0);
 }
 
 TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
