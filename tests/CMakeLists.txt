@@ -11,10 +11,13 @@ set(real_properties PROCESSORS 4 LABELS real)
 add_custom_target(real_tests)
 add_dependencies(real_tests ring_c ring_cpp tidewater)
 
+add_library(test_support STATIC support/test_job.cpp)
+target_link_libraries(test_support PUBLIC holdfast_tools GTest::gmock)
+
 foreach(suite IN LISTS suites)
   file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
   add_executable(${suite}_test ${sources})
-  target_link_libraries(${suite}_test PRIVATE holdfast_tools GTest::gmock_main rapidcheck)
+  target_link_libraries(${suite}_test PRIVATE test_support GTest::gmock_main rapidcheck)
   target_compile_definitions(${suite}_test PRIVATE
     HOLDFAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" HOLDFAST_BINARY_DIR="${PROJECT_BINARY_DIR}")
   holdfast_group_by_folder(${suite}_test)

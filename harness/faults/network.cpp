@@ -1,9 +1,7 @@
 #include "harness/faults/network.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -14,20 +12,6 @@ namespace {
 
 constexpr std::string_view kRouter = "10.200.255.254";
 constexpr int kMtuBytes = 65000;  // As on loopback, so that bulk copies cost about the same.
-
-tools::Descriptor current_namespace() {
-  return tools::Descriptor(tools::checked(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
-                                          "cannot open the network namespace"));
-}
-
-tools::Descriptor enter_new_namespace() {
-  tools::checked(unshare(CLONE_NEWNET), "cannot make a network namespace");
-  return current_namespace();
-}
-
-void ip(const std::string& commands, int network = -1) {
-  tools::run_tool({.command = {"ip", "-batch", "-"}, .network = network}, commands);
-}
 
 std::string rules_for(FaultKind kind, std::span<const core::NodeId> nodes) {
   std::vector<std::string> addresses;
@@ -44,16 +28,30 @@ std::string rules_for(FaultKind kind, std::span<const core::NodeId> nodes) {
 
 }  // namespace
 
-Network::Network(uint32_t nodes) : original_(current_namespace()) {
-  try {
-    wire(nodes);
-  } catch (...) {
-    setns(original_.get(), CLONE_NEWNET);
-    throw;
+// Routed, not bridged: the kernel's neighbour table is shared by all namespaces, and a bridge
+// would overflow it with an entry for every pair of nodes.
+Network::Network(uint32_t nodes) : nodes_(nodes) {
+  router_.forward_packets();
+  std::string router = fmt::format("link set lo up\naddress add {}/32 dev lo", kRouter);
+  for (core::NodeId node; node.value < nodes; node = node.next()) {
+    router += fmt::format(
+        "\nlink add name port{0} mtu {1} type veth peer name eth0 mtu {1} netns {2}\n"
+        "link set port{0} up\nroute add {3}/32 dev port{0}",
+        node.value, kMtuBytes, nodes_[node.value].path(), address_of(node));
   }
+  router_.ip(router);
+  for (core::NodeId node; node.value < nodes; node = node.next()) {
+    nodes_[node.value].ip(
+        fmt::format("link set lo up\naddress add {}/32 dev eth0\nlink set eth0 up\n"
+                    "route add default via {} dev eth0 onlink",
+                    address_of(node), kRouter));
+  }
+  install_rules();
+  router_.enter();
 }
 
-Network::~Network() { setns(original_.get(), CLONE_NEWNET); }
+// Under `unshare -Ur` there is no way back, and that is no error.
+Network::~Network() { setns(original_.descriptor(), CLONE_NEWNET); }
 
 std::optional<std::string> Network::why_unavailable() try {
   const Network trial(1);
@@ -64,33 +62,6 @@ std::optional<std::string> Network::why_unavailable() try {
 
 std::string Network::address_of(core::NodeId node) {
   return fmt::format("10.200.{}.{}", node.value / 250, node.value % 250 + 1);
-}
-
-// Routed, not bridged: the kernel's neighbour table is shared by all namespaces, and a bridge
-// would overflow it with an entry for every pair of nodes.
-void Network::wire(uint32_t nodes) {
-  for (uint32_t node = 0; node < nodes; ++node) nodes_.push_back(enter_new_namespace());
-  enter_new_namespace();
-  const tools::Descriptor forwarding(
-      tools::checked(open("/proc/sys/net/ipv4/ip_forward", O_WRONLY | O_CLOEXEC),
-                     "cannot open the router's forwarding switch"));
-  tools::checked(write(forwarding.get(), "1", 1), "cannot turn on the router's forwarding");
-
-  std::string router = fmt::format("link set lo up\naddress add {}/32 dev lo\n", kRouter);
-  for (core::NodeId node; node.value < nodes; node = node.next()) {
-    router += fmt::format(
-        "link add name port{0} mtu {1} type veth peer name eth0 mtu {1} netns /proc/{2}/fd/{3}\n"
-        "link set port{0} up\nroute add {4}/32 dev port{0}\n",
-        node.value, kMtuBytes, getpid(), namespace_of(node), address_of(node));
-  }
-  ip(router);
-  for (core::NodeId node; node.value < nodes; node = node.next()) {
-    ip(fmt::format("link set lo up\naddress add {}/32 dev eth0\nlink set eth0 up\n"
-                   "route add default via {} dev eth0 onlink\n",
-                   address_of(node), kRouter),
-       namespace_of(node));
-  }
-  install_rules();
 }
 
 void Network::drop(FaultKind kind, std::span<const core::NodeId> nodes) {
@@ -106,7 +77,7 @@ void Network::restore(FaultKind kind, std::span<const core::NodeId> nodes) {
 
 // One transaction, so that no packet slips through between the old rules and the new.
 void Network::install_rules() const {
-  tools::run_tool({.command = {"nft", "-f", "-"}},
+  tools::run_tool({.command = {"nft", "-f", "-"}, .network = router_.descriptor()},
                   fmt::format("table ip holdfast\nflush table ip holdfast\ntable ip holdfast {{\n"
                               "chain faults {{\ntype filter hook forward priority 0;\n{}}}\n}}\n",
                               fmt::join(rules_, "")));

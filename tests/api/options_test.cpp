@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <map>
 
 #include "config/memory.h"
 #include "runtime/address.h"
+#include "tests/support/checks.h"
 #include "tools/system/files.h"
 
 namespace holdfast::core {
@@ -30,12 +30,7 @@ RankConfig with(Variables variables) {
 }
 
 std::string refusal(Variables variables) {
-  try {
-    with(std::move(variables));
-  } catch (const std::invalid_argument& error) {
-    return error.what();
-  }
-  return "accepted";
+  return thrown<std::invalid_argument>([&] { with(std::move(variables)); });
 }
 
 std::pair<uint32_t, uint32_t> place(Variables variables) {

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <thread>
 
-#include "job.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast {
 namespace {
@@ -38,6 +37,28 @@ struct MadeOnTheFly {
 };
 template <class Make>
 MadeOnTheFly(Make) -> MadeOnTheFly<Make>;
+
+class Job : public testing::Test {
+ protected:
+  static constexpr int kRanks = 5;
+
+  void TearDown() override {
+    for (Store& store : ranks) store.leave();
+  }
+
+  void close_all() {
+    std::vector<std::jthread> closing;
+    for (Store& store : ranks) {
+      closing.emplace_back([&store] { EXPECT_EQ(store.close().message(), ""); });
+    }
+  }
+
+  Store& store() { return ranks[0]; }
+  Store& other() { return ranks[1]; }
+
+  core::TestJob job{kRanks};
+  std::vector<Store> ranks = job.open_stores();
+};
 
 TEST_F(Job, OneRankReadsWhatAnotherWrote) {
   const std::vector<double> block(100'000, 1.5);
@@ -167,9 +188,9 @@ TEST_F(Job, ScansAndErasesAPrefix) {
 
 TEST_F(Job, CloseFinishesWorkWhoseHandleWasDropped) {
   store().put("kept", "1").check();
-  ASSERT_TRUE(store().snapshot(scratch.path() / "saved"));
+  ASSERT_TRUE(store().snapshot(job.dir() + "/saved"));
   close_all();
-  EXPECT_TRUE(exists(scratch.path() / "saved"));
+  EXPECT_TRUE(std::filesystem::exists(job.dir() + "/saved"));
 }
 
 TEST_F(Job, CloseRacesWithCallsOnOtherThreads) {
@@ -212,7 +233,7 @@ TEST_F(Job, CloseTimesOutIfTheOthersCarryOn) {
 }
 
 TEST_F(Job, AGuestMakesCallsButIsNoRank) {
-  Store guest = Store::attach({.dir = scratch.path()}).value();
+  Store guest = Store::attach({.dir = job.dir()}).value();
   EXPECT_EQ(guest.rank(), -1);
   EXPECT_EQ(guest.size(), kRanks);
   EXPECT_TRUE(guest.down_ranks()->empty());
@@ -223,7 +244,7 @@ TEST_F(Job, AGuestMakesCallsButIsNoRank) {
 
 // "Unavailable" would say that the write never happened, and the caller would repeat it.
 TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
-  Store guest = Store::attach({.dir = scratch.path()}).value();
+  Store guest = Store::attach({.dir = job.dir()}).value();
   Queue queue = guest.queue().value();
   const std::vector waits(1'000, Call::wait("never", 0, kForever));
   for (int part = 0; part < 17; ++part) queue.submit(waits).check();
@@ -238,7 +259,7 @@ TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
 }
 
 TEST_F(Job, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
-  for (int rank = 1; rank < kRanks; ++rank) crash(ranks[rank]);
+  for (int rank = 1; rank < kRanks; ++rank) core::crash(ranks[rank]);
   std::vector calls(5'000, Call::get("stuck"));
   calls.push_back(Call::settle(7).tagged(8));
   const std::vector<Result> results = store().batch(calls);

@@ -4,7 +4,7 @@
 
 #include "harness/chaos/report/report.h"
 #include "harness/chaos/run.h"
-#include "tests/chaos/blocks.h"
+#include "tests/support/blocks.h"
 
 namespace holdfast::harness {
 namespace {

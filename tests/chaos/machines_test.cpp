@@ -1,32 +1,17 @@
 // One job as two launchers that share no files, and `holdfast check` on what they leave.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
-#include <nlohmann/json.hpp>
-
-#include "tests/chaos/blocks.h"
+#include "tests/support/blocks.h"
+#include "tests/support/shell.h"
+#include "tests/support/test_job.h"
 #include "tools/launcher/job.h"
-#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-constexpr const char* kHoldfast = HOLDFAST_BINARY_DIR "/bin/holdfast";
-
-uint16_t free_port() {
-  const tools::Descriptor socket(tools::checked(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  tools::checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
-  tools::checked(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size),
-                 "getsockname");
-  return ntohs(address.sin_port);
-}
 
 class Machines : public testing::Test {
  protected:
@@ -36,7 +21,7 @@ class Machines : public testing::Test {
         {.shape = {.nodes = machines},
          .command = {"sh", "-c", fmt::format("cd \"$0\" && exec \"$1\" {} >output 2>&1", arguments),
                      scratch_.path(), kHoldfast},
-         .environment = {{"HOLDFAST_RENDEZVOUS", fmt::format("127.0.0.1:{}", free_port())},
+         .environment = {{"HOLDFAST_RENDEZVOUS", core::free_address()},
                          {"HOLDFAST_SECRET", scratch_.path()}}});
     int worst = 0;
     while (job.running() > 0) {

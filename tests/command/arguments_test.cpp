@@ -1,7 +1,7 @@
 // What is typed is what a command gets.
 #include <gmock/gmock.h>
 
-#include "shell.h"
+#include "tests/support/shell.h"
 
 namespace holdfast::harness {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "shell.h"
-#include "tests/chaos/blocks.h"
+#include "tests/support/blocks.h"
+#include "tests/support/shell.h"
 
 namespace holdfast::harness {
 namespace {

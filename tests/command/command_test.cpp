@@ -1,11 +1,9 @@
 // The commands that attach to a job, against real processes.
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "harness/faults/director.h"
-#include "shell.h"
-#include "tools/launcher/job.h"
+#include "tests/support/checks.h"
+#include "tests/support/shell.h"
 
 namespace holdfast::harness {
 namespace {
@@ -23,17 +21,13 @@ class Commands : public testing::Test {
   }
 
   bool eventually(const std::string& script) {
-    for (const auto end = std::chrono::steady_clock::now() + 60s;
-         std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(100ms)) {
-      if (run(script).code == 0) return true;
-    }
-    return false;
+    return core::eventually([&] { return run(script).code == 0; }, 60s, 100ms);
   }
 
   tools::ScratchDirectory scratch_;
-  tools::Job job_{{.shape = {.nodes = 8, .nodes_per_domain = 2},
-                   .command = {kPrograms + "/holdfast", "bench", "--in-job", "--mode=idle",
-                               "--keys=100", "--seconds=600"}}};
+  tools::Job job_{
+      {.shape = {.nodes = 8, .nodes_per_domain = 2},
+       .command = {kHoldfast, "bench", "--in-job", "--mode=idle", "--keys=100", "--seconds=600"}}};
 };
 
 TEST_F(Commands, AValueOfAnyBytesComesBackUnchanged) {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "examples/tidewater/ensemble.h"
-#include "shell.h"
+#include "tests/support/shell.h"
 
 namespace holdfast::harness {
 namespace {

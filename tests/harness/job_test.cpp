@@ -2,35 +2,26 @@
 
 #include <gmock/gmock.h>
 
-#include <csignal>
-#include <fstream>
-#include <thread>
-
 #include "harness/faults/director.h"
+#include "tests/support/checks.h"
+#include "tests/support/shell.h"
 
 namespace holdfast::harness {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kHoldfast = HOLDFAST_BINARY_DIR "/bin/holdfast";
-
 // Waits for a rank to write a line to a file.
 std::string line_of(const std::filesystem::path& file) {
-  for (int tries = 0; tries < 3000; ++tries, std::this_thread::sleep_for(10ms)) {
-    std::ifstream in(file);
-    if (std::string line; std::getline(in, line) && !in.eof()) return line;
-  }
-  return "nothing";
+  return core::eventually([&] { return !core::first_line(file).empty(); }) ? core::first_line(file)
+                                                                           : "nothing";
 }
 
 bool ends_soon(const std::string& process) {
-  for (int tries = 0; tries < 3000; ++tries, std::this_thread::sleep_for(10ms)) {
-    std::ifstream in("/proc/" + process + "/stat");
-    std::string line;
-    if (!std::getline(in, line) || line.find(") Z ") != std::string::npos) return true;
-  }
-  return false;
+  return core::eventually([&] {
+    const std::string line = core::first_line("/proc/" + process + "/stat");
+    return line.empty() || line.find(") Z ") != std::string::npos;
+  });
 }
 
 // Starts `holdfast run` as the only rank of an outer job.

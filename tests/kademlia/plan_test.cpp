@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 
-#include <array>
-#include <cstdio>
-#include <nlohmann/json.hpp>
+#include "tests/support/shell.h"
 
 namespace holdfast::cli {
 namespace {
@@ -11,13 +9,7 @@ using testing::HasSubstr;
 
 // What `holdfast plan` prints, on either stream.
 std::string plan(const std::string& arguments, const std::string& input = "") {
-  const std::string command =
-      "printf '" + input + "' | '" HOLDFAST_BINARY_DIR "/bin/holdfast' plan 2>&1 " + arguments;
-  FILE* pipe = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
-  std::array<char, 8192> output{};
-  const size_t size = fread(output.data(), 1, output.size(), pipe);
-  pclose(pipe);
-  return {output.data(), size};
+  return harness::shell("printf '" + input + "' | holdfast plan 2>&1 " + arguments).output;
 }
 
 TEST(Plan, SizesTidewater) {

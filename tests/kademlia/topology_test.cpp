@@ -1,7 +1,6 @@
 #include "config/topology/topology.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
 
@@ -20,8 +19,6 @@ using testing::ThrowsMessage;
 
 class TopologyFile : public testing::Test {
  protected:
-  ~TopologyFile() override { std::filesystem::remove(path); }
-
   Topology read(std::string_view text) {
     std::ofstream(path, std::ios::binary) << text;
     return Topology(path);
@@ -31,7 +28,8 @@ class TopologyFile : public testing::Test {
     return ThrowsMessage<std::invalid_argument>(AllOf(HasSubstr(path.string()), HasSubstr(words)));
   }
 
-  std::filesystem::path path = testing::TempDir() + "topology-" + std::to_string(getpid());
+  tools::ScratchDirectory folder;
+  std::filesystem::path path = folder.path() / "topology";
 };
 
 TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
@@ -112,7 +110,6 @@ TEST_F(TopologyFile, ReadsEachOfSlurmsForms) {
 }
 
 TEST_F(TopologyFile, FollowsSlurmsIncludes) {
-  const tools::ScratchDirectory folder;
   std::ofstream(folder.path() / "outer") << "Include inner\nSwitchName=b Nodes=n2\n";
   std::ofstream(folder.path() / "inner") << "SwitchName=a Nodes=n1\n";
   EXPECT_EQ(Topology(folder.path() / "outer").domain_of("n1"), "a");

@@ -1,13 +1,10 @@
-#include <gmock/gmock.h>
-
-#include <future>
-
-#include "tests/api/job.h"
-#include "tests/command/shell.h"
+#include "tests/support/shell.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast::harness {
 namespace {
 
+using core::crash;
 using testing::HasSubstr;
 
 constexpr int kKeys = 100;
@@ -15,22 +12,12 @@ constexpr int kKeys = 100;
 // Ranks in this process, each as a node of its own, and `holdfast recover` as a user types it.
 class Recover : public testing::Test {
  protected:
-  void launch(int size) {
-    std::vector<std::future<Store>> opening;
-    for (int rank = 0; rank < size; ++rank) {
-      opening.push_back(std::async(std::launch::async, [=, this] {
-        return Store::open({.dir = scratch.path(),
-                            .rank = rank,
-                            .size = size,
-                            .node = "n" + std::to_string(rank),
-                            .address = "127.0.0.1",
-                            .copies = 3,
-                            .memory = "1GiB",
-                            .log = "off"})
-            .value();
-      }));
-    }
-    for (auto& store : opening) ranks.push_back(store.get());
+  void launch(uint32_t size) {
+    ranks = job.emplace(size).open_stores([](Options& options) {
+      options.node = "n" + std::to_string(options.rank);
+      options.copies = 3;
+    });
+    dir = job->dir();
     for (int key = 0; key < kKeys; ++key) ASSERT_TRUE(ranks[0].put(std::to_string(key), "v").ok());
   }
 
@@ -39,7 +26,7 @@ class Recover : public testing::Test {
   }
 
   Ran recover(const std::string& options) {
-    return shell("holdfast recover --dir '" + scratch.path().string() + "' " + options + " 2>&1");
+    return shell("holdfast recover --dir '" + dir + "' " + options + " 2>&1");
   }
 
   int keys_found(Store& store) {
@@ -48,7 +35,8 @@ class Recover : public testing::Test {
     return found;
   }
 
-  tools::ScratchDirectory scratch;
+  std::optional<core::TestJob> job;
+  std::string dir;
   std::vector<Store> ranks;
 };
 
@@ -79,8 +67,7 @@ TEST_F(Recover, RefusesWhatWouldDoHarm) {
 
 TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
   launch(9);
-  const auto place =
-      shell("holdfast locate 0 --json --dir '" + scratch.path().string() + "'").json();
+  const auto place = shell("holdfast locate 0 --json --dir '" + dir + "'").json();
   std::string dead;
   std::vector<bool> lives(ranks.size(), true);
   for (const auto& holder : place["holders"]) {

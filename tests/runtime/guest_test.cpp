@@ -5,7 +5,7 @@
 #include "directory/directory.h"
 #include "guest/guest_write_ids.h"
 #include "replication/decide.h"
-#include "test_job.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast::core {
 namespace {
@@ -103,7 +103,7 @@ TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted
   start_adds();
   ASSERT_TRUE(guest->drive([&] { return outcomes.size() == 2000; }, kLong));
   zero.kill();
-  const auto again = open_async(job.config(0)).get();
+  const auto again = job.start(0).get();
   ASSERT_TRUE(stores(*attach({job.dir(), Rank{0}}), "other", "another guest's"));
 
   std::vector<int64_t> sums;

@@ -4,7 +4,7 @@
 #include "runtime/links.h"
 #include "runtime/socket.h"
 #include "runtime/station.h"
-#include "test_job.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast::core {
 
@@ -53,12 +53,11 @@ class LinkEnd : public Links::Receiver {
 
 // Gives the ends turns until `holds`.
 inline bool run(const std::vector<LinkEnd*>& ends, const std::function<bool()>& holds) {
-  for (const Time deadline = read_clock() + kLong; read_clock() < deadline;) {
+  const auto turn_and_check = [&] {
     for (LinkEnd* end : ends) end->turn();
-    if (holds()) return true;
-    std::this_thread::sleep_for(50us);
-  }
-  return false;
+    return holds();
+  };
+  return eventually(turn_and_check, kLong, 50us);
 }
 
 inline void run_for(const std::vector<LinkEnd*>& ends, Duration length) {

@@ -79,12 +79,10 @@ TEST_F(Networks, EveryLevelOfTheTreeFallsBack) {
 TEST_F(Networks, WithNoneThatConnectsAllEveryRankSaysWhy) {
   add_fabric({0, 1, 2});
   on_host(1, "address flush dev eth0");
-  for (Opened& rank : start(job, {0, 1, 2, 3})) {
-    EXPECT_THAT(error_of(std::move(rank)),
-                AllOf(HasSubstr("no network connects all ranks"),
-                      HasSubstr(R"(ib0 (10.8.0.1), as rank 3, on "host3", is not on it)"),
-                      HasSubstr("eth0 (10.9.0.1), as rank 1")));
-  }
+  EXPECT_THAT(errors_of(start(job, {0, 1, 2, 3})),
+              Each(AllOf(HasSubstr("no network connects all ranks"),
+                         HasSubstr(R"(ib0 (10.8.0.1), as rank 3, on "host3", is not on it)"),
+                         HasSubstr("eth0 (10.9.0.1), as rank 1"))));
 }
 
 TEST_F(Networks, OneRanksSettingChoosesForAll) {
@@ -94,10 +92,8 @@ TEST_F(Networks, OneRanksSettingChoosesForAll) {
 
 TEST_F(Networks, SettingsThatNameTwoNetworksAreRefused) {
   add_fabric({0, 1});
-  for (Opened& rank : start(job, {0, 1, 2, 3}, with_addresses({"eth0", "ib0", "eth0", "eth0"}))) {
-    EXPECT_THAT(error_of(std::move(rank)),
-                HasSubstr("HOLDFAST_ADDRESS puts rank 1 on another network, at 10.8.0.2"));
-  }
+  EXPECT_THAT(errors_of(start(job, {0, 1, 2, 3}, with_addresses({"eth0", "ib0", "eth0", "eth0"}))),
+              Each(HasSubstr("HOLDFAST_ADDRESS puts rank 1 on another network, at 10.8.0.2")));
 }
 
 TEST_F(Networks, ARestartedRankTakesTheJobsNetworkAndNotItsBest) {
@@ -122,11 +118,10 @@ TEST_F(Networks, ASpareWithoutTheFabricIsRefusedWithTheReason) {
   add_fabric({0, 1, 2, 3});
   launch();
   ranks[3].reset();
-  const auto briefly = [](RankConfig& config) { config.open_timeout = 3s; };
-  EXPECT_THAT(error_of(start(job, 3, 4, briefly)), HasSubstr("has only eth0 (10.9.0.5)"));
+  EXPECT_THAT(error_of(start(job, 3, 4, within(3s))), HasSubstr("has only eth0 (10.9.0.5)"));
   // It now reaches one of the job's hosts.
   on_host(4, "route add default via 10.9.0.1");
-  EXPECT_THAT(error_of(start(job, 3, 4, briefly)), HasSubstr("outside the job's network"));
+  EXPECT_THAT(error_of(start(job, 3, 4, within(3s))), HasSubstr("outside the job's network"));
 }
 
 // Host 5 routes for one host, which has an interface of another name in another subnet.
@@ -155,6 +150,38 @@ TEST_F(RoutedNetworks, LetASpareIn) {
   ranks[3] = start(job, 3, 4).get();
   EXPECT_EQ(ips_of(*ranks[3])[3], "10.7.0.5");
   EXPECT_EQ(fetch(*ranks[3], "key"), "value");
+}
+
+// Two ranks on each host. Each host also has an interface, ib0, that looks better and leads
+// nowhere.
+class TwoHosts : public Networks {
+ protected:
+  std::vector<Opened> open(const std::vector<std::string>& addresses, Duration timeout = kLong) {
+    for (const uint32_t host : {0, 1}) {
+      on_host(host, "link add ib0 type veth peer stub\nlink set ib0 up\naddress add 10." +
+                        std::to_string(host + 1) + ".0.1/24 dev ib0");
+    }
+    return start(job, {0, 0, 1, 1}, [&](RankConfig& config) {
+      config.site = job.config(config.rank).site;
+      config.address = addresses[config.rank];
+      config.open_timeout = timeout;
+    });
+  }
+};
+
+TEST_F(TwoHosts, EachRankPicksTheAddressThatReachesTheOthers) {
+  ranks = opened(open({"", "", "", "eth0"}));
+  EXPECT_THAT(ips_of(*ranks[3]), ElementsAre("10.9.0.1", "10.9.0.1", "10.9.0.2", "10.9.0.2"));
+}
+
+TEST_F(TwoHosts, ARankOnLoopbackIsNamed) {
+  EXPECT_THAT(errors_of(open({"", "", "", "127.0.1.1"})),
+              Each(HasSubstr("rank 3 listens on the loopback address")));
+}
+
+TEST_F(TwoHosts, ARankOnTheWrongInterfaceIsNamed) {
+  EXPECT_THAT(error_of(std::move(open({"", "", "ib0", ""}, 3s)[0])),
+              HasSubstr("rank 2 never arrived"));
 }
 
 }  // namespace

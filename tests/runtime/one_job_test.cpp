@@ -3,14 +3,13 @@
 #include <fstream>
 #include <list>
 #include <map>
-#include <thread>
 
 #include "config/options.h"
 #include "directory/directory.h"
 #include "directory/file_claim.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
-#include "test_job.h"
+#include "tests/support/test_job.h"
 #include "wire/codec.h"
 
 // A directory serves one job at a time, and that job takes only its own ranks.
@@ -20,14 +19,8 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-std::function<void(RankConfig&)> in_batch_job(const BatchJob& batch_job) {
+Adjust in_batch_job(const BatchJob& batch_job) {
   return [batch_job](RankConfig& config) { config.batch_job = batch_job; };
-}
-
-RankConfig batch_config(const TestJob& job, uint32_t rank, const BatchJob& batch_job) {
-  RankConfig config = job.config(rank);
-  config.batch_job = batch_job;
-  return config;
 }
 
 JobRecord record_in(const TestJob& job) {
@@ -51,8 +44,7 @@ TEST(OneJob, OfProcessesThatOpenAsTheOnlyRankOneGetsAStore) {
         } else if (way == Way::kRendezvous) {
           // Each as if on a host of its own, where the port is free.
           config.address = "127.0.0." + std::to_string(2 + rival);
-          const Address ip = parse_ip(config.address).value_or(Address{});
-          config.rendezvous = address_text(local_address(listen_socket(ip, {}, 0)));
+          config.rendezvous = free_address(config.address);
           config.secret = "a secret of this test";
         }
         opening.push_back(std::async(std::launch::async, [&together, config] {
@@ -99,13 +91,13 @@ TEST(OneJob, AStalledClaimIsEvictedAndCannotCommit) {
 
 TEST(OneJob, ARankOfAnotherBatchJobIsRefusedAtLaunchAndHarmsNobody) {
   const TestJob job(3);
-  Opened zero = open_async(batch_config(job, 0, {"7", 1}));
-  RankConfig stranger = batch_config(job, 1, {"8", 1});
-  EXPECT_THAT(error_of(open_async(stranger)),
+  Opened zero = job.start(0, in_batch_job({"7", 1}));
+  EXPECT_THAT(error_of(job.start(1, in_batch_job({"8", 1}))),
               AllOf(HasSubstr(R"(belongs to batch job "7")"), HasSubstr("HOLDFAST_JOB")));
+  RankConfig stranger = job.config(1, in_batch_job({"8", 1}));
   stranger.size = 9;
-  EXPECT_THAT(error_of(open_async(stranger)), HasSubstr("HOLDFAST_JOB"));
-  Opened by_hand = open_async(job.config(1));
+  EXPECT_THAT(error_of([&] { open_rank(stranger); }), HasSubstr("HOLDFAST_JOB"));
+  Opened by_hand = job.start(1);
   Ranks ranks = job.open(in_batch_job({"7", 1}), 2);
   ranks[0] = zero.get();
   ranks[1] = by_hand.get();
@@ -119,10 +111,10 @@ TEST(OneJob, OnlyItsOwnRanksAndThoseStartedOnPurposeRejoin) {
   // Rank 0 keeps the record, which must go on naming the batch job whoever takes its place.
   for (const BatchJob& own : {BatchJob{}, BatchJob{"7"}, BatchJob{"7", 2}}) {
     ranks[0].reset();
-    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"8", 2}))),
+    EXPECT_THAT(error_of(job.start(0, in_batch_job({"8", 2}))),
                 HasSubstr(R"(belongs to batch job "7", and this rank to batch job "8")"));
-    EXPECT_THAT(error_of(open_async(batch_config(job, 0, {"7", 1}))), HasSubstr("to run 1"));
-    ranks[0] = open_rank(batch_config(job, 0, own));
+    EXPECT_THAT(error_of(job.start(0, in_batch_job({"7", 1}))), HasSubstr("to run 1"));
+    ranks[0] = open_rank(job.config(0, in_batch_job(own)));
     EXPECT_EQ(fetch(*ranks[0], "key"), "value");
   }
 }
@@ -130,7 +122,7 @@ TEST(OneJob, OnlyItsOwnRanksAndThoseStartedOnPurposeRejoin) {
 class Requeue : public testing::TestWithParam<bool> {
  protected:
   RankConfig config(uint32_t rank, uint32_t run) {
-    RankConfig config = batch_config(job, rank, {"7", run});
+    RankConfig config = job.config(rank, in_batch_job({"7", run}));
     if (GetParam()) {
       config.rendezvous = address_text(meeting_points_[std::max(run, 1U) % 2]);
       config.secret = "the same in every run";
@@ -177,17 +169,16 @@ TEST_P(Requeue, StartsBesideASilentRunWhoseSurvivorsLeaveTheRecordAlone) {
 }
 
 TEST_P(Requeue, StartsBesideARunThatStillGathers) {
-  Opened old = open_async(config(0, 1));
+  Opened old = job.start(0, [&](RankConfig& zero) { zero = config(0, 1); });
   ASSERT_TRUE(eventually([&] { return Directory(job.dir()).read_meeting().has_value(); }));
   const Ranks ranks = open(2);
   EXPECT_TRUE(stores(*ranks[1], "key", "value"));
-  EXPECT_NE(error_of(std::move(old)), "(no error)");
+  EXPECT_NE(error_of(std::move(old)), kNoError);
 }
 
 TEST(OneJob, ARankStartedByHandFindsALaterRunAtItsRendezvous) {
   const TestJob job(4);
-  const Address ip = parse_ip("127.0.0.1").value_or(Address{});
-  const std::string rendezvous = address_text(local_address(listen_socket(ip, {}, 0)));
+  const std::string rendezvous = free_address();
   int host = 0;
   BatchJob batch_job{"7", 3};
   const auto on_a_new_host = [&](RankConfig& config) {

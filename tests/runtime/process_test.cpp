@@ -1,12 +1,10 @@
 #include <fcntl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
-#include <thread>
 
-#include "test_job.h"
+#include "tests/support/test_job.h"
 
 // How a rank behaves inside someone else's process.
 namespace holdfast::core {
@@ -90,20 +88,12 @@ TEST(Process, AForkedChildGetsAnErrorAndKeepsNoSocket) {
   const std::vector<int> inherited = rank_descriptors();
   Ranks ranks = TestJob(3).open();
   ASSERT_TRUE(stores(*ranks[0], "key", "value"));
-  const pid_t child = fork();
-  if (child == 0) {
+  tools::Process child([&] {
     if (rank_descriptors() != inherited) _exit(1);
-    try {
-      put(*ranks[0], "key", "from the child");
-      _exit(2);
-    } catch (const ForkedError&) {
-      ranks.clear();
-      _exit(0);
-    }
-  }
-  int status = 0;
-  waitpid(child, &status, 0);
-  EXPECT_EQ(status, 0);
+    if (thrown<ForkedError>([&] { put(*ranks[0], "key", "from the child"); }) == kNoError) _exit(2);
+    ranks.clear();
+  });
+  EXPECT_EQ(child.wait(), 0);
   EXPECT_EQ(fetch(*ranks[1], "key"), "value");
 }
 

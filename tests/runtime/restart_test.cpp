@@ -2,7 +2,7 @@
 
 #include "directory/directory.h"
 #include "peer/peer.h"
-#include "test_job.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast::core {
 namespace {
@@ -64,11 +64,10 @@ TEST(Restart, AJobLaunchedTwiceLeavesTheFirstAlone) {
   const Ranks ranks = job.open();
   ASSERT_TRUE(stores(*ranks[0], "key", "value"));
   for (uint32_t rank = 0; rank < 4; ++rank) {
-    EXPECT_THAT(error_of(open_async(job.config(rank))), HasSubstr("is already running"));
+    EXPECT_THAT(error_of(job.start(rank)), HasSubstr("is already running"));
   }
-  RankConfig larger = job.config(6);
-  larger.size = 8;
-  EXPECT_THAT(error_of(open_async(larger)), HasSubstr("a job of 4 ranks still runs"));
+  EXPECT_THAT(error_of(job.start(6, [](RankConfig& config) { config.size = 8; })),
+              HasSubstr("a job of 4 ranks still runs"));
   EXPECT_EQ(fetch(*ranks[2], "key"), "value");
 }
 
@@ -86,15 +85,8 @@ class ProcessJob : public testing::Test {
 
 TEST_F(ProcessJob, NoJobStartsBesideOneThatIsOnlyPaused) {
   for (const Child& child : children) child.pause();
-  std::vector<Opened> opening;
-  for (uint32_t rank = 0; rank < 3; ++rank) {
-    RankConfig config = job.config(rank);
-    config.open_timeout = 4s;
-    opening.push_back(open_async(config));
-  }
-  for (Opened& opened : opening) {
-    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("may still be running"));
-  }
+  EXPECT_THAT(errors_of(job.start_all(within(4s))),
+              testing::Each(HasSubstr("may still be running")));
   for (const Child& child : children) child.resume();
   EXPECT_EQ(fetch(*attach(job.dir()), "key"), "value");
 }

@@ -3,18 +3,18 @@
 #include <barrier>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
 #include "directory/directory.h"
 #include "peer/peer.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
-#include "test_job.h"
+#include "tests/support/test_job.h"
 
 namespace holdfast::core {
 namespace {
 
 using testing::AllOf;
+using testing::Each;
 using testing::HasSubstr;
 
 void expect_working(const Ranks& ranks) {
@@ -30,8 +30,6 @@ Address address_of(LocalRank& rank) {
   rank.inspect([&](const Peer& peer) { address = peer.view().state(rank.self().rank).address; });
   return address;
 }
-
-uint16_t free_port() { return local_address(listen_socket(*parse_ip("127.0.0.1"), {}, 0)).port; }
 
 TEST(Start, OneRank) { expect_working(TestJob(1).open()); }
 
@@ -94,11 +92,11 @@ TEST(Start, EachRankMayReopenAsSoonAsItHasClosed) {
 TEST(Start, SurvivesRankZeroBeingRestartedWhileItGathers) {
   const TestJob job(3);
   Child first(job.config(0));
-  Opened one = open_async(job.config(1));
+  Opened one = job.start(1);
   ASSERT_TRUE(eventually([&] { return Directory(job.dir()).read_meeting().has_value(); }));
   std::this_thread::sleep_for(200ms);
   first.kill();
-  Opened zero = open_async(job.config(0));
+  Opened zero = job.start(0);
   Ranks ranks = job.open(nullptr, 2);
   ranks[0] = zero.get();
   ranks[1] = one.get();
@@ -108,10 +106,10 @@ TEST(Start, SurvivesRankZeroBeingRestartedWhileItGathers) {
 TEST(Start, ARankThatDiesWhileWaitingCanBeStartedAgain) {
   const TestJob job(3);
   Child first(job.config(1));
-  Opened zero = open_async(job.config(0));
+  Opened zero = job.start(0);
   std::this_thread::sleep_for(400ms);
   first.kill();
-  Opened one = open_async(job.config(1));
+  Opened one = job.start(1);
   std::this_thread::sleep_for(1s);
   Ranks ranks = job.open(nullptr, 2);
   ranks[0] = zero.get();
@@ -121,30 +119,25 @@ TEST(Start, ARankThatDiesWhileWaitingCanBeStartedAgain) {
 
 TEST(Start, EveryRankNamesThoseThatNeverArrived) {
   const TestJob job(7);
-  RankConfig zero = job.config(0);
-  zero.open_timeout = 2s;
   std::vector<Opened> opening;
-  for (const auto& config : {job.config(1), job.config(5), zero}) {
-    opening.push_back(open_async(config));
-  }
-  for (Opened& opened : opening) {
-    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("ranks 2-4, 6 never arrived (4 of 7)"));
-  }
+  for (const uint32_t rank : {1, 5, 0})
+    opening.push_back(job.start(rank, within(rank == 0 ? 2s : kLong)));
+  EXPECT_THAT(errors_of(std::move(opening)),
+              Each(HasSubstr("ranks 2-4, 6 never arrived (4 of 7)")));
   expect_working(job.open());  // The failure on file does not carry over.
 }
 
 TEST(Start, NamesRankZeroIfItNeverArrives) {
   const TestJob job(2);
-  RankConfig config = job.config(1);
-  config.open_timeout = 50ms;
-  EXPECT_THAT(error_of(open_async(config)), AllOf(HasSubstr("rank 0 never"), HasSubstr(job.dir())));
+  EXPECT_THAT(error_of(job.start(1, within(50ms))),
+              AllOf(HasSubstr("rank 0 never"), HasSubstr(job.dir())));
 }
 
 TEST(Start, RefusesOneOfTwoProcessesWithTheSameRank) {
   for (const uint32_t doubled : {0, 1}) {
     const TestJob job(3);
-    std::array twins{open_async(job.config(doubled)), open_async(job.config(doubled))};
-    Opened other = open_async(job.config(1 - doubled));
+    std::array twins{job.start(doubled), job.start(doubled)};
+    Opened other = job.start(1 - doubled);
     const auto ended = [](Opened& opened) {
       return opened.wait_for(0s) == std::future_status::ready;
     };
@@ -159,25 +152,21 @@ TEST(Start, RefusesOneOfTwoProcessesWithTheSameRank) {
 }
 
 TEST(Start, BothSidesHearOfSettingsThatDiffer) {
-  const std::vector<std::pair<std::function<void(RankConfig&)>, std::string>> cases{
+  const std::vector<std::pair<Adjust, std::string>> cases{
       {[](RankConfig& config) { config.size = 9; }, "rank 1 has HOLDFAST_SIZE 9, but rank 0 has 2"},
       {[](RankConfig& config) { config.copies = 3; }, "HOLDFAST_COPIES 3, but rank 0 has unset"},
       {[](RankConfig& config) { config.first_generation = {7}; }, "HOLDFAST_RESTORE"}};
   for (const auto& [spoil, text] : cases) {
     const TestJob job(2);
-    RankConfig odd = job.config(1);
-    spoil(odd);
-    Opened zero = open_async(job.config(0));
-    EXPECT_THAT(error_of(open_async(odd)), HasSubstr(text));
+    Opened zero = job.start(0);
+    EXPECT_THAT(error_of(job.start(1, spoil)), HasSubstr(text));
     EXPECT_THAT(error_of(std::move(zero)), HasSubstr(text));
   }
 }
 
 TEST(Start, RefusesBadSettingsByName) {
   const TestJob job(1);
-  const auto error_with = [&](const std::function<void(RankConfig&)>& spoil) {
-    return error_of([&] { (void)job.open(spoil); });
-  };
+  const auto error_with = [&](const Adjust& spoil) { return error_of(job.start(0, spoil)); };
   EXPECT_THAT(error_with([](auto& config) { config.rank = 1; }), HasSubstr("HOLDFAST_RANK"));
   EXPECT_THAT(error_with([](auto& config) { config.dir = ""; }), HasSubstr("HOLDFAST_DIR"));
   EXPECT_THAT(error_with([](auto& config) { config.dir = "/dev/null/job"; }),
@@ -203,19 +192,19 @@ TEST(Start, ListensWithinThePortRangeOrSaysThatItIsFull) {
     EXPECT_THAT(address_of(*rank).port, AllOf(testing::Gt(port), testing::Le(last)));
   }
   const auto only_taken = [&](RankConfig& config) { config.ports = {port, port}; };
-  EXPECT_THAT(error_of([&] { (void)TestJob(1).open(only_taken); }), HasSubstr("HOLDFAST_PORTS"));
+  EXPECT_THAT(error_of(TestJob(1).start(0, only_taken)), HasSubstr("HOLDFAST_PORTS"));
 }
 
 TEST(Start, CanBeInterrupted) {
   const TestJob job(2);
   RankConfig config = job.config(0);
   config.interrupted = [polls = 0]() mutable { return ++polls > 2; };
-  EXPECT_THAT(error_of(open_async(config)), HasSubstr("interrupted"));
+  EXPECT_THAT(error_of([&] { open_rank(config); }), HasSubstr("interrupted"));
 }
 
 TEST(Start, AtARendezvousWithNoSharedDirectory) {
   const TestJob job(5);
-  const std::string rendezvous = "127.0.0.1:" + std::to_string(free_port());
+  const std::string rendezvous = free_address();
   int host = 0;
   const auto on_a_new_host = [&](RankConfig& config) {
     config.dir += std::to_string(++host);
@@ -257,16 +246,11 @@ TEST(Start, FromAnAllGatherWithNoDirectory) {
 TEST(Start, AnAllGatherGivesOneRanksErrorToAll) {
   const TestJob job(3);
   ThreadGather gather(3);
-  std::vector<Opened> opening;
-  for (uint32_t rank = 0; rank < 3; ++rank) {
-    RankConfig config = job.config(rank);
+  const auto spoil_rank_2 = [&](RankConfig& config) {
     gather.serve(config);
-    if (rank == 2) config.address = "192.0.2.1";
-    opening.push_back(open_async(config));
-  }
-  for (Opened& opened : opening) {
-    EXPECT_THAT(error_of(std::move(opened)), HasSubstr("rank 2: HOLDFAST_ADDRESS"));
-  }
+    if (config.rank == 2) config.address = "192.0.2.1";
+  };
+  EXPECT_THAT(errors_of(job.start_all(spoil_rank_2)), Each(HasSubstr("rank 2: HOLDFAST_ADDRESS")));
 }
 
 }  // namespace

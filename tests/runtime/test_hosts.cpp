@@ -1,25 +1,18 @@
 #include "test_hosts.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
-#include <unistd.h>
-
-#include <thread>
 
 #include "peer/peer.h"
 #include "runtime/address.h"
-#include "tools/system/process.h"
 
 namespace holdfast::core {
 
 void TestHosts::SetUp() {
-  std::jthread([&] {
-    while (spaces_.size() <= kHosts && unshare(CLONE_NEWNET) == 0) {
-      spaces_.emplace_back(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
-    }
-  }).join();
-  if (spaces_.size() <= kHosts) GTEST_SKIP() << "needs network namespaces, and so root";
+  try {
+    spaces_.resize(kHosts + 1);
+  } catch (const std::system_error&) {
+    GTEST_SKIP() << "needs network namespaces, and so root";
+  }
   for (uint32_t host = 0; host < kHosts; ++host) on_host(host, "link set lo up");
   connect("eth0", "10.9.0", {0, 1, 2, 3, 4, 5});
 }
@@ -29,29 +22,18 @@ void TestHosts::connect(const std::string& name, const std::string& subnet,
   on_switches(fmt::format("link add {0} type bridge\nlink set {0} up", name));
   for (const uint32_t host : hosts) {
     on_switches(
-        fmt::format("link add {0}h{1} type veth peer name {0} netns /proc/{2}/fd/{3}\n"
+        fmt::format("link add {0}h{1} type veth peer name {0} netns {2}\n"
                     "link set {0}h{1} master {0} up",
-                    name, host, getpid(), spaces_[host].get()));
+                    name, host, spaces_[host].path()));
     on_host(host,
             fmt::format("address add {1}.{2}/24 dev {0}\nlink set {0} up", name, subnet, host + 1));
   }
 }
 
-void TestHosts::on_host(uint32_t host, const std::string& command) {
-  tools::run_tool({.command = {"ip", "-batch", "-"}, .network = spaces_[host].get()},
-                  command + "\n");
-}
-
 void TestHosts::on_host_in_a_second(uint32_t host, const std::string& command) {
-  tools::run_tool(
-      {.command = {"sh", "-c", "(sleep 1; ip " + command + ") &"}, .network = spaces_[host].get()},
-      "");
-}
-
-void TestHosts::forward_on(uint32_t host) {
-  tools::run_tool({.command = {"sh", "-c", "cat >/proc/sys/net/ipv4/ip_forward"},
-                   .network = spaces_[host].get()},
-                  "1\n");
+  tools::run_tool({.command = {"sh", "-c", "(sleep 1; ip " + command + ") &"},
+                   .network = spaces_[host].descriptor()},
+                  "");
 }
 
 Opened TestHosts::start(const TestJob& job, uint32_t rank, uint32_t host, const Adjust& adjust) {
@@ -63,8 +45,8 @@ Opened TestHosts::start(const TestJob& job, uint32_t rank, uint32_t host, const 
     log->text += fmt::format("{}\n", line);
   };
   if (adjust) adjust(config);
-  return std::async(std::launch::async, [config, space = spaces_[host].get()] {
-    tools::checked(setns(space, CLONE_NEWNET), "setns");
+  return std::async(std::launch::async, [config, &space = spaces_[host]] {
+    space.enter();
     return open_rank(config);
   });
 }

@@ -105,13 +105,4 @@ Contents contents_of(const std::filesystem::path& snapshot) {
   return contents;
 }
 
-std::string error_of(const std::function<void()>& action) {
-  try {
-    action();
-    return "";
-  } catch (const std::exception& error) {
-    return error.what();
-  }
-}
-
 }  // namespace holdfast::core

@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include <filesystem>
-#include <fstream>
 #include <map>
 #include <mutex>
 #include <random>
 
 #include "membership/view/view.h"
 #include "snapshot/writer.h"
+#include "tests/support/checks.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 
@@ -57,18 +57,13 @@ class FakeJob : public Endpoint {
 // Gives each test an empty directory.
 class SnapshotTest : public testing::Test {
  protected:
-  SnapshotTest() { create_directory(root); }
-  ~SnapshotTest() override { remove_all(root); }
-
-  const std::filesystem::path root =
-      std::filesystem::temp_directory_path() / ("holdfast-snapshot-" + unique_suffix());
+  const tools::ScratchDirectory scratch;
+  const std::filesystem::path root = scratch.path();
   const std::filesystem::path path = root / "saved";
 };
 
 // Keys and values of the shortest and of awkward kinds, with `rows` ordinary ones.
 Contents sample_contents(size_t rows);
 Contents contents_of(const std::filesystem::path& snapshot);
-// The text of what `action` throws; empty if it returns.
-std::string error_of(const std::function<void()>& action);
 
 }  // namespace holdfast::core

@@ -17,14 +17,9 @@ class Format : public SnapshotTest {
   // Puts `bytes` in the place of `file`, and expects the snapshot to be refused by that name.
   void expect_refused(const fs::path& file, const std::string& bytes) {
     std::ofstream(file, std::ios::binary) << bytes;
-    EXPECT_THAT(error_of([&] { contents_of(path); }), HasSubstr(file.native()));
+    EXPECT_THAT(thrown([&] { contents_of(path); }), HasSubstr(file.native()));
   }
 };
-
-std::string bytes_of(const fs::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  return {std::istreambuf_iterator<char>(stream), {}};
-}
 
 // If this fails, the format has changed: raise kSnapshotFormat, and keep reading the old one.
 TEST_F(Format, OpensTheCommittedSample) {
@@ -34,7 +29,7 @@ TEST_F(Format, OpensTheCommittedSample) {
 
 TEST_F(Format, RefusesAnyChangedByteOrLengthByFileName) {
   for (const fs::path& file : fs::directory_iterator(path)) {
-    const std::string good = bytes_of(file);
+    const std::string good = tools::read_file(file);
     for (size_t place = 0; place < good.size(); place += place < 300 ? 1 : 4'001) {
       std::string changed = good;
       changed[place] ^= 0x04;
@@ -50,23 +45,23 @@ TEST_F(Format, RefusesAnyChangedByteOrLengthByFileName) {
 TEST_F(Format, RefusesASwappedOrMissingFile) {
   const std::vector<SnapshotPart> parts = read_manifest(path).parts;
   const fs::path first = path / parts[0].name;
-  expect_refused(first, bytes_of(path / parts[1].name));
+  expect_refused(first, tools::read_file(path / parts[1].name));
   remove(first);
-  EXPECT_THAT(error_of([&] { contents_of(path); }), HasSubstr(first.native()));
+  EXPECT_THAT(thrown([&] { contents_of(path); }), HasSubstr(first.native()));
 }
 
 TEST_F(Format, NamesAFormatThatItCannotRead) {
-  std::string bytes = bytes_of(path / kManifestName);
+  std::string bytes = tools::read_file(path / kManifestName);
   bytes[8] = 2;
   expect_refused(path / kManifestName, bytes);
-  EXPECT_THAT(error_of([&] { read_manifest(path); }), HasSubstr("has format 2"));
+  EXPECT_THAT(thrown([&] { read_manifest(path); }), HasSubstr("has format 2"));
 }
 
 TEST_F(Format, RefusesAManifestThatPointsElsewhere) {
   SnapshotFileWriter file(root / kManifestName);
   file.add(SnapshotManifest{.parts = {{.name = "../other"}}});
   file.finish();
-  EXPECT_THAT(error_of([&] { read_manifest(root); }), HasSubstr("outside the snapshot"));
+  EXPECT_THAT(thrown([&] { read_manifest(root); }), HasSubstr("outside the snapshot"));
 }
 
 }  // namespace

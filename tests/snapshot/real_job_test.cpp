@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <csignal>
 #include <future>
 
 #include "fake_job.h"
@@ -8,7 +7,6 @@
 #include "rank/rank.h"
 #include "snapshot/save.h"
 #include "tools/launcher/job.h"
-#include "tools/system/files.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -19,13 +17,7 @@ using namespace std::chrono_literals;
 using testing::Each;
 using testing::HasSubstr;
 
-bool eventually(const std::function<bool()>& holds) {
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
-  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(2ms)) {
-    if (holds()) return true;
-  }
-  return false;
-}
+bool in_time(const std::function<bool()>& holds) { return eventually(holds, 60s, 2ms); }
 
 // Real processes, one a node, and a guest that talks to them.
 class RealJob {
@@ -40,19 +32,17 @@ class RealJob {
   std::vector<std::string> reports() {
     std::vector<std::string> lines(size_);
     for (uint32_t rank = 0; rank < size_; ++rank) {
-      EXPECT_TRUE(eventually([&] { return !(lines[rank] = report_of({rank})).empty(); }));
+      EXPECT_TRUE(in_time([&] { return !(lines[rank] = report_of({rank})).empty(); }));
     }
     return lines;
   }
 
   [[nodiscard]] std::string report_of(Rank rank) const {
-    std::string line;
-    std::ifstream file(reports_.path() / std::to_string(rank.value));
-    return std::getline(file, line).good() ? line : "";
+    return first_line(reports_.path() / std::to_string(rank.value));
   }
 
   [[nodiscard]] bool opens(Rank rank) const {
-    return eventually([&] { return report_of(rank) == "open"; });
+    return in_time([&] { return report_of(rank) == "open"; });
   }
 
   void release_held_ranks() { std::ofstream(reports_.path() / "go").put('\n'); }
@@ -72,7 +62,7 @@ class RealJob {
 
   Outcome run(const Call& call) {
     Outcome outcome;
-    EXPECT_TRUE(eventually([&] {
+    EXPECT_TRUE(in_time([&] {
       outcome = guest().run(call);
       return outcome.status != Status::kUnavailable && outcome.status != Status::kUnknown;
     }));
@@ -142,7 +132,7 @@ TEST_F(RealSnapshot, OutlivesAPrimaryKilledInTheMiddleOfItsFile) {
   }
   auto snapshot = std::async([&] { return take_snapshot(source.guest(), path); });
   std::string interrupted;
-  ASSERT_TRUE(eventually([&] { return !(interrupted = file_under_way(heavy.range)).empty(); }));
+  ASSERT_TRUE(in_time([&] { return !(interrupted = file_under_way(heavy.range)).empty(); }));
   source.kill(heavy.holders[0].rank);
   EXPECT_EQ(snapshot.get().keys, saved.size());
   EXPECT_TRUE(contents_of(path) == saved);
@@ -158,7 +148,7 @@ TEST_F(RealSnapshot, RestoresAtOtherSizesAndVersionsNeverGoBack) {
   // After a failover, so that the erased key's generation is above every saved key's.
   const Location before = source.locate("erased");
   source.kill(before.holders[0].rank);
-  ASSERT_TRUE(eventually([&] { return source.locate("erased").generation > before.generation; }));
+  ASSERT_TRUE(in_time([&] { return source.locate("erased").generation > before.generation; }));
   const Version erased = source.run({Op::kPut, "erased"}).version;
   source.run({Op::kErase, "erased"});
   take_snapshot(source.guest(), path);
@@ -191,7 +181,7 @@ TEST_F(RealSnapshot, NeitherAnEarlyRestartNorAGuestSeesAPartlyLoadedStore) {
   RealJob restored(6, path, "held");
   ASSERT_THAT(restored.reports(), Each("held"));
   restored.restart({2});
-  ASSERT_TRUE(eventually([&] {
+  ASSERT_TRUE(in_time([&] {
     const auto view = decode_value<ViewImage>(restored.guest().run({Op::kView}).value);
     return view && view->restore.shares.size() == 5;
   })) << "the restarted rank should load its own share";

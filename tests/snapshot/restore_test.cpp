@@ -34,7 +34,7 @@ class Load : public SnapshotTest {
     for (uint32_t rank = 0; rank < size; ++rank) {
       ranks.emplace_back([&, rank] {
         FakeJob::caller = {rank};
-        errors[rank] = error_of([&] {
+        errors[rank] = thrown([&] {
           Restore(path).run(job, *layout, {rank});
           EXPECT_TRUE(job.contents() == saved);
         });
@@ -53,11 +53,11 @@ TEST_F(Load, StartsAboveEverySavedGeneration) {
   EXPECT_EQ(Restore(path).first_generation(), Generation{5});
 }
 
-TEST_F(Load, FillsASmallerJob) { EXPECT_THAT(restore_on(1), Each("")); }
+TEST_F(Load, FillsASmallerJob) { EXPECT_THAT(restore_on(1), Each(kNoError)); }
 
 TEST_F(Load, FillsALargerJobThroughFailingWrites) {
   job.fault_percent = 30;
-  EXPECT_THAT(restore_on(12), Each(""));
+  EXPECT_THAT(restore_on(12), Each(kNoError));
 }
 
 TEST_F(Load, EveryRankNamesTheDamagedFile) {
@@ -90,11 +90,11 @@ TEST_F(Load, ARejoiningRankLoadsNothingAndNeedsNoSnapshot) {
 TEST_F(Load, NobodyOpensAHalfLoadedStore) {
   launch(2);
   const Restore restore(path);
-  EXPECT_THAT(error_of([&] {
+  EXPECT_THAT(thrown([&] {
                 restore.run(job, *layout, {0, false, kShortly});
               }),
               HasSubstr("only 1 of 2 shares"));
-  EXPECT_THAT(error_of([&] {
+  EXPECT_THAT(thrown([&] {
                 restore.run(job, *layout, {0, true, kShortly});
               }),
               HasSubstr("only 1 of 2 shares"));
@@ -111,14 +111,14 @@ TEST_F(Load, AFailureIsFinalEvenIfAnotherRankLoadsThatShare) {
   launch(1);
   job.view = View::advance(job.view, {.loads = {{{0}, "bad disk"}, {{0}}}});
   EXPECT_TRUE(job.view->restoring());
-  EXPECT_EQ(error_of([&] { Restore(path).run(job, *layout, {}); }), "bad disk");
+  EXPECT_EQ(thrown([&] { Restore(path).run(job, *layout, {}); }), "bad disk");
 }
 
 TEST_F(Load, CanBeInterrupted) {
   launch(2);
   int polls = 0;
   const RestoreRole role{.interrupted = [&] { return ++polls > 8; }};
-  EXPECT_THAT(error_of([&] { Restore(path).run(job, *layout, role); }), HasSubstr("interrupted"));
+  EXPECT_THAT(thrown([&] { Restore(path).run(job, *layout, role); }), HasSubstr("interrupted"));
 }
 
 }  // namespace

@@ -61,11 +61,11 @@ TEST_F(Save, GivesPrimariesAnAbsolutePath) {
 TEST_F(Save, RefusesUnusablePathsAndLeavesThemAlone) {
   FakeJob job;
   create_directory(path);
-  EXPECT_THAT(error_of([&] { take_snapshot(job, path); }), HasSubstr("saved\" exists"));
-  EXPECT_THAT(error_of([&] { take_snapshot(job, path / "no\n" / "such"); }),
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path); }), HasSubstr("saved\" exists"));
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path / "no\n" / "such"); }),
               AllOf(HasSubstr("no\\n\""), HasSubstr("No such file")));
   EXPECT_THROW(take_snapshot(job, ""), std::invalid_argument);
-  EXPECT_THAT(error_of([&] { take_snapshot(job, path / std::string(1'100, 'x')); }),
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path / std::string(1'100, 'x')); }),
               HasSubstr("at most 999 bytes"));
   EXPECT_TRUE(is_empty(path));
 }
@@ -76,7 +76,7 @@ TEST_F(Save, DoesNotReplaceWhatAppearsMeanwhile) {
     create_directories(path / "theirs");
     return std::nullopt;
   };
-  EXPECT_THAT(error_of([&] { take_snapshot(job, path); }), HasSubstr("exists"));
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path); }), HasSubstr("exists"));
   EXPECT_EQ(count_files(path), 1);
   EXPECT_EQ(count_files(root), 1);
 }
@@ -89,7 +89,7 @@ TEST_F(Save, LeavesNothingIfARangeStaysUnavailableOrTheJobCloses) {
       if (call.op == Op::kSnapshot && call.target == 3) return Outcome{status};
       return std::nullopt;
     };
-    EXPECT_THAT(error_of([&] { take_snapshot(job, path, std::chrono::milliseconds(50)); }),
+    EXPECT_THAT(thrown([&] { take_snapshot(job, path, std::chrono::milliseconds(50)); }),
                 HasSubstr(text));
     EXPECT_TRUE(is_empty(root));
   }
@@ -102,7 +102,7 @@ TEST_F(Save, LeavesNothingIfAWriteFails) {
   getrlimit(RLIMIT_FSIZE, &before);
   const rlimit small{10'000, before.rlim_max};
   setrlimit(RLIMIT_FSIZE, &small);
-  const std::string error = error_of([&] { take_snapshot(job, path); });
+  const std::string error = thrown([&] { take_snapshot(job, path); });
   setrlimit(RLIMIT_FSIZE, &before);
   EXPECT_THAT(error, AllOf(HasSubstr("cannot write"), HasSubstr("File too large")));
   EXPECT_TRUE(is_empty(root));

@@ -2,15 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <random>
 #include <set>
 #include <thread>
 
 #include "base/value.h"
+#include "tools/system/process.h"
 
 namespace holdfast::core {
 namespace {
@@ -124,15 +123,11 @@ TEST(BlockPool, AForkedChildCanFreeValuesWhateverOtherThreadsWereDoing) {
     while (!stop.stop_requested()) release_idle_memory();
   });
   for (int round = 0; round < 30; ++round) {
-    const pid_t child = fork();
-    if (child == 0) {
+    tools::Process child([&] {
       alarm(20);
       inherited = Value();
-      _exit(0);
-    }
-    int status = -1;
-    ASSERT_EQ(waitpid(child, &status, 0), child);
-    ASSERT_EQ(status, 0);
+    });
+    ASSERT_EQ(child.wait(), 0);
   }
 }
 

@@ -9,6 +9,7 @@
 namespace holdfast::harness {
 
 inline const std::string kPrograms = HOLDFAST_BINARY_DIR "/bin";
+inline const std::string kHoldfast = kPrograms + "/holdfast";
 
 struct Ran {
   int code = 0;
