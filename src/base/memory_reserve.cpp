@@ -20,7 +20,7 @@ std::atomic<int> slices_held = 0;
 std::atomic<bool> ever_filled = false;
 
 // Holds the thread's innermost ReserveAccess. A thread_local would not do: in a library that was
-// loaded at run time, a thread's first use of one allocates, and aborts if that fails.
+// loaded at run time, a thread's first use of a thread_local allocates, and aborts if that fails.
 pthread_key_t access_key() {
   static const pthread_key_t key = [] {
     pthread_key_t made{};
@@ -41,7 +41,8 @@ bool give_up_slice() {
   return false;
 }
 
-// For the application's own `new`, it does just what would have happened without it.
+// Makes room for the library's allocations. Any other goes to the handler that was installed
+// before, or throws.
 class NewHandler {
  public:
   NewHandler() { earlier = std::set_new_handler(handle); }

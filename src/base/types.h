@@ -38,8 +38,9 @@ using Incarnation = Id<struct IncarnationTag>;  // 0 at launch; see View::next_i
 using Generation = Id<struct GenerationTag>;
 using KademliaId = Id<struct KademliaTag, uint64_t>;
 
-// A line of views. A recovery that goes over a dead council's head begins a new one, as the council
-// may have decided views that no survivor saw.
+// A sequence of views, each derived from the one before. A recovery that decides without the
+// council, whose majority is dead, begins a new era: that majority may have decided views that no
+// survivor saw.
 struct Era {
   uint32_t count = 0;  // Of such recoveries so far.
   uint32_t tag = 0;    // Random, in case two parts of a job each recover.
@@ -91,7 +92,7 @@ struct Member {
   HOLDFAST_FIELDS(rank, incarnation)
 };
 
-// Names a write for good.
+// Identifies a write across all its retries. No two writes have the same one.
 struct WriteId {
   Member origin;
   uint64_t number = 0;

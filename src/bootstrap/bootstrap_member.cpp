@@ -18,11 +18,11 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
                    .copies = config.copies,
                    .first_generation = config.first_generation,
                    .snapshot_id = config.snapshot_id,
-                   // To share a communicator is to be of one job, whatever started it.
+                   // Ranks that share a communicator are one job, whatever started them.
                    .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
                    .site = config.site,
                    .machine = start.machine_facts(),
-                   .fixed = has_ip(start.station.identity.source),
+                   .fixed = has_ip(start.net.identity.source),
                    .process = start.process,
                    .budget = config.fixed_budget()};
   if (meeting_.host == host_name()) {
@@ -31,15 +31,15 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
 }
 
 std::vector<Attachment> BootstrapMember::attachments() const {
-  const Address& fixed = start_.station.identity.source;
-  const Meeting& meeting = start_.arranged ? *start_.arranged : meeting_;
+  const Address& fixed = start_.net.identity.source;
+  const Meeting& meeting = start_.rendezvous ? *start_.rendezvous : meeting_;
   std::vector<Attachment> found;
   for (const Address& address : meeting.addresses) {
     const size_t index = found.size();
     const Interface leader{index < meeting.interfaces.size() ? meeting.interfaces[index] : "",
                            address};
     // On rank 0's own host, the rendezvous may resolve to loopback.
-    if (start_.arranged && start_.is_on_this_host(address)) {
+    if (start_.rendezvous && start_.is_on_this_host(address)) {
       found.push_back({Attachment::Kind::kDirect, fixed});
     } else {
       const Address routed = has_ip(fixed) ? Address{} : route_source(address);
@@ -73,11 +73,12 @@ std::optional<Progress> BootstrapMember::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
-      // The network of the last trial may have failed before it told of the parent's hang-up.
-      if (tree_ && answer->trial != tree_->trial()) start_.station.listener->set_paused(false);
+      // Rank 0 has moved on to another network. The last one may have failed before the parent's
+      // hang-up arrived, so the listener may still be paused.
+      if (tree_ && answer->trial != tree_->trial()) start_.net.listener->set_paused(false);
     } else if (answer->stage != Progress::Stage::kTaken) {
       return answer;
-    } else if (contest(*answer)) {
+    } else if (may_replace(*answer)) {
       continue;
     } else {
       return std::nullopt;
@@ -91,7 +92,7 @@ std::optional<Progress> BootstrapMember::await_end() {
 ChannelPtr BootstrapMember::reach_rank_zero() {
   abandoned_ = true;
   // A rendezvous is also the way back into a running job, whose rank 0 may have been restarted.
-  const Member zero = start_.arranged ? kAnyone : Member{};
+  const Member zero = start_.rendezvous ? kAnyone : Member{};
   for (auto address = dial_order_.begin(); address != dial_order_.end(); ++address) {
     ChannelPtr channel = start_.dial(secret(), Purpose::kStart, zero, *address);
     start_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
@@ -117,7 +118,7 @@ ChannelPtr BootstrapMember::reach_rank_zero() {
 std::optional<Progress> BootstrapMember::register_once() {
   const ChannelPtr channel = reach_rank_zero();
   if (!channel) return std::nullopt;
-  Identity& identity = start_.station.identity;
+  Identity& identity = start_.net.identity;
   identity.secret = secret();
   identity.self = start_.launch_self;
   registration_.attachments = attachments();
@@ -129,7 +130,7 @@ std::optional<Progress> BootstrapMember::register_once() {
 }
 
 // Another process has registered as this rank. Returns whether it is dead and can be replaced.
-bool BootstrapMember::contest(const Progress& holder) {
+bool BootstrapMember::may_replace(const Progress& holder) {
   switch (start_.probe(secret(), start_.launch_self, holder.address)) {
     case StartContext::Presence::kAlive:
       start_.reject_duplicate(holder.address);
@@ -156,7 +157,7 @@ std::optional<Progress> BootstrapMember::await_parent(Duration longest) {
     if (auto progress = parent_->take<Progress>()) return progress;
     if (parent_->has_news()) {
       parent_.reset();
-      start_.station.listener->set_paused(false);
+      start_.net.listener->set_paused(false);
     }
   }
   return std::nullopt;
@@ -178,7 +179,7 @@ void BootstrapMember::take_roster() {
   parent_ = std::move(caller);
   parent_->send(prepared_);
   // Ranks that hear of the launch before this one will dial it. They wait in the kernel.
-  start_.station.listener->set_paused(prepared_.stage == Progress::Stage::kReady);
+  start_.net.listener->set_paused(prepared_.stage == Progress::Stage::kReady);
 }
 
 }  // namespace holdfast::core

@@ -4,7 +4,7 @@
 
 namespace holdfast::core {
 
-// Any other rank's side of a new job: it registers with rank 0, and waits for the roster.
+// A new job's start on every rank but 0: it registers with rank 0, and waits for the roster.
 class BootstrapMember {
  public:
   BootstrapMember(StartContext& start, Meeting meeting);
@@ -25,7 +25,7 @@ class BootstrapMember {
   std::optional<Progress> await_end();
   ChannelPtr reach_rank_zero();
   std::optional<Progress> register_once();
-  bool contest(const Progress& holder);
+  bool may_replace(const Progress& holder);
   [[nodiscard]] bool heard_from_parent() const;
   std::optional<Progress> await_parent(Duration longest);
   void take_roster();

@@ -19,13 +19,13 @@ std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::t
 
 BootstrapRoot::BootstrapRoot(StartContext& start)
     : start_(start),
-      meeting_{.secret = start.arranged ? start.arranged->secret : random_secret(),
+      meeting_{.secret = start.rendezvous ? start.rendezvous->secret : random_secret(),
                .host = host_name(),
                .batch_job = config_.batch_job},
       ranks_(config_.size),
       machines_(config_.size) {
-  const Address& source = start.station.identity.source;
-  const uint16_t port = start.station.listener->port();
+  const Address& source = start.net.identity.source;
+  const uint16_t port = start.net.listener->port();
   for (const Interface& interface :
        has_ip(source) ? std::vector{interface_with(source, start.interfaces)} : start.interfaces) {
     if (meeting_.addresses.size() == kMaxAddresses) break;
@@ -44,7 +44,7 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
 }
 
 ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
-  Identity& identity = start_.station.identity;
+  Identity& identity = start_.net.identity;
   identity.secret = meeting_.secret;
   identity.self = start_.launch_self;
   start_.answer_callers = [this] { answer_callers(); };
@@ -70,7 +70,7 @@ void BootstrapRoot::answer_callers() {
     auto registration = caller->take<Registration>();
     if (!registration) return caller->has_news();
     caller->send(admit(std::move(*registration), *caller));
-    start_.station.reactor.send_all();
+    start_.net.reactor.send_all();
     return true;
   });
 }
@@ -172,7 +172,8 @@ std::vector<Network> BootstrapRoot::networks() const {
     leaders.push_back(interface_with(address, start_.interfaces));
   }
   if (!has_ip(reached_at_)) {
-    // Every address of a host reaches its others. The best lets guests in from elsewhere.
+    // The job is on one host, where any address works. The best one also lets guests attach from
+    // other hosts.
     std::ranges::stable_partition(leaders, &Interface::up);
     Network network{leaders.front()};
     for (const Registration& rank : ranks_) {
@@ -181,7 +182,7 @@ std::vector<Network> BootstrapRoot::networks() const {
     }
     return {network};
   }
-  if (start_.arranged) return {network_of(interface_with(reached_at_, start_.interfaces), 0)};
+  if (start_.rendezvous) return {network_of(interface_with(reached_at_, start_.interfaces), 0)};
   std::vector<Network> found;
   for (size_t index = 0; index < leaders.size(); ++index) {
     if (!is_loopback(leaders[index].address)) found.push_back(network_of(leaders[index], index));
@@ -255,7 +256,7 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
   JobRecord record = record_of(meeting_.secret, *tree_->view());
-  record.origin = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
+  record.identity = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
   const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
     return !old || is_over(*old) ? std::optional(record) : std::nullopt;
   });

@@ -49,15 +49,15 @@ Progress LaunchTree::prepare() {
   // The tree alone proves little: in a small job, all of its parents are on one host.
   std::optional<ReachCheck> check;
   if (is_first_on_host()) {
-    check.emplace(start_, start_.station.identity.secret, *view_, view_->state(self).address);
+    check.emplace(start_, start_.net.identity.secret, *view_, view_->state(self).address);
   }
   const auto has_news = [](const Child& child) {
     return !child.ready && child.channel && child.channel->has_news();
   };
-  began_ = start_.station.reactor.tick();
+  began_ = start_.net.reactor.tick();
   while (true) {
     for (Child& child : children_) {
-      if (auto failure = attend(child)) return std::move(*failure);
+      if (auto failure = poll_child(child)) return std::move(*failure);
     }
     if (check && check->passed()) check.reset();
     if (!check && std::ranges::all_of(children_, &Child::ready)) return {Progress::Stage::kReady};
@@ -78,10 +78,10 @@ bool LaunchTree::is_first_on_host() const {
 }
 
 // Returns why the child will never be ready, or nothing.
-std::optional<Progress> LaunchTree::attend(Child& child) {
+std::optional<Progress> LaunchTree::poll_child(Child& child) {
   if (child.ready) return std::nullopt;
   if (!child.channel) {
-    child.channel = start_.dial(start_.station.identity.secret, Purpose::kStart, child.member,
+    child.channel = start_.dial(start_.net.identity.secret, Purpose::kStart, child.member,
                                 view_->state(child.member.rank).address);
     child.channel->send(roster_);
   } else if (auto progress = child.channel->take<Progress>()) {
@@ -99,7 +99,7 @@ std::optional<Progress> LaunchTree::attend(Child& child) {
 }
 
 bool LaunchTree::has_waited(Duration length) const {
-  return start_.station.reactor.now() >= began_ + length || start_.expired();
+  return start_.net.reactor.now() >= began_ + length || start_.expired();
 }
 
 Duration LaunchTree::patience() const { return trial().last ? kReachTimeout : kFallbackTimeout; }
@@ -115,7 +115,7 @@ void LaunchTree::conclude(const Progress& progress) {
   for (Child& child : children_) {
     if (child.channel) child.channel->send(progress);
   }
-  start_.station.reactor.send_all();
+  start_.net.reactor.send_all();
 }
 
 }  // namespace holdfast::core

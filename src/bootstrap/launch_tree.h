@@ -29,7 +29,7 @@ class LaunchTree {
 
   std::string build_view();
   [[nodiscard]] bool is_first_on_host() const;
-  std::optional<Progress> attend(Child& child);
+  std::optional<Progress> poll_child(Child& child);
   [[nodiscard]] bool has_waited(Duration length) const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Progress unconnected(Rank rank, bool refused) const;

@@ -19,9 +19,9 @@ Attachment attachment_to(const Interface& peer, std::span<const Interface> own,
 
 // One of rank 0's networks, as the job would use it.
 struct Network {
-  Interface leader;
+  Interface leader;                // Rank 0's.
   std::vector<Address> addresses;  // By rank.
-  std::optional<Rank> routed;      // A rank that is attached that way.
+  std::optional<Rank> routed;      // A rank that is on it only as Attachment::Kind::kRouted.
   std::string fault;               // Why the job cannot use it.
 };
 

@@ -61,24 +61,24 @@ std::string only_kernel(std::span<const MachineFacts> machines) {
 
 std::vector<Site> name_machines(std::vector<Site> sites, std::span<const MachineFacts> machines,
                                 std::span<const Address> addresses) {
-  struct Bearers {
+  struct NameUse {
     std::string first_tag;
     bool several = false;
     bool named_by_user = false;
   };
   std::vector<std::string> tags = stack_tags(machines, addresses);
   const bool by_kernel = only_kernel(machines).empty();
-  absl::flat_hash_map<std::string, Bearers> names;
+  absl::flat_hash_map<std::string, NameUse> names;
   for (size_t rank = 0; rank < sites.size(); ++rank) {
     const MachineFacts& machine = machines[rank];
     if (by_kernel && !machine.kernel.empty()) tags[rank] = machine.kernel;
-    Bearers& bearers = names.try_emplace(sites[rank].node, Bearers{tags[rank]}).first->second;
-    bearers.several = bearers.several || tags[rank] != bearers.first_tag;
-    bearers.named_by_user = bearers.named_by_user || machine.named_by_user;
+    NameUse& use = names.try_emplace(sites[rank].node, NameUse{tags[rank]}).first->second;
+    use.several = use.several || tags[rank] != use.first_tag;
+    use.named_by_user = use.named_by_user || machine.named_by_user;
   }
   for (size_t rank = 0; rank < sites.size(); ++rank) {
-    const Bearers& bearers = names[sites[rank].node];
-    if (bearers.several && (!bearers.named_by_user || names.size() == 1)) {
+    const NameUse& use = names[sites[rank].node];
+    if (use.several && (!use.named_by_user || names.size() == 1)) {
       sites[rank].node += '@' + tags[rank];
     }
   }

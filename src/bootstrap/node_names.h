@@ -19,8 +19,8 @@ std::string kernel_id();
 // The kernel that all of the ranks run on. Empty if there are several.
 std::string only_kernel(std::span<const MachineFacts> machines);
 
-// For the launch; all three are by rank. A name from the user stays, as their word that those
-// machines fail together, unless the whole job has it.
+// For the launch; all three are by rank. A name that the user gave stays, as it says that those
+// machines fail together, unless the whole job has that name.
 std::vector<Site> name_machines(std::vector<Site> sites, std::span<const MachineFacts> machines,
                                 std::span<const Address> addresses);
 

@@ -42,11 +42,11 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   if (admission != Admission::kAllowed) return nullptr;
 
   // From now on ranks may dial the new incarnation, and a refusal would tell them that it is dead.
-  start_.station.identity.secret = secret;
-  start_.station.identity.self = {rank_, join.incarnation};
+  start_.net.identity.secret = secret;
+  start_.net.identity.self = {rank_, join.incarnation};
   if (!claim(gateway, join) || start_.expired()) return nullptr;
   note_restart(start_.directory.path(), secret,
-               {start_.station.identity.self, join.site != view->layout().site_of(rank_)});
+               {start_.net.identity.self, join.site != view->layout().site_of(rank_)});
   join.confirmed = true;
   view = ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
   return view && includes_us(*view) ? view : nullptr;
@@ -54,14 +54,14 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
 
 bool Rejoining::claim(Channel& gateway, const Join& join) {
   const auto outcome =
-      ask_gateway(start_.station.reactor, gateway, {.op = Op::kJoin, .value = encode_value(join)},
+      ask_gateway(start_.net.reactor, gateway, {.op = Op::kJoin, .value = encode_value(join)},
                   start_.config.interrupted);
   return outcome && outcome->status == Status::kOk;
 }
 
 ViewPtr Rejoining::ask(Channel& gateway, Call call) {
   const auto outcome =
-      ask_gateway(start_.station.reactor, gateway, std::move(call), start_.config.interrupted);
+      ask_gateway(start_.net.reactor, gateway, std::move(call), start_.config.interrupted);
   const ViewPtr view = view_in(outcome);
   closing_ = view && view->closing();
   return closing_ ? nullptr : view;

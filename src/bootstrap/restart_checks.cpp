@@ -11,14 +11,14 @@ namespace holdfast::core {
 
 void RestartChecks::check_batch_job() const {
   const BatchJob& own = start_.config.batch_job;
-  if (!job_.origin || job_.origin->batch_job.admits(own)) return;
-  throw StartError(job_.origin->batch_job.refusal_of(own));
+  if (!job_.identity || job_.identity->batch_job.admits(own)) return;
+  throw StartError(job_.identity->batch_job.refusal_of(own));
 }
 
 bool RestartChecks::suits_restore() const {
   if (view_.restore().shares.empty()) return true;
   const uint64_t own = start_.config.snapshot_id;
-  if (own != 0 && job_.origin && own == job_.origin->snapshot_id) return true;
+  if (own != 0 && job_.identity && own == job_.identity->snapshot_id) return true;
   if (!view_.restore().failure.empty()) throw StartError(view_.restore().failure);
   start_.obstacle = fmt::format(
       "the job is still restoring a snapshot, and rank {} is not known to have the same one; give "
@@ -47,7 +47,7 @@ Interface RestartChecks::neighbour() const {
 std::optional<Address> RestartChecks::address(const Address& reached) const {
   const auto is_here = [&](const Address& each) { return start_.is_on_this_host(each); };
   if (std::ranges::all_of(job_addresses(), is_here)) return reached;
-  const Address& fixed = start_.station.identity.source;
+  const Address& fixed = start_.net.identity.source;
   const Interface peer = neighbour();
   const auto [kind, address] =
       attachment_to(peer, start_.interfaces, fixed, route_source(peer.address));
@@ -86,7 +86,7 @@ std::string RestartChecks::node(const Address& address) const {
       attachment_to(peer, start_.interfaces, {}, route_source(peer.address)).address;
   return name_restarted(start_.config.site.node, start_.machine_facts(),
                         has_ip(usual) ? usual : address, sites, job_addresses(),
-                        job_.origin ? job_.origin->kernel : "");
+                        job_.identity ? job_.identity->kernel : "");
 }
 
 }  // namespace holdfast::core

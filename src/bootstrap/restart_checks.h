@@ -4,8 +4,8 @@
 
 namespace holdfast::core {
 
-// Holds a restarted rank to what the ranks of the launch agreed on. A check that may pass later
-// gives its reason as the opening's obstacle, and one that never can throws StartError.
+// Checks a restarted rank against what the ranks of the launch agreed on. A check that may pass
+// later gives its reason in StartContext::obstacle, and one that never can throws StartError.
 class RestartChecks {
  public:
   RestartChecks(StartContext& start, const JobRecord& job, const View& view)

@@ -15,7 +15,7 @@ constexpr Duration kQuietWait = 10s;
 constexpr size_t kMinSecretBytes = 16;
 constexpr size_t kMaxHostAddresses = 64;
 
-std::optional<Meeting> arranged_by(const RankConfig& config) {
+std::optional<Meeting> rendezvous_of(const RankConfig& config) {
   if (config.rendezvous.empty()) return std::nullopt;
   if (config.secret.size() < kMinSecretBytes) {
     throw StartError(fmt::format(
@@ -62,28 +62,28 @@ ViewPtr view_in(const std::optional<Outcome>& outcome) {
   return View::from_image(std::move(*image));
 }
 
-StartContext::StartContext(const RankConfig& config, Station& station)
+StartContext::StartContext(const RankConfig& config, Networking& net)
     : config(config),
-      station(station),
-      arranged(arranged_by(config)),
-      deadline_(after(station.reactor.tick(), config.open_timeout)),
-      report_at_(after(station.reactor.now(), kQuietWait)) {
-  station.identity.source = resolve_setting(config.address);
+      net(net),
+      rendezvous(rendezvous_of(config)),
+      deadline_(after(net.reactor.tick(), config.open_timeout)),
+      report_at_(after(net.reactor.now(), kQuietWait)) {
+  net.identity.source = resolve_setting(config.address);
   PortRange ports = config.ports;
-  if (arranged && config.rank == 0) ports.first = ports.last = arranged->addresses.front().port;
-  station.listener.emplace(station.reactor, station.identity,
-                           listen_socket(station.identity.source, ports, config.rank));
-  station.listener->on_connection = [this](ConnectionPtr connection) {
+  if (rendezvous && config.rank == 0) ports.first = ports.last = rendezvous->addresses.front().port;
+  net.listener.emplace(net.reactor, net.identity,
+                       listen_socket(net.identity.source, ports, config.rank));
+  net.listener->on_connection = [this](ConnectionPtr connection) {
     if (connection->purpose() != Purpose::kStart) return;
     callers.push_back(std::make_unique<Channel>(std::move(connection)));
   };
 }
 
-StartContext::~StartContext() { station.listener->on_connection = nullptr; }
+StartContext::~StartContext() { net.listener->on_connection = nullptr; }
 
 bool StartContext::wait(absl::FunctionRef<bool()> ready, Duration longest) {
   // Rank 1 speaks too, as rank 0 may be the one that is missing.
-  if (config.rank <= 1 && config.log && !obstacle.empty() && station.reactor.now() >= report_at_) {
+  if (config.rank <= 1 && config.log && !obstacle.empty() && net.reactor.now() >= report_at_) {
     report_at_ = kNever;
     config.log(fmt::format("rank {} is still waiting to start: {}", config.rank, obstacle));
   }
@@ -91,7 +91,7 @@ bool StartContext::wait(absl::FunctionRef<bool()> ready, Duration longest) {
     if (answer_callers) answer_callers();
     return ready();
   };
-  return wait_interruptibly(station.reactor, answer_and_check, station.reactor.tick() + longest,
+  return wait_interruptibly(net.reactor, answer_and_check, net.reactor.tick() + longest,
                             config.interrupted);
 }
 
@@ -108,17 +108,16 @@ void StartContext::time_out() const { throw StartError(timeout_text()); }
 
 ChannelPtr StartContext::dial(const Secret& secret, Purpose purpose, Member to,
                               const Address& address) {
-  station.reactor.tick();
-  const Identity identity{secret, launch_self, station.identity.source};
-  return std::make_unique<Channel>(
-      Connection::dial(station.reactor, identity, purpose, to, address));
+  net.reactor.tick();
+  const Identity identity{secret, launch_self, net.identity.source};
+  return std::make_unique<Channel>(Connection::dial(net.reactor, identity, purpose, to, address));
 }
 
 StartContext::Presence StartContext::probe(const Secret& secret, Member who,
                                            const Address& address) {
-  if (address.port == station.listener->port()) {
+  if (address.port == net.listener->port()) {
     // This process may have been given the very port of the one that it replaces.
-    const Address& source = station.identity.source;
+    const Address& source = net.identity.source;
     if (has_ip(source) ? source.ip == address.ip : is_on_this_host(address)) return Presence::kGone;
   }
   const ChannelPtr channel = dial(secret, Purpose::kProbe, who, address);
@@ -135,9 +134,8 @@ void StartContext::reject_duplicate(const Address& other) const {
 }
 
 Address StartContext::address_behind(const Channel& channel) const {
-  const Address& source = station.identity.source;
-  return {has_ip(source) ? source.ip : local_address(channel.socket()).ip,
-          station.listener->port()};
+  const Address& source = net.identity.source;
+  return {has_ip(source) ? source.ip : local_address(channel.socket()).ip, net.listener->port()};
 }
 
 bool StartContext::is_on_this_host(const Address& address) const {

@@ -7,14 +7,15 @@
 #include "directory/directory.h"
 #include "runtime/address.h"
 #include "runtime/channel.h"
-#include "runtime/station.h"
+#include "runtime/networking.h"
 
 namespace holdfast::core {
 
 // How long start-up waits for one answer before it reconsiders.
 inline constexpr Duration kAnswerTimeout = 2s;
 
-// Takes turns until `ready()` or `until`, and returns ready(). Throws StartError if interrupted.
+// Runs the reactor until `ready()` or `until`, and returns ready(). Throws StartError if
+// interrupted.
 bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
                         const std::function<bool()>& interrupted);
 
@@ -34,7 +35,7 @@ Secret rendezvous_secret(const RankConfig& config, uint32_t run);
 class StartContext {
  public:
   // Starts to listen. Throws StartError.
-  StartContext(const RankConfig& config, Station& station);
+  StartContext(const RankConfig& config, Networking& net);
   StartContext(const StartContext&) = delete;
   StartContext& operator=(const StartContext&) = delete;
   ~StartContext();
@@ -48,7 +49,7 @@ class StartContext {
   }
   // Between half of `length` and all of it, so that ranks do not act in step.
   Duration scatter(Duration length);
-  [[nodiscard]] bool expired() const { return station.reactor.now() >= deadline_; }
+  [[nodiscard]] bool expired() const { return net.reactor.now() >= deadline_; }
   // Throws, saying that `obstacle` outlasted the timeout.
   [[noreturn]] void time_out() const;
   [[nodiscard]] std::string timeout_text() const;
@@ -68,10 +69,10 @@ class StartContext {
   [[nodiscard]] Duration poll_interval() const;
 
   const RankConfig& config;
-  Station& station;
+  Networking& net;
   const Directory directory{config.dir};
   const std::vector<Interface> interfaces = host_interfaces();
-  const std::optional<Meeting> arranged;  // Given by the settings instead of a file.
+  const std::optional<Meeting> rendezvous;  // From HOLDFAST_RENDEZVOUS instead of a file.
   const Member launch_self{{config.rank}, {}};
   const uint64_t process = random_number() | 1;
   std::vector<ChannelPtr> callers;       // Other ranks that have dialed this one to start the job.

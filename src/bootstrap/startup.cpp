@@ -39,11 +39,11 @@ void check(const RankConfig& config) {
 // begun only once that has finished or is proved dead.
 class Startup {
  public:
-  Startup(const RankConfig& config, Station& station) : start_(config, station) {}
+  Startup(const RankConfig& config, Networking& net) : start_(config, net) {}
 
   ViewPtr through_directory();
   // For a start by all-gather: rank 0's meeting, and then each rank's way to the launch.
-  Meeting convene();
+  Meeting open_meeting();
   ViewPtr launch(Meeting meeting);
 
  private:
@@ -51,14 +51,14 @@ class Startup {
   ViewPtr rejoin();
   [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
   [[nodiscard]] bool has_ended(const JobRecord& job) const;
-  [[nodiscard]] bool may_succeed(const JobRecord& job) const;
+  [[nodiscard]] bool may_replace(const JobRecord& job) const;
   [[nodiscard]] std::optional<Meeting> read_meeting() const;
-  ViewPtr gather();
-  std::optional<Meeting> arranged_meeting();
+  ViewPtr start_as_root();
+  std::optional<Meeting> rendezvous_meeting();
   void record_rendezvous(const Meeting& meeting);
-  ViewPtr attend();
+  ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
-  void rest();
+  void back_off();
 
   StartContext start_;
   Rejoining rejoining_{start_};
@@ -66,14 +66,14 @@ class Startup {
   ChannelPtr gateway_;               // What the search has found.
   Secret recorded_{};
   Secret closing_{};
-  std::optional<JobRecord> dead_;  // What the search had proved dead when the gathering began.
+  std::optional<JobRecord> dead_;  // What the search had proved dead when this start began.
   uint32_t guesses_ = 0;
-  struct Rebuff {
+  struct FailedRejoin {
     std::string reason;
     Time when;
   };
-  std::optional<Rebuff> rebuff_;           // Why the last attempt to rejoin came to nothing.
-  std::optional<Secret> earlier_failure_;  // A meeting that had failed before this rank came.
+  std::optional<FailedRejoin> failed_rejoin_;  // Why the last attempt to rejoin came to nothing.
+  std::optional<Secret> earlier_failure_;      // A meeting that had failed before this rank came.
   std::optional<BootstrapRoot> root_;
   std::optional<BootstrapMember> member_;
   Duration pause_ = kFirstPause;
@@ -82,9 +82,11 @@ class Startup {
 ViewPtr Startup::through_directory() {
   while (true) {
     review_record();
-    ViewPtr view = gateway_ ? rejoin() : start_.config.rank == 0 ? gather() : attend();
+    ViewPtr view = gateway_                  ? rejoin()
+                   : start_.config.rank == 0 ? start_as_root()
+                                             : start_as_member();
     if (view) return view;
-    rest();
+    back_off();
   }
 }
 
@@ -95,17 +97,17 @@ void Startup::review_record() {
   gateway_.reset();
   search_.reset();
   if (!job || has_ended(*job)) return;
-  start_.station.reactor.tick();
-  search_.emplace(
-      start_.station.reactor, *job, start_.station.identity.source,
-      [this](ConnectionPtr got) { gateway_ = std::make_unique<Channel>(std::move(got)); });
+  start_.net.reactor.tick();
+  search_.emplace(start_.net.reactor, *job, start_.net.identity.source, [this](ConnectionPtr got) {
+    gateway_ = std::make_unique<Channel>(std::move(got));
+  });
 }
 
 bool Startup::has_ended(const JobRecord& job) const {
   return job.finished || job.secret == closing_ || job.superseded_by(start_.config.batch_job);
 }
 
-bool Startup::may_succeed(const JobRecord& job) const { return has_ended(job) || job == dead_; }
+bool Startup::may_replace(const JobRecord& job) const { return has_ended(job) || job == dead_; }
 
 std::optional<Meeting> Startup::read_meeting() const {
   auto meeting = start_.directory.read_meeting();
@@ -117,18 +119,18 @@ ViewPtr Startup::rejoin() {
   const JobRecord job = search_->job();
   const ChannelPtr gateway = std::move(gateway_);
   search_.reset();
-  // A rank that was launched in this job, and missed the word, is no restart.
+  // A rank that was launched in this job, and never heard so, is no restart.
   if (member_ && member_->secret() == job.secret) {
     if (ViewPtr view = member_->run()) return view;
   }
   member_.reset();
   ViewPtr view = rejoining_.attempt(job, *gateway);
-  rebuff_ = {start_.obstacle, start_.station.reactor.now()};
+  failed_rejoin_ = {start_.obstacle, start_.net.reactor.now()};
   if (rejoining_.job_is_closing()) closing_ = job.secret;
   return view;
 }
 
-ViewPtr Startup::gather() {
+ViewPtr Startup::start_as_root() {
   if (!directory_is_free()) return nullptr;
   if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
     for (const Address& address : rival->addresses) {
@@ -144,15 +146,15 @@ ViewPtr Startup::gather() {
         review_record();
         return gateway_ || (search_ && search_->job() != dead_);
       },
-      [&](const JobRecord& job) { return may_succeed(job); });
+      [&](const JobRecord& job) { return may_replace(job); });
   root_.reset();
   return view;
 }
 
 // A rank that is started by hand does not know which run of a requeued job this is, and so tries
 // the secret of each. The first run is by far the likeliest, and has every other turn.
-std::optional<Meeting> Startup::arranged_meeting() {
-  std::optional<Meeting> meeting = start_.arranged;
+std::optional<Meeting> Startup::rendezvous_meeting() {
+  std::optional<Meeting> meeting = start_.rendezvous;
   if (!meeting || start_.config.batch_job.run != 0) return meeting;
   if (member_ && !member_->has_reached_rank_zero()) ++guesses_;
   const uint32_t run = guesses_ % 2 == 0 ? 1 : 2 + guesses_ / 2 % kMaxGuessedRuns;
@@ -165,29 +167,29 @@ void Startup::record_rendezvous(const Meeting& meeting) {
   const BatchJob& own = start_.config.batch_job;
   start_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
     JobRecord record{meeting.secret, meeting.host, {{{}, meeting.addresses.front()}}};
-    if (old && old->origin && old->origin->batch_job.supersedes(own)) return std::nullopt;
+    if (old && old->identity && old->identity->batch_job.supersedes(own)) return std::nullopt;
     if (old && old->secret == meeting.secret && !old->finished) {
-      record.origin = old->origin;
+      record.identity = old->identity;
     } else if (!own.id.empty()) {
-      record.origin = JobIdentity{own};
+      record.identity = JobIdentity{own};
     }
     return record;
   });
 }
 
-ViewPtr Startup::attend() {
-  const auto meeting = start_.arranged ? arranged_meeting() : read_meeting();
+ViewPtr Startup::start_as_member() {
+  const auto meeting = start_.rendezvous ? rendezvous_meeting() : read_meeting();
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
   if (meeting && (!member_ || member_->secret() != meeting->secret)) {
     member_.emplace(start_, *meeting);
-    start_.station.listener->set_paused(false);
+    start_.net.listener->set_paused(false);
   }
-  if (member_ && (start_.arranged || !member_->abandoned())) {
+  if (member_ && (start_.rendezvous || !member_->abandoned())) {
     if (ViewPtr view = member_->run()) return view;
   }
-  if (start_.arranged && member_->missed_launch()) record_rendezvous(*meeting);
+  if (start_.rendezvous && member_->missed_launch()) record_rendezvous(*meeting);
   if (!member_ || failed) {
     start_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
@@ -200,7 +202,7 @@ ViewPtr Startup::attend() {
 
 std::string Startup::describe_silent_job() const {
   const Address& contact = search_->job().contacts.front().address;
-  const Address& fixed = start_.station.identity.source;
+  const Address& fixed = start_.net.identity.source;
   const std::vector<Interface> own =
       has_ip(fixed) ? std::vector{interface_with(fixed, start_.interfaces)} : start_.interfaces;
   const auto shares_subnet = [&](const Interface& each) { return each.subnet_has(contact); };
@@ -216,33 +218,34 @@ std::string Startup::describe_silent_job() const {
       start_.directory.job_path());
 }
 
-void Startup::rest() {
+void Startup::back_off() {
   const bool was_free = directory_is_free();
   if (start_.expired()) {
     // Each attempt to rejoin begins with a new search, which has had no answer yet.
     const Duration between_attempts = start_.poll_interval() + kAnswerTimeout;
-    if (!was_free && rebuff_ && start_.station.reactor.now() < rebuff_->when + between_attempts) {
-      start_.obstacle = rebuff_->reason;
+    if (!was_free && failed_rejoin_ &&
+        start_.net.reactor.now() < failed_rejoin_->when + between_attempts) {
+      start_.obstacle = failed_rejoin_->reason;
     } else if (!was_free && !gateway_) {
       start_.obstacle = describe_silent_job();
     }
     start_.time_out();
   }
-  const bool attending = member_ && !member_->abandoned();
+  const bool registering = member_ && !member_->abandoned();
   start_.wait(
       [&] {
         return gateway_ || directory_is_free() != was_free ||
-               (attending && start_.callers_have_news());
+               (registering && start_.callers_have_news());
       },
       start_.scatter(pause_));
   pause_ = std::min(2 * pause_, start_.poll_interval() / 4);
 }
 
-Meeting Startup::convene() {
+Meeting Startup::open_meeting() {
   for (review_record(); !directory_is_free(); review_record()) {
     if (gateway_) {
-      const ViewPtr view = view_in(ask_gateway(start_.station.reactor, *gateway_, {.op = Op::kView},
-                                               start_.config.interrupted));
+      const ViewPtr view = view_in(
+          ask_gateway(start_.net.reactor, *gateway_, {.op = Op::kView}, start_.config.interrupted));
       if (!view || !view->closing()) {
         throw StartError(fmt::format("a job still runs in {:?}; give each job its own HOLDFAST_DIR",
                                      start_.directory.path()));
@@ -250,7 +253,7 @@ Meeting Startup::convene() {
       closing_ = recorded_;
       search_.reset();
     } else {
-      rest();
+      back_off();
     }
   }
   if (search_) dead_ = search_->job();
@@ -260,13 +263,13 @@ Meeting Startup::convene() {
 
 ViewPtr Startup::launch(Meeting meeting) {
   if (root_) {
-    return root_->run([] { return false; }, [&](const JobRecord& job) { return may_succeed(job); });
+    return root_->run([] { return false; }, [&](const JobRecord& job) { return may_replace(job); });
   }
   member_.emplace(start_, std::move(meeting));
   while (true) {
     if (ViewPtr view = member_->run()) return view;
     if (member_->abandoned()) throw StartError(start_.obstacle);
-    rest();
+    back_off();
   }
 }
 
@@ -285,37 +288,37 @@ std::string broadcast(const RankConfig& config, uint32_t owner, std::string byte
 
 // The all-gather stands in for the meeting file. A rank that has failed still takes part in it, so
 // that the others get its error instead of waiting for ever.
-ViewPtr through_all_gather(const RankConfig& config, Station& station) {
+ViewPtr through_all_gather(const RankConfig& config, Networking& net) {
   std::optional<Startup> startup;
-  std::string word;
+  std::string payload;
   int32_t length = 0;  // Negative for an error.
   try {
     check(config);
-    startup.emplace(config, station);
-    if (config.rank == 0) word = encode(startup->convene());
-    length = static_cast<int32_t>(word.size());
+    startup.emplace(config, net);
+    if (config.rank == 0) payload = encode(startup->open_meeting());
+    length = static_cast<int32_t>(payload.size());
   } catch (const StartError& error) {
     if (config.rank >= config.size) throw;
-    word = fmt::format("rank {}: {}", config.rank, error.what());
-    length = -static_cast<int32_t>(word.size());
+    payload = fmt::format("rank {}: {}", config.rank, error.what());
+    length = -static_cast<int32_t>(payload.size());
   }
   std::vector<int32_t> lengths(config.size);
   config.all_gather(&length, lengths.data(), sizeof length);
   const auto failed = std::ranges::find_if(lengths, [](int32_t each) { return each < 0; });
   const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
-  word = broadcast(config, owner, word, std::abs(lengths[owner]));
-  if (failed != lengths.end()) throw StartError(word);
-  auto meeting = decode<Meeting>(word);
+  payload = broadcast(config, owner, payload, std::abs(lengths[owner]));
+  if (failed != lengths.end()) throw StartError(payload);
+  auto meeting = decode<Meeting>(payload);
   if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
   return startup->launch(std::move(*meeting));
 }
 
 }  // namespace
 
-ViewPtr start_up(const RankConfig& config, Station& station) {
-  if (config.all_gather) return through_all_gather(config, station);
+ViewPtr start_up(const RankConfig& config, Networking& net) {
+  if (config.all_gather) return through_all_gather(config, net);
   check(config);
-  return Startup(config, station).through_directory();
+  return Startup(config, net).through_directory();
 }
 
 }  // namespace holdfast::core

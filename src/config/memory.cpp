@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 using Strings = std::vector<std::string>;
 
-// A version of cgroups. The second has one hierarchy, whose list of controllers is empty.
+// cgroup v1 or v2. The latter has one hierarchy, whose list of controllers is empty.
 struct CgroupVersion {
   std::string file_system;
   std::string controller;

@@ -22,8 +22,8 @@ std::string node_of_step(const Sources& sources) {
 // every node.
 bool may_be_copied(const Sources& sources, const Launcher* launcher) {
   if (launcher == nullptr || std::string_view(launcher->rank) == "SLURM_PROCID") return false;
-  // srun may set PMI's variables too, and then they agree with its own. So do mpiexec's with one
-  // rank a node, but then the node's name gives it away.
+  // srun may set PMI's variables too, and then they agree with Slurm's. So do mpiexec's with one
+  // rank a node, but then a copied SLURMD_NODENAME is not this node's name in the step.
   const auto same = [&](const char* a, const char* b) {
     return sources.variable(a).text == sources.variable(b).text;
   };

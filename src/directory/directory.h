@@ -19,7 +19,7 @@ struct Meeting {
   std::string host;
   std::vector<Address> addresses;       // Best first.
   std::string failure;                  // Why the start was given up.
-  std::vector<std::string> interfaces;  // The name of each address's.
+  std::vector<std::string> interfaces;  // The interface of each address.
   BatchJob batch_job;
   HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
 };
@@ -47,14 +47,14 @@ struct JobRecord {
   std::string host;  // Of the writer. Loopback contacts mean nothing elsewhere.
   std::vector<Contact> contacts;
   bool finished = false;
-  std::optional<JobIdentity>
-      origin;  // With a rendezvous, a host that is new to the job may lack it.
+  // With a rendezvous, a host that is new to the job may lack it.
+  std::optional<JobIdentity> identity;
 
   [[nodiscard]] bool superseded_by(const BatchJob& job) const {
-    return origin && job.supersedes(origin->batch_job);
+    return identity && job.supersedes(identity->batch_job);
   }
   bool operator==(const JobRecord&) const = default;
-  HOLDFAST_FIELDS(secret, host, contacts, finished, origin)
+  HOLDFAST_FIELDS(secret, host, contacts, finished, identity)
 };
 
 JobRecord record_of(const Secret& secret, const View& view);

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kWidenInterval = 50ms;
 constexpr Duration kRepeatInterval = 250ms;
-// How long silent contacts have to answer before the dead ones outvote them.
+// How long silent contacts have to answer before a majority of refusals proves the job dead.
 constexpr Duration kPatience = 3s;
 
 }  // namespace

@@ -20,7 +20,7 @@ bool within_limits(const Call& call) {
 
 void Gateway::adopt(ConnectionPtr connection) {
   // A guest whose host has lost power never closes, so the one silent for longest makes room.
-  if (guests_.size() > std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kDesks - 1)) {
+  if (guests_.size() > std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1)) {
     dismiss(*std::ranges::min_element(
         guests_, {}, [](const ClientPtr& guest) { return guest->connection->last_heard(); }));
   }

@@ -10,7 +10,7 @@ namespace holdfast::core {
 // std::invalid_argument.
 uint32_t choose_copies(const Layout& layout, uint32_t asked);
 
-// The smallest share with which the domains have room for all copies.
+// The smallest limit on a range's copies in one domain with which all its copies fit.
 uint32_t domain_share_for(const Layout& layout, uint32_t copies);
 
 }  // namespace holdfast::core

@@ -11,8 +11,8 @@ namespace {
 
 using Group = absl::InlinedVector<NodeId, kMaxCopies>;
 
-// Deals round-robin, so that neighbours in `nodes` land in different groups. Leftover nodes take
-// an extra seat each: a short group would have to borrow different nodes in every plane.
+// Deals round-robin, so that neighbours in `nodes` land in different groups. Leftover nodes each
+// enlarge a group: a short group would have to borrow different nodes in every plane.
 void deal(const std::vector<NodeId>& nodes, uint32_t copies, std::vector<Group>& groups) {
   if (nodes.empty()) return;
   const size_t first = groups.size();
@@ -46,24 +46,24 @@ void shuffle(auto& items, uint64_t& seed) {
 
 }  // namespace
 
-Seating seat_ranks(const Layout& layout) {
+IdOrder order_ranks(const Layout& layout) {
   std::vector<NodeId> nodes(layout.node_count());
   std::ranges::generate(nodes, [next = 0U]() mutable { return NodeId{next++}; });
   std::vector<Group> groups;
   deal(nodes, layout.copies(), groups);
 
-  Seating seating{.group_starts = {0}};
-  seating.ranks.reserve(layout.size());
+  IdOrder order{.group_starts = {0}};
+  order.ranks.reserve(layout.size());
   uint64_t seed = 0;
   for (uint32_t plane = 0; !groups.empty(); regroup(layout, ++plane, groups)) {
     shuffle(groups, seed);
     for (Group& group : groups) {
       shuffle(group, seed);
-      for (const NodeId node : group) seating.ranks.push_back(layout.ranks_of(node)[plane]);
-      seating.group_starts.push_back(static_cast<uint32_t>(seating.ranks.size()));
+      for (const NodeId node : group) order.ranks.push_back(layout.ranks_of(node)[plane]);
+      order.group_starts.push_back(static_cast<uint32_t>(order.ranks.size()));
     }
   }
-  return seating;
+  return order;
 }
 
 }  // namespace holdfast::core

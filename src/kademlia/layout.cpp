@@ -88,10 +88,10 @@ Layout::Layout(std::vector<Site> sites, uint32_t copies)
   number_hardware();
   copies_ = choose_copies(*this, copies);
   domain_share_ = domain_share_for(*this, copies_);
-  Seating seating = seat_ranks(*this);
-  by_id_ = std::move(seating.ranks);
+  IdOrder order = order_ranks(*this);
+  by_id_ = std::move(order.ranks);
   forks_.resize(size());
-  root_ = {0, size(), assign_ids(seating.group_starts, 0, size(), 0, 0)};
+  root_ = {0, size(), assign_ids(order.group_starts, 0, size(), 0, 0)};
 }
 
 std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Layout>& layout,

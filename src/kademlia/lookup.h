@@ -20,7 +20,7 @@ class Lookup {
   Lookup(const Layout& layout, KademliaId target) : layout_(&layout), target_(target) {}
 
   [[nodiscard]] KademliaId target() const { return target_; }
-  // Hearsay: a rank is a result only once it has answered.
+  // Adds a candidate that another rank has named. It is a result only once it has answered.
   void hear_of(Rank rank);
   void on_answer(Rank from);
   // Calls `ask` for each rank that should be asked now. Returns when to call again, or kNever if

@@ -26,8 +26,9 @@ struct Odds {
   double loss = 0;          // ...that some range loses every copy,
   double too_few = 0;       // ...and that some range is unavailable until it has been copied.
   uint32_t copies_after_domain_loss = 0;  // The fewest that any range has left.
-  // Whether a majority of a council, and enough holders to serve, outlive two nodes, and any one
-  // domain. If not, the data may survive, but the job needs `holdfast recover` to carry on.
+  // Whether a majority of the council, and enough holders to serve, are left after the loss of two
+  // nodes, and after that of any one domain. If not, the data may survive, but the job needs
+  // `holdfast recover` to carry on.
   bool outvotes_two_nodes = false;
   bool outvotes_domain = false;
 };

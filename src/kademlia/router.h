@@ -26,16 +26,17 @@ class Router {
   // Keeps references to `layout`'s at_launch() and to `host`, and calls nothing on `host` yet.
   Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host);
 
-  // The contact to pass a message for `target` to. Choice 0 is the lasting link. Higher choices
-  // are other first hops, a detour if need be, so that a retry avoids whatever lost the last try.
-  // With no better contact this is `target` itself.
+  // The contact to pass a message for `target` to. Choice 0 is the usual one, whose link stays
+  // open. Higher choices are other first hops, a detour if need be, so that a retry avoids whatever
+  // lost the last try. With no better contact this is `target` itself.
   [[nodiscard]] Rank next_hop(Rank target, uint32_t choice = 0) const;
   // Hops on a route while nothing has failed.
   [[nodiscard]] uint32_t hops() const { return buckets_.digits().hops(); }
   // The first contact of each bucket, which are the links worth opening ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
-  // Passing a message to each contact visited, which does the same from the level that it is
-  // given, reaches every rank that is up once. The first sender starts at level 0.
+  // Broadcast. A rank passes the message to each contact visited, with `next_level`, and that
+  // contact calls this with the level that it got. So each rank that is up gets it once. The first
+  // sender starts at level 0.
   void spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t next_level)> visit) const;
 
   // Finds the ranks that are up and closest to `target`, closest first, by FIND_NODE. `done` may

@@ -38,12 +38,12 @@ class Host {
   // Queues a message on lane_of(it), connecting if need be. `to` is never the sender itself.
   virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
   virtual void complete(CallId call, Outcome&& outcome) = 0;
-  // An event of the whole job. One rank reports each.
+  // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
   virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
-  // Whether the job's directory said so when it was last looked at. Does not block.
+  // Whether the job's record said that it has ended, when it was last read. Does not block.
   virtual bool job_has_ended() { return false; }
 };
 

@@ -31,6 +31,7 @@ class Membership::Roles {
         council_client_(context, router, council_) {}
 
  private:
+  // A Prepare or Accept for the successor of a view that this rank has yet to get.
   struct EarlyBallot {
     Member from;
     Epoch epoch;
@@ -136,7 +137,7 @@ class Membership::Roles {
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
       broadcast_.inform(from, epoch);
-    } else if (acceptor_.heeds(from, view)) {
+    } else if (acceptor_.listens_to(from, view)) {
       context_.send(from, acceptor_.answer(ask));
     }
   }
@@ -169,7 +170,7 @@ class Membership::Roles {
   }
 
   [[nodiscard]] bool trusts(Member from, Epoch epoch) const {
-    return epoch.era != context_.view->epoch().era || acceptor_.heeds(from, *context_.view);
+    return epoch.era != context_.view->epoch().era || acceptor_.listens_to(from, *context_.view);
   }
 
   void on_loaded(CallId id, const Call& call) {
@@ -179,21 +180,23 @@ class Membership::Roles {
                                 encode_value(orders_for(context_.self.rank, *context_.view))});
   }
 
-  void notice_own_absence() {
+  // A tick that comes very late means that this process was not running. The silence of others in
+  // that time proves nothing, so the roles drop what they concluded from it.
+  void notice_own_pause() {
     if (due_ == kNever || context_.now <= due_) return;
     if (!timeouts_.note_lateness(context_.now - due_)) return;
     context_.count("listened_afresh");
-    heartbeats_.listen_afresh();
-    suspicions_.listen_afresh();
-    witness_.listen_afresh();
-    node_death_check_.listen_afresh();
-    council_.listen_afresh();
-    recoveries_.listen_afresh();
+    heartbeats_.on_own_pause();
+    suspicions_.on_own_pause();
+    witness_.on_own_pause();
+    node_death_check_.on_own_pause();
+    council_.on_own_pause();
+    recoveries_.on_own_pause();
   }
 
   Time tick() {
     if (!changed_ && context_.now < due_) return due_;
-    notice_own_absence();
+    notice_own_pause();
     // Deciding a view gives every role more to do.
     do {
       changed_ = false;

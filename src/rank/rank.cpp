@@ -18,7 +18,7 @@ namespace holdfast::core {
 namespace {
 
 // How long a rank that shuts down waits for its peers to take its last messages.
-constexpr Duration kLastWords = 500ms;
+constexpr Duration kShutdownWait = 500ms;
 constexpr Duration kTidyInterval = 1s;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
@@ -35,7 +35,7 @@ uint32_t ranks_on_host(const View& view, Rank self) {
 class RankMachine final : public Machine, private Host, private Links::Receiver {
  public:
   explicit RankMachine(RankConfig config) : config_(std::move(config)) {
-    ViewPtr view = start_up(config_, station_);
+    ViewPtr view = start_up(config_, net_);
     layout_ = view->shared_layout();
     Settings settings = config_.settings;
     settings.restarts_on_record = config_.rendezvous.empty();
@@ -47,22 +47,21 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (view->capacity() > 0 && self() == Member{}) {
       log(fmt::format(
           "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
-          "after "
-          "any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
+          "after any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
           static_cast<double>(view->capacity()) / (1 << 20)));
     }
-    links_.emplace(reactor(), station_.identity, config_.settings.link_budget,
+    links_.emplace(reactor(), net_.identity, config_.settings.link_budget,
                    static_cast<Links::Receiver&>(*this));
     peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
                   random_number());
-    station_.identity.serving = true;
-    station_.listener->on_connection = [this](ConnectionPtr got) { adopt(std::move(got)); };
-    station_.listener->set_paused(false);
+    net_.identity.serving = true;
+    net_.listener->on_connection = [this](ConnectionPtr got) { adopt(std::move(got)); };
+    net_.listener->set_paused(false);
   }
 
-  Reactor& reactor() { return station_.reactor; }
+  Reactor& reactor() { return net_.reactor; }
   [[nodiscard]] const Peer& peer() const { return *peer_; }
-  [[nodiscard]] Member self() const { return station_.identity.self; }
+  [[nodiscard]] Member self() const { return net_.identity.self; }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
   void set_time(Time now) override { peer_->set_time(now); }
@@ -86,12 +85,12 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (failure.empty()) {
       reactor().poll_all();
       reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
-                          reactor().tick() + kLastWords);
+                          reactor().tick() + kShutdownWait);
     } else {
       log(fmt::format("rank {} has left the job after an internal error ({}); start it again",
                       self().rank.value, failure));
     }
-    station_.listener.reset();
+    net_.listener.reset();
     gateway_.close();
     links_.reset();
     background_.finish();  // The application may go on to remove the job's directory.
@@ -114,11 +113,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
   bool job_has_ended() override {
-    background_.post([directory = Directory(config_.dir), secret = station_.identity.secret,
-                      ended = job_ended_] {
-      const auto job = directory.read_job();
-      if (job && job->secret == secret && job->finished) *ended = true;
-    });
+    background_.post(
+        [directory = Directory(config_.dir), secret = net_.identity.secret, ended = job_ended_] {
+          const auto job = directory.read_job();
+          if (job && job->secret == secret && job->finished) *ended = true;
+        });
     return *job_ended_;
   }
 
@@ -147,12 +146,12 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   RankConfig config_;
   BackgroundTasks background_;
-  Station station_;
+  Networking net_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this, station_.identity.self, [this] { return peer_->replaced(); }};
+  Gateway gateway_{*this, net_.identity.self, [this] { return peer_->replaced(); }};
   std::optional<Peer> peer_;
-  RecordKeeper keeper_{config_, station_.identity, background_};
+  RecordKeeper keeper_{config_, net_.identity, background_};
   std::optional<Epoch> reviewed_;
   Time next_tidy_;
   std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);

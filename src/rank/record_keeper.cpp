@@ -7,10 +7,10 @@ namespace {
 std::optional<JobRecord> successor_of(const std::optional<JobRecord>& old, JobRecord record,
                                       bool first) {
   if (old && old->secret == record.secret) {
-    record.origin = old->origin;
+    record.identity = old->identity;
     return old->finished ? std::nullopt : std::optional(std::move(record));
   }
-  const bool later = old && old->origin && record.superseded_by(old->origin->batch_job);
+  const bool later = old && old->identity && record.superseded_by(old->identity->batch_job);
   return first && !later ? std::optional(std::move(record)) : std::nullopt;
 }
 
@@ -37,7 +37,7 @@ void RecordKeeper::review(const View& view) {
   written_ = record;
   // With a rendezvous, rank 0 has recorded the launch only on its own host.
   const bool first = view.epoch() == Epoch{} && !config_.rendezvous.empty();
-  record.origin = {config_.batch_job, config_.snapshot_id};
+  record.identity = {config_.batch_job, config_.snapshot_id};
   background_.post([directory = Directory(config_.dir), log = config_.log, record, first] {
     try {
       directory.revise_job([&](const auto& old) { return successor_of(old, record, first); });

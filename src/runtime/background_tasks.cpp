@@ -39,7 +39,7 @@ struct BackgroundTasks::Queue {
       try {
         task();
       } catch (const std::exception&) {
-        // An errand reports its own failures. One that cannot must not end the application.
+        // A task reports its own failures. One that cannot must not end the application.
       }
       lock.lock();
     }
@@ -71,10 +71,10 @@ void BackgroundTasks::post(std::function<void()> task) {
   if (queue_->running) return;
   if (thread_.joinable()) thread_.join();
   try {
-    thread_ = start_thread("holdfast-errand", [queue = queue_] { queue->run(); });
+    thread_ = start_thread("holdfast-tasks", [queue = queue_] { queue->run(); });
     queue_->running = true;
   } catch (const std::system_error&) {
-    // At the limit of threads, the errand waits for the next one to be posted.
+    // At the limit of threads, the task waits for the next one to be posted.
   }
 }
 

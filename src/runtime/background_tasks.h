@@ -14,10 +14,10 @@ std::thread start_thread(const char* name, std::function<void()> body);
 class BackgroundTasks {
  public:
   BackgroundTasks();
-  // Waits a short while for those that remain, so an errand must own all that it uses.
+  // Waits a short while for those that remain, so a task must own all that it uses.
   ~BackgroundTasks();
 
-  // Drops the errand if too many wait.
+  // Drops the task if too many wait.
   void post(std::function<void()> task);
   // Waits briefly for all that has been posted, and returns whether it is done.
   bool finish();

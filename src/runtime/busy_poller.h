@@ -20,8 +20,9 @@ class BusyPoller {
       if (events.count > 0) return;
       std::this_thread::yield();
       const Time before = std::exchange(now, read_clock());
-      // A thread that computes keeps the core for a whole time slice, where a sleeper would have
-      // been let in at once. Rest for long enough to make that loss negligible.
+      // After a yield, a thread that computes keeps the core for a whole time slice, whereas a
+      // sleeping thread would have been woken at once. Stop polling for long enough to make that
+      // loss negligible.
       if (now - before > kSlowYield)
         rest_until_ = now + std::min(kRestFactor * (now - before), kLongestRest);
     }

@@ -4,8 +4,9 @@
 
 namespace holdfast::core {
 
-// Tells a run of calls from a call between computations. Within a run the caller is expected back,
-// and waking the background thread for each gap would cost more than the calls do.
+// Tells a burst of back-to-back calls from a lone call between computations. Within a burst the
+// caller is expected back, and waking the background thread for each gap would cost more than the
+// calls do.
 class CallBurst {
  public:
   void enter(Time now) {
@@ -18,12 +19,13 @@ class CallBurst {
     left_ = now;
   }
 
-  // How long the sockets may go unwatched after the caller leaves: a small share of the run so far.
+  // How long the sockets may go unwatched after the caller leaves: a small share of the burst so
+  // far.
   [[nodiscard]] Duration linger() const {
     const Duration share = (entered_ - began_) / 8;
     return share < kShortAbsence ? Duration{} : std::min(share, kLongestLinger);
   }
-  // Whether a caller is in a run, and its answer should be moments away.
+  // Whether a caller is in a burst, and its answer should be moments away.
   [[nodiscard]] bool is_hurried(Time now) const {
     return linger() > 0s && now - entered_ < kLongCall;
   }

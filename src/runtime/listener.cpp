@@ -41,7 +41,8 @@ size_t Listener::on_work() {
     if (!socket) {
       const int error = errno;
       reactor_.note_failure(error);
-      // Out of descriptors, the edge is spent though connections still wait.
+      // After a failure such as EMFILE, epoll reports no new edge for the connections that still
+      // wait.
       if (error != EAGAIN) retry_.set_after(kRetryDelay);
       return 0;
     }

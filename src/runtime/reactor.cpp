@@ -20,9 +20,9 @@ constexpr Duration kPostponeInterval = 20ms;
 Reactor::Reactor()
     : epoll_([] { return epoll_create1(EPOLL_CLOEXEC); }),
       alarm_([] { return timerfd_create(kClock, TFD_CLOEXEC); }),
-      bell_([] { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }) {
-  // Every expiry and every ring is a new edge, so neither descriptor is ever read.
-  if (!epoll_ || !alarm_ || !bell_ || !add(alarm_, EPOLLIN) || !add(bell_, EPOLLIN)) {
+      wakeup_([] { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }) {
+  // Every expiry and every wake() is a new edge, so neither descriptor is ever read.
+  if (!epoll_ || !alarm_ || !wakeup_ || !add(alarm_, EPOLLIN) || !add(wakeup_, EPOLLIN)) {
     throw StartError(
         fmt::format("cannot make an event loop ({}); raise `ulimit -n`", error_text(errno)));
   }
@@ -112,7 +112,7 @@ void Reactor::poll_all() {
   }
 }
 
-void Reactor::wake() const { eventfd_write(bell_.get(), 1); }
+void Reactor::wake() const { eventfd_write(wakeup_.get(), 1); }
 
 bool Reactor::run_until(absl::FunctionRef<bool()> ready, Time until) {
   Events events;

@@ -69,7 +69,7 @@ class Reactor {
   // Ends one thread's wait.
   void wake() const;
 
-  // Takes turns on this thread until `ready()` or `until`, and returns ready().
+  // Runs the loop on this thread until `ready()` or `until`, and returns ready().
   bool run_until(absl::FunctionRef<bool()> ready, Time until);
 
   // Call with errno, when a socket could not be made.
@@ -91,7 +91,7 @@ class Reactor {
 
   Descriptor epoll_;
   Descriptor alarm_;
-  Descriptor bell_;
+  Descriptor wakeup_;
   Time now_ = read_clock();
   Time postponed_;
   Time alarm_at_ = kNever;

@@ -15,7 +15,7 @@ class Retrier {
   explicit Retrier(Duration limit) : limit_(limit) {}
 
   void renew() { *this = Retrier(limit_); }
-  // Starts the limit afresh, but goes on resting as long as before.
+  // Restarts the time limit, but keeps the rests as long as they have grown.
   void renew_limit() { forgiven_ = spent_; }
 
   // Call after each try that got nowhere.

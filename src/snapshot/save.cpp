@@ -69,11 +69,11 @@ size_t count_ranges(Endpoint& endpoint, Retrier retrier) {
 // starts it afresh, so a failover needs no case of its own.
 class Collector {
  public:
-  Collector(Endpoint& endpoint, std::string staging, Duration retrier)
+  Collector(Endpoint& endpoint, std::string staging, Duration patience)
       : endpoint_(endpoint), staging_(std::move(staging)) {
-    manifest_.parts.resize(count_ranges(endpoint, Retrier(retrier)));
+    manifest_.parts.resize(count_ranges(endpoint, Retrier(patience)));
     for (uint32_t range = 0; range < manifest_.parts.size(); ++range) {
-      pending_.push_back({{range}, Retrier(retrier)});
+      pending_.push_back({{range}, Retrier(patience)});
     }
   }
 
@@ -167,11 +167,11 @@ void discard(const fs::path& staging) {
 
 }  // namespace
 
-SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration retrier) {
+SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience) {
   const fs::path target = target_of(path);
   const fs::path staging = make_staging(target);
   absl::Cleanup abandon = [&] { discard(staging); };
-  const SnapshotManifest manifest = Collector(endpoint, staging, retrier).collect();
+  const SnapshotManifest manifest = Collector(endpoint, staging, patience).collect();
   sweep(staging, manifest);
   publish(staging, target, manifest);
   std::move(abandon).Cancel();

@@ -19,6 +19,6 @@ struct SnapshotSummary {
 // unavailable for `patience`. Throws std::invalid_argument for an unusable path, else
 // SnapshotError.
 SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path,
-                              Duration retrier = std::chrono::seconds(60));
+                              Duration patience = std::chrono::seconds(60));
 
 }  // namespace holdfast::core

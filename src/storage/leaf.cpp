@@ -24,7 +24,7 @@ size_t memory_of(const std::vector<T>& list) {
   return list.capacity() == 0 ? 0 : list.capacity() * sizeof(T) + kHeapOverheadBytes;
 }
 
-// Doubling would leave 2 bytes unused for each row.
+// Grows by an eighth. Doubling would leave 2 bytes unused for each row, on average.
 template <class T>
 void reserve_one_more(std::vector<T>& list) {
   if (list.size() == list.capacity()) list.reserve(list.size() + list.size() / 8 + 4);

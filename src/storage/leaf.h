@@ -13,7 +13,8 @@ namespace holdfast::core {
 
 using RowVisitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;
 
-// The rows whose positions share their first `depth` bits, or a run of those rows.
+// One page of a Table: the rows whose positions share their first `depth` bits. If too many keys
+// collide for one leaf, it is a consecutive part of those rows.
 class Leaf {
  public:
   // `first_key` is empty, unless an earlier leaf has the same first bits.

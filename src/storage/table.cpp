@@ -27,8 +27,8 @@ struct CursorOrder {
 }  // namespace
 
 struct Table::State {
-  // By where they begin. A tree, because a flat directory would stop the rank to double.
-  // A cursor's key points into its leaf.
+  // By where they begin. A tree, because the flat directory of extendible hashing would stall the
+  // rank each time it doubled. A cursor's key points into its leaf.
   using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>, CursorOrder>;
 
   Leaves leaves;

@@ -61,7 +61,8 @@ enum class Status : uint8_t {
   kLast = kClosed,
 };
 
-// A guest names its own writes, so that they outlive the rank that passes them on.
+// A guest chooses the IDs of its own writes, so that it can settle them through another rank if its
+// gateway dies.
 struct Authorship {
   WriteId id;
   uint64_t released = 0;  // As in Request.

@@ -13,8 +13,8 @@ namespace holdfast::core {
 struct Heartbeat {
   Address address;      // The sender's, so that it can be told if a restart has replaced it.
   uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
-  bool brisk = false;   // The next one follows after half the usual period.
-  HOLDFAST_FIELDS(address, started, brisk)
+  bool fast = false;    // The next one follows after half the usual period.
+  HOLDFAST_FIELDS(address, started, fast)
 };
 
 struct Probe {
@@ -28,6 +28,7 @@ struct ProbeAnswer {
   HOLDFAST_FIELDS(stamp, finished)
 };
 
+// Asks another rank to probe the suspect, and to answer with a Testimony.
 struct AskWitness {
   Member suspect;
   uint64_t stamp = 0;
@@ -54,7 +55,8 @@ struct Accusation {
   HOLDFAST_FIELDS(suspect, dead, accuser, epoch)
 };
 
-struct Comeback {
+// A suspended rank asks to be counted as up again.
+struct ResumeRequest {
   Member member;
   Epoch epoch;
   HOLDFAST_FIELDS(member, epoch)
@@ -62,13 +64,13 @@ struct Comeback {
 
 struct Requests {
   std::vector<Accusation> accusations;
-  std::vector<Comeback> comebacks;
+  std::vector<ResumeRequest> resumes;
   std::vector<Member> finished;
   std::vector<Join> joins;
   std::vector<Promotion> promotions;
   std::vector<LoadReport> loads;
   std::vector<Leave> leaves;
-  HOLDFAST_FIELDS(accusations, comebacks, finished, joins, promotions, loads, leaves)
+  HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.
@@ -104,7 +106,7 @@ struct Promise {
 struct Accept {
   Ballot ballot;
   Change change;
-  std::vector<Rank> excluded;  // Declared dead by a recovery that goes over the council's head.
+  std::vector<Rank> excluded;  // Declared dead by a recovery that bypasses the council.
   HOLDFAST_FIELDS(ballot, change, excluded)
 };
 
@@ -113,12 +115,13 @@ struct Accepted {
   HOLDFAST_FIELDS(ballot)
 };
 
+// The answer to a Prepare or Accept that the voter rejects.
 struct Outbid {
   Ballot by;
   HOLDFAST_FIELDS(by)
 };
 
-// The spread of views.
+// The broadcast of views.
 
 struct Decided {
   Epoch epoch;  // Of the view that `change` makes.
@@ -127,7 +130,7 @@ struct Decided {
   HOLDFAST_FIELDS(epoch, change, level)
 };
 
-// Says nothing but the epoch on its envelope.
+// Carries only the epoch on its envelope, so that a rank that is behind fetches the view.
 struct Nudge {
   HOLDFAST_FIELDS()
 };

@@ -31,7 +31,7 @@ struct Echo {
   HOLDFAST_FIELDS()
 };
 
-// The names of a guest's next writes. The guest asks for them with an empty one.
+// A block of kWrites IDs for a guest's next writes. The guest asks for one by sending an empty one.
 struct WriteIdGrant {
   static constexpr uint64_t kWrites = uint64_t{1} << 32;
 

@@ -19,7 +19,7 @@ struct Attachment {
     kLast = kDirect
   };
   Kind kind = Kind::kNone;
-  Address address;  // With no IP: whichever rank 0 takes, as they share a host.
+  Address address;  // With no IP, the rank is on rank 0's host and uses its address.
   HOLDFAST_FIELDS(kind, address)
 };
 
@@ -31,7 +31,7 @@ struct MachineFacts {
   HOLDFAST_FIELDS(named_by_user, kernel, addresses)
 };
 
-// A rank's word to rank 0 that it is ready to start. It repeats this while it waits.
+// Tells rank 0 that a rank is ready to start. The rank repeats it while it waits.
 struct Registration {
   Rank rank;
   uint32_t size = 0;
@@ -64,9 +64,9 @@ struct Trial {
 struct Progress {
   enum class Stage : uint8_t {
     kWaiting,
-    kTaken,
+    kTaken,  // Another process has registered as this rank.
     kReady,
-    kUnconnected,  // The trial has failed, and another network may do.
+    kUnconnected,  // This network does not connect all ranks; another may.
     kLaunched,
     kFailed,
     kLast = kFailed

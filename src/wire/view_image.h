@@ -50,7 +50,8 @@ struct RankState {
   bool finished = false;  // It has called close, or is leaving.
   uint32_t nonce = 0;     // From the Join that made this incarnation.
   Epoch since;            // The view that gave it this standing. Older reports about it are stale.
-  uint32_t claimant = 0;  // The nonce of a process that may replace it, until it is up again.
+  // The nonce of the Join whose claim was granted. Cleared when this rank is up again.
+  uint32_t claimant = 0;
   Departure departure = Departure::kNone;
 
   // Whether the application should take its work over.
@@ -79,9 +80,10 @@ struct Floor {
   HOLDFAST_FIELDS(nodes, domains)
 };
 
-// A restarted process asks twice. Its claim harms nothing, and shows it that the council works. It
-// then confirms, which replaces the old process. So a request that waited out a pause of the
-// council, while its process gave up, replaces nobody.
+// A restarted process joins in two steps. First it claims the rank, which evicts no running process
+// and shows that the council is deciding. Then it confirms, which replaces the old process. So a
+// request that is decided long after its process gave up, as when the council was paused, replaces
+// nobody.
 struct Join {
   Member replaces;
   Incarnation incarnation;  // The new process's.
@@ -94,6 +96,7 @@ struct Join {
   HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed)
 };
 
+// A rank's request to take its next step in leaving.
 struct Leave {
   Member member;
   Departure step = Departure::kAsked;
@@ -120,7 +123,7 @@ struct Restart {
   HOLDFAST_FIELDS(member, moved)
 };
 
-// The user's word, from `holdfast recover`.
+// What the user has declared with `holdfast recover`.
 struct Recovery {
   std::vector<Rank> dead;
   bool reset_lost = false;         // Ranges whose holders are all dead start again, empty.
@@ -164,7 +167,7 @@ struct Change {
   std::vector<Member> council;       // The next view's council; empty keeps it.
   bool closing = false;
   std::vector<LoadReport> loads;
-  Member author;  // Drafted it, and so is the one to log it, whoever gets it decided.
+  Member author;  // The seat that drafted it. That one logs it, whoever gets it decided.
   std::vector<Leave> leaves;
   std::optional<Fork> fork;
   bool operator==(const Change&) const = default;

@@ -123,21 +123,21 @@ TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted
 }
 
 TEST(GuestWriteIds, NoNameIsGivenTwiceAndTheRangesKeepFew) {
-  GuestWriteIds passes;
-  const WriteIdGrant kept = passes.issue({Rank{7}});
+  GuestWriteIds ids;
+  const WriteIdGrant kept = ids.issue({Rank{7}});
   std::set<WriteId> firsts{kept.first};
-  std::set<Rank> desks;
-  for (uint32_t turn = 0; turn < 3 * GuestWriteIds::kDesks; ++turn) {
-    const WriteIdGrant pass = passes.issue({Rank{7}});
-    EXPECT_TRUE(firsts.insert(pass.first).second);
-    desks.insert(pass.first.origin.rank);
-    passes.give_back(pass);
+  std::set<Rank> slots;
+  for (uint32_t turn = 0; turn < 3 * GuestWriteIds::kSlots; ++turn) {
+    const WriteIdGrant grant = ids.issue({Rank{7}});
+    EXPECT_TRUE(firsts.insert(grant.first).second);
+    slots.insert(grant.first.origin.rank);
+    ids.give_back(grant);
   }
-  EXPECT_EQ(desks.size(), GuestWriteIds::kDesks - 1);
-  EXPECT_FALSE(desks.contains(kept.first.origin.rank));
-  EXPECT_GE(desks.begin()->value, kMaxRanks);
-  EXPECT_FALSE(desks.contains(GuestWriteIds().issue({Rank{7}, Incarnation{1}}).first.origin.rank));
-  EXPECT_FALSE(desks.contains(GuestWriteIds().issue({Rank{8}}).first.origin.rank));
+  EXPECT_EQ(slots.size(), GuestWriteIds::kSlots - 1);
+  EXPECT_FALSE(slots.contains(kept.first.origin.rank));
+  EXPECT_GE(slots.begin()->value, kMaxRanks);
+  EXPECT_FALSE(slots.contains(GuestWriteIds().issue({Rank{7}, Incarnation{1}}).first.origin.rank));
+  EXPECT_FALSE(slots.contains(GuestWriteIds().issue({Rank{8}}).first.origin.rank));
 }
 
 TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {

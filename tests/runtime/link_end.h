@@ -2,8 +2,8 @@
 
 #include "runtime/address.h"
 #include "runtime/links.h"
+#include "runtime/networking.h"
 #include "runtime/socket.h"
-#include "runtime/station.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {
@@ -12,18 +12,18 @@ namespace holdfast::core {
 class LinkEnd : public Links::Receiver {
  public:
   LinkEnd(Member self, const Secret& secret, size_t budget = 384) {
-    station.identity = {.secret = secret, .self = self, .serving = true};
-    station.listener.emplace(station.reactor, station.identity, listen_socket(address, {}, 0));
-    address.port = station.listener->port();
-    links.emplace(station.reactor, station.identity, budget, *this);
-    station.listener->on_connection = [this](ConnectionPtr got) { links->adopt(std::move(got)); };
+    net.identity = {.secret = secret, .self = self, .serving = true};
+    net.listener.emplace(net.reactor, net.identity, listen_socket(address, {}, 0));
+    address.port = net.listener->port();
+    links.emplace(net.reactor, net.identity, budget, *this);
+    net.listener->on_connection = [this](ConnectionPtr got) { links->adopt(std::move(got)); };
   }
 
-  [[nodiscard]] Member self() const { return station.identity.self; }
-  [[nodiscard]] size_t connections() const { return station.reactor.socket_count() - 1; }
+  [[nodiscard]] Member self() const { return net.identity.self; }
+  [[nodiscard]] size_t connections() const { return net.reactor.socket_count() - 1; }
 
   void send(Member to, const Address& at, uint64_t number, const Value& value = {}) {
-    station.reactor.tick();
+    net.reactor.tick();
     links->send(to, at, {{}, Request{.value = value, .argument = number}});
   }
   void send(const LinkEnd& to, uint64_t number, const Value& value = {}) {
@@ -36,7 +36,7 @@ class LinkEnd : public Links::Receiver {
     links->on_view({}, member_of);
   }
   void turn() {
-    station.reactor.run_until([] { return false; }, station.reactor.tick());
+    net.reactor.run_until([] { return false; }, net.reactor.tick());
   }
 
   void receive(Member from, Envelope&& envelope) override {
@@ -44,7 +44,7 @@ class LinkEnd : public Links::Receiver {
   }
   void link_lost(Member /*peer*/, LinkLoss loss) override { losses.push_back(loss); }
 
-  Station station;
+  Networking net;
   Address address = *parse_ip("127.0.0.1");
   std::optional<Links> links;
   std::map<Member, std::vector<uint64_t>> received;

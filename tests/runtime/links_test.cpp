@@ -99,11 +99,11 @@ TEST_F(LinkPair, NobodyAnotherIncarnationAndAnotherJobAreAllRefusals) {
 }
 
 TEST_F(LinkPair, ARankThatIsNotReadyIsNotTakenForDead) {
-  b.station.identity.serving = false;
+  b.net.identity.serving = false;
   a.send(b, 1);
   ASSERT_TRUE(run([&] { return !a.losses.empty(); }));
   EXPECT_THAT(a.losses, ElementsAre(LinkLoss::kBroken));
-  b.station.identity.serving = true;
+  b.net.identity.serving = true;
   EXPECT_TRUE(arrives(2));
 }
 
@@ -117,17 +117,17 @@ TEST_F(LinkPair, TheEndThatWasDialedReportsACrash) {
 TEST_F(LinkPair, ADialThatADyingListenerResetsIsRepeatedAtOnce) {
   a.send(b, 1);
   run_for({&a}, 1ms);
-  b.station.listener.reset();
+  b.net.listener.reset();
   ASSERT_TRUE(core::run({&a}, [&] { return !a.losses.empty(); }));
 
-  b.station.listener.emplace(b.station.reactor, b.station.identity,
-                             listen_socket(b.address, {b.address.port, b.address.port}, 0));
+  b.net.listener.emplace(b.net.reactor, b.net.identity,
+                         listen_socket(b.address, {b.address.port, b.address.port}, 0));
   a.send(b, 2);
   EXPECT_EQ(a.connections(), 1);
 }
 
 TEST_F(LinkPair, DialsOfADeadRankBackOff) {
-  b.station.listener.reset();
+  b.net.listener.reset();
   const Time start = read_clock();
   run([&] {
     a.send(b, 0);
@@ -155,7 +155,7 @@ TEST_F(LinkPair, DialsThinOutWhileNoneIsAnsweredAndALiveRankIsStillReached) {
   EXPECT_LE(a.losses.size() - kPeers, (read_clock() - start) / 125ms);
 
   set_deaf(silent.address.port, false);
-  silent.station.listener.reset();
+  silent.net.listener.reset();
   EXPECT_TRUE(arrives(1));
 }
 
@@ -307,7 +307,7 @@ TEST_F(LinkStar, MorePeersThanDescriptorsLoseNoMessage) {
   LinkEnd hub(member(0), secret);
   setrlimit(RLIMIT_NOFILE, &low);
   const size_t allowance = socket_allowance();
-  hub.links.emplace(hub.station.reactor, hub.station.identity, 384, hub);
+  hub.links.emplace(hub.net.reactor, hub.net.identity, 384, hub);
   setrlimit(RLIMIT_NOFILE, &limit);
   ends.push_back(&hub);
 

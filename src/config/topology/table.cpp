@@ -203,6 +203,7 @@ TopologyRows rows_without_header(std::span<const TopologyLine> lines) {
   return rows;
 }
 
+// A line that a spreadsheet adds: empty cells, a "sep=" hint, or a total.
 bool is_spreadsheets_own(const TopologyLine& line) {
   const Cells words = filled_fields_of(line.text, " \t,;|:");
   return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);

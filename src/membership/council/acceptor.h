@@ -21,13 +21,15 @@ class Acceptor {
     return Accepted{promised_};
   }
 
-  // A recovery may be deciding without the council, whose dead majority may have decided otherwise.
-  // Once this rank has voted for that, it must follow no other view of this era, unless a fellow
-  // voter has, which shows that the recovery failed.
-  [[nodiscard]] bool heeds(Member sender, const View& view) const {
+  // Whether to take ballots and views from `sender`. A recovery may be deciding without the
+  // council, whose dead majority may have decided otherwise. Once this rank has accepted such a
+  // recovery, it ignores the ranks that were declared dead, and restarts that it does not know. It
+  // still follows a fellow voter, whose later view shows that the recovery failed.
+  [[nodiscard]] bool listens_to(Member sender, const View& view) const {
     return (!accepted_.change.fork || view.is_current(sender)) &&
            std::ranges::count(accepted_.excluded, sender.rank) == 0;
   }
+  // Once this rank has accepted the start of a new era, it accepts no change of the old one.
   [[nodiscard]] bool allows(const Change& change) const {
     return change.fork || !accepted_.change.fork;
   }

@@ -10,7 +10,7 @@ namespace {
 // Reports of one failure arrive within a few milliseconds if its ports refuse connections, and
 // over a heartbeat period if it is silent. The first few get a view at once. The rest share a
 // second one, as soon as they cover the node or domain, and at the latest after the gap.
-constexpr Duration kGather = milliseconds(3);
+constexpr Duration kBatchWait = milliseconds(3);
 constexpr Duration kGapAfterRefusal = milliseconds(25);
 constexpr Duration kGapAfterSilence = kHeartbeatPeriod + milliseconds(15);
 // Ranks that return or restart do so a node at a time too.
@@ -20,14 +20,15 @@ constexpr Duration kLazyWait = milliseconds(10);
 constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
 constexpr Duration kLongestLazyWait = milliseconds(400);
 // For the same reason a large job that keeps changing gets few views, each with many changes.
-// Otherwise spreading them would delay heartbeats, and so cause more. Some may come at once, and
-// the last of those are kept for suspensions.
+// Otherwise spreading them would delay heartbeats, and so cause more. The limit is a token bucket
+// that earns one view in each pace(). Suspensions may come in a longer burst than other changes.
 constexpr Duration kPacePerRank = std::chrono::microseconds(20);
 constexpr Duration kSlowestPace = milliseconds(300);
 constexpr int kViewsAtOnce = 2;
 constexpr int kSuspensionsAtOnce = 6;
-// Accusers repeat themselves for as long as they are right. The life doubles with each expiry, or
-// a council whose rounds are slower than this could never suspend anyone.
+// An accuser repeats its accusation for as long as it holds, so one that has waited this long is
+// dropped. The limit doubles each time, or a council whose rounds are slower could never suspend
+// anyone.
 constexpr Duration kAccusationLife = milliseconds(400);
 constexpr Duration kDeadlock = seconds(5);
 
@@ -48,6 +49,7 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   merge(agenda_, std::move(requests), view.layout());
 }
 
+// When to propose `requests`. Accusations are left to accusations_due(), which sees them all.
 Time Council::due_for(const Requests& requests) const {
   const Time now = context_.now;
   const View& view = *context_.view;
@@ -56,10 +58,10 @@ Time Council::due_for(const Requests& requests) const {
     return now + std::min(kLazyWait + kLazyWaitPerRank * view.layout().size(), kLongestLazyWait);
   }
   if (!requests.accusations.empty() && requests.joins.empty() && requests.promotions.empty() &&
-      requests.comebacks.empty()) {
+      requests.resumes.empty()) {
     return kNever;
   }
-  return std::max(now + kGather, standings_changed_ + kGapOtherwise);
+  return std::max(now + kBatchWait, standings_changed_ + kGapOtherwise);
 }
 
 Time Council::accusations_due() const {
@@ -69,7 +71,7 @@ Time Council::accusations_due() const {
   const bool refusals = std::ranges::any_of(accusations, &Accusation::dead);
   const Time gap_ends = standings_changed_ + (refusals ? kGapAfterRefusal : kGapAfterSilence);
   if (!is_partial(accusations, *context_.view, standings_epoch_)) return now;
-  return std::max(now + kGather, gap_ends);
+  return std::max(now + kBatchWait, gap_ends);
 }
 
 Duration Council::pace() const {
@@ -94,6 +96,21 @@ void Council::on_view(bool standings_changed) {
   due_ = due_for(agenda_);
 }
 
+// Starts a round of Paxos once the agenda is due and the pace allows. For example, a domain of a
+// 16,000-rank job, whose pace() is 300 ms, loses power. Times run from the first accusation to
+// reach this seat, and a round is taken to last 2 ms.
+//
+//     0 ms  The accusations cover only part of the domain, so they wait kBatchWait for more.
+//     3 ms  The round starts. draft() runs once a quorum has promised, and takes all so far.
+//     5 ms  View 1 suspends those ranks. paced_until_ becomes 305.
+//     6 ms  More accusations, still not the whole domain. They are due kGapAfterSilence after
+//           view 1, at 120.
+//    90 ms  The last rank of the domain is accused, so the agenda is due now. The pace allows a
+//           suspension from 305 - 5 * 300 on, so the round starts.
+//    92 ms  View 2 suspends the rest. paced_until_ becomes 605.
+//   100 ms  A primary asks for a new list, for a range that cannot serve. That is due at 112,
+//           kGapOtherwise after view 2, but the pace allows it only from 605 - 300 on.
+//   305 ms  The round for view 3 starts, with all the requests that have come meanwhile.
 Time Council::tick() {
   const View& view = *context_.view;
   if (greeted_ != view.council()) greet_other_seats();
@@ -102,7 +119,7 @@ Time Council::tick() {
     return kNever;
   }
   if (std::exchange(new_accusations_, false)) due_ = std::min(due_, accusations_due());
-  if (context_.now < due_ && !upkeep_.has_business()) return due_;
+  if (context_.now < due_ && !upkeep_.has_changes()) return due_;
   const int at_once = agenda_.accusations.empty() ? kViewsAtOnce : kSuspensionsAtOnce;
   const Time allowed = paced_until_ - (at_once - 1) * pace();
   if (context_.now < allowed) return allowed;
@@ -135,12 +152,13 @@ std::optional<Change> Council::draft() {
   agenda_epoch_ = view.epoch();
   prune(agenda_, view);
   Change change = change_for(agenda_, view);
-  upkeep_.add_business(change);
+  upkeep_.add_changes(change);
   if (change == Change{}) return std::nullopt;
   return change;
 }
 
-// Petitions reach every seat in turn. Of those that can hear each other, the lowest speaks.
+// Petitions reach every seat in turn, so each finds the deadlock. Of those that can hear each
+// other, only the lowest logs it.
 void Council::report_deadlock() {
   if (std::exchange(deadlock_reported_, true)) return;
   context_.count("council_without_majority");

@@ -6,7 +6,8 @@
 
 namespace holdfast::core {
 
-// A seat's agenda: gathers the requests that reach it, and proposes them in batches.
+// The work of one seat (a member of the council): collects the requests that reach it in an agenda,
+// and proposes them in batches.
 class Council {
  public:
   Council(const Context& context, Proposer& proposer, const CouncilUpkeep& upkeep,
@@ -19,7 +20,7 @@ class Council {
   // `epoch` is the latest view that any of the requests arose in.
   void on_requests(Requests&& requests, Epoch epoch);
   void on_view(bool standings_changed);
-  void listen_afresh() { agenda_.accusations.clear(); }
+  void on_own_pause() { agenda_.accusations.clear(); }
   // Must not run while a recovery has the proposer.
   Time tick();
 
@@ -40,9 +41,10 @@ class Council {
   Epoch agenda_epoch_;
   Time due_ = kNever;
   Time accusations_expire_ = kNever;
+  // When, and in which view, a rank last went up or down or began to leave.
   Time standings_changed_ = Time::min();
-  Time paced_until_;  // When the views so far would have ended, had they kept the pace.
   Epoch standings_epoch_;
+  Time paced_until_;  // When the views so far would have ended, at one for each pace().
   uint32_t expiries_ = 0;
   bool new_accusations_ = false;
   bool deadlock_reported_ = false;

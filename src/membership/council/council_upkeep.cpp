@@ -11,7 +11,7 @@ constexpr Duration kProbeRetry = milliseconds(20);
 // Seats are filled once all of a failure is known, not with ranks that are about to be suspended.
 constexpr Duration kCalm = kHeartbeatPeriod + milliseconds(30);
 
-bool is_steward(const View& view, Member who) {
+bool is_first_seat_up(const View& view, Member who) {
   const auto& seats = view.council();
   const auto first = std::ranges::find_if(seats, [&](Member seat) { return view.is_up(seat); });
   return first != seats.end() && *first == who;
@@ -37,15 +37,15 @@ void CouncilUpkeep::on_view(bool standings_changed) {
       recent_.emplace_back(view.epoch(), context_.now + kReviewPeriod);
     }
   }
-  const bool upkeep = is_steward(view, context_.self);
-  if (forget_old() || standings_changed || !upkeep || seats_ == view.council()) {
+  const bool on_duty = is_first_seat_up(view, context_.self);
+  if (forget_old() || standings_changed || !on_duty || seats_ == view.council()) {
     seats_in_question_ = true;
     seats_.clear();
     unconfirmed_.clear();
   }
   closing_ = false;
   if (standings_changed && context_.now >= calm_at_) calm_at_ = context_.now + kCalm;
-  review_at_ = upkeep ? context_.now : kNever;
+  review_at_ = on_duty ? context_.now : kNever;
 }
 
 Time CouncilUpkeep::tick() {
@@ -128,7 +128,7 @@ std::vector<Member> CouncilUpkeep::better_council() const {
   return seats;
 }
 
-void CouncilUpkeep::add_business(Change& change) const {
+void CouncilUpkeep::add_changes(Change& change) const {
   change.closing = closing_ && change.joins.empty() && change.resumed.empty();
   // A change that moves standings could suspend or replace the very ranks that it seats.
   if (seats_ready() && change.silent.empty() && change.dead.empty() && change.joins.empty()) {

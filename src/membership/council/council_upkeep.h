@@ -17,8 +17,8 @@ class CouncilUpkeep {
   void on_view(bool standings_changed);
   Time tick();
 
-  [[nodiscard]] bool has_business() const { return closing_ || seats_ready(); }
-  void add_business(Change& change) const;
+  [[nodiscard]] bool has_changes() const { return closing_ || seats_ready(); }
+  void add_changes(Change& change) const;
 
  private:
   [[nodiscard]] bool seats_ready() const { return !seats_.empty() && unconfirmed_.empty(); }
@@ -26,13 +26,14 @@ class CouncilUpkeep {
   [[nodiscard]] bool everyone_finished() const;
   [[nodiscard]] std::vector<Member> better_council() const;
   void review();
-  // Returns whether some standings have just become old.
+  // Returns whether a suspension has just passed kExpectedBack, so that its rank may lose its seat.
   bool forget_old();
 
   const Context& context_;
   std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
-  Epoch settled_;                              // Standings from before this view are old.
+  Epoch settled_;  // Ranks suspended before this view are not expected back.
   Time review_at_;
+  // Seats are not reviewed before this, as a failure may be only partly known.
   Time calm_at_;
   bool seats_in_question_ = true;
   bool closing_ = false;

@@ -12,7 +12,7 @@ struct Electorate {
   std::vector<Member> voters;  // Sorted.
   size_t quorum = 0;
   std::vector<Rank> excluded;  // See Accept::excluded.
-  bool forks = false;          // The council's own decision is given up, so only a fork is adopted.
+  bool forks = false;  // Begins an era, so an accepted change is adopted only if it does too.
 };
 
 // The view's council, of which a majority decides.
@@ -42,6 +42,7 @@ class Proposer {
   Time tick();
 
  private:
+  // kYielding is the wait before a new ballot: none at first, and a random one after being outbid.
   enum class Phase : uint8_t { kIdle, kYielding, kPreparing, kAccepting, kDecided };
 
   void enter(Phase phase);

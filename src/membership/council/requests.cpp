@@ -36,7 +36,8 @@ bool is_stale(const Accusation& accusation, const View& view) {
   const auto up_since_before = [&](Member who) {
     return view.is_up(who) && view.state(who.rank).since <= accusation.epoch;
   };
-  // The losing side of a partition accuses the winners, and its petitions arrive on healing.
+  // The losing side of a partition accuses the winners, and its petitions arrive on healing. So an
+  // accusation counts only if its accuser has been up ever since.
   if (!up_since_before(accusation.accuser) || view.is_dead(accusation.suspect)) return true;
   if (!view.is_up(accusation.suspect)) return !accusation.dead;
   return !up_since_before(accusation.suspect);
@@ -73,8 +74,8 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   const auto exists = [&](Member who) { return who.rank.value < layout.size(); };
   append(into.accusations, from.accusations, bound,
          [&](const Accusation& each) { return exists(each.suspect) && exists(each.accuser); });
-  append(into.comebacks, from.comebacks, bound,
-         [&](const Comeback& each) { return exists(each.member); });
+  append(into.resumes, from.resumes, bound,
+         [&](const ResumeRequest& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.loads, from.loads, bound,
@@ -89,7 +90,7 @@ void prune(Requests& requests, const View& view) {
       requests.accusations,
       [](const Accusation& each) { return std::tuple(each.suspect, each.dead, each.accuser); },
       [&](const Accusation& each) { return is_stale(each, view); });
-  prune_list(requests.comebacks, &Comeback::member, [&](const Comeback& each) {
+  prune_list(requests.resumes, &ResumeRequest::member, [&](const ResumeRequest& each) {
     const Rank rank = each.member.rank;
     return !view.is_current(each.member) || view.is_up(rank) || view.state(rank).since > each.epoch;
   });
@@ -116,7 +117,7 @@ bool is_urgent(const Promotion& promotion, const View& view) {
 }
 
 bool is_urgent(const Requests& requests, const View& view) {
-  return !requests.accusations.empty() || !requests.comebacks.empty() || !requests.joins.empty() ||
+  return !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
          std::ranges::any_of(requests.promotions,
                              [&](const Promotion& each) { return is_urgent(each, view); });
 }
@@ -152,7 +153,7 @@ Change change_for(const Requests& requests, const View& view) {
                 .loads = requests.loads,
                 .leaves = requests.leaves};
   add_suspensions(change, requests.accusations);
-  for (const Comeback& comeback : requests.comebacks) change.resumed.push_back(comeback.member);
+  for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
   const auto add_promotions = [&](bool urgent) {
     for (const Promotion& promotion : requests.promotions) {
       if (change.promotions.size() == kMaxPromotionsInChange) return;

@@ -19,7 +19,7 @@ constexpr size_t kMaxInformed = 1024;
 void ViewBroadcast::decide(const Change& change) {
   const Epoch epoch = context_.view->epoch_after(change);
   context_.count("view_decided");
-  owed_ = Decided{epoch, change, 0};
+  to_relay_ = Decided{epoch, change, 0};
   advance({&change, 1});
 }
 
@@ -27,19 +27,20 @@ void ViewBroadcast::on_decided(Member from, const Decided& decided) {
   const Epoch epoch = context_.view->epoch();
   if (context_.view->has_abandoned(decided.epoch)) return;
   if (decided.epoch <= epoch) return relay(decided);
-  owe(decided);
+  relay_later(decided);
   if (decided.epoch == context_.view->epoch_after(decided.change))
     return advance({&decided.change, 1});
   context_.count("view_gap");
   want(from, decided.epoch);
 }
 
-// Contacts are chosen in the new view, which knows more about who is dead. If that takes a fetch,
-// the latest change stands in for the others: whoever gets it fetches the rest.
-void ViewBroadcast::owe(const Decided& decided) {
-  const uint32_t level = owed_ ? std::min(owed_->level, decided.level) : decided.level;
-  if (!owed_ || owed_->epoch < decided.epoch) owed_ = decided;
-  owed_->level = level;
+// A change is relayed only after this rank has applied it, as the new view knows more about which
+// contacts are dead. If several arrive during a fetch, only the latest is relayed: whoever gets it
+// fetches the rest.
+void ViewBroadcast::relay_later(const Decided& decided) {
+  const uint32_t level = to_relay_ ? std::min(to_relay_->level, decided.level) : decided.level;
+  if (!to_relay_ || to_relay_->epoch < decided.epoch) to_relay_ = decided;
+  to_relay_->level = level;
 }
 
 void ViewBroadcast::relay(const Decided& decided) {
@@ -128,11 +129,11 @@ void ViewBroadcast::publish(const std::map<Rank, RankState>& before, bool reset)
   for (const Rank rank : news.up) router_.on_up(rank);
 
   if (view.has_abandoned(wanted_)) wanted_ = view.epoch();
-  if (owed_ && view.has_abandoned(owed_->epoch)) owed_.reset();
+  if (to_relay_ && view.has_abandoned(to_relay_->epoch)) to_relay_.reset();
   fetches_ = 0;
   fetch_at_ = view.epoch() < wanted_ ? context_.now : kNever;
   // The view goes out before this rank's own messages in it, which would make others fetch it.
-  if (owed_ && owed_->epoch <= view.epoch()) relay(*std::exchange(owed_, std::nullopt));
+  if (to_relay_ && to_relay_->epoch <= view.epoch()) relay(*std::exchange(to_relay_, std::nullopt));
   on_view_(news, standings_changed);
 }
 

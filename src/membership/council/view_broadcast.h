@@ -32,8 +32,10 @@ class ViewBroadcast {
 
   // `source` has a view that is newer than this rank's.
   void want(Member source, Epoch epoch);
-  // The same for a restart that this rank has yet to hear of. All that it knows may be gone.
+  // The same for a restarted rank that this view does not have yet. It is asked directly, as every
+  // rank that this view does have may be gone.
   void fetch_from_stranger(Member source, const Address& address);
+  // Tells a peer that has shown an older epoch that there is a newer view.
   void inform(Member peer, Epoch its_epoch);
   // Sends what follows `its_epoch`, even to a member that a restart has replaced.
   void update(Member peer, const Address& address, Epoch its_epoch);
@@ -43,7 +45,7 @@ class ViewBroadcast {
   void advance(std::span<const Change> changes);
   void adopt(ViewImage&& image);
   void publish(const std::map<Rank, RankState>& before, bool reset);
-  void owe(const Decided& decided);
+  void relay_later(const Decided& decided);
   void relay(const Decided& decided);
   // Unlike Context::send, reaches a member that is not current in this rank's view.
   void send_at(Member to, const Address& address, MembershipMessage&& message);
@@ -57,7 +59,7 @@ class ViewBroadcast {
   Member source_;  // The last to show the wanted view.
   uint32_t fetches_ = 0;
   Time fetch_at_ = kNever;
-  std::optional<Decided> owed_;  // To be passed on once this rank has reached its view.
+  std::optional<Decided> to_relay_;  // To be passed on once this rank has reached its view.
   std::map<Member, Time> informed_;
 };
 

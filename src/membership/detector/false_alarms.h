@@ -9,8 +9,8 @@
 namespace holdfast::core {
 
 // Counts the job's recent suspensions that proved needless, because the rank was soon back. Every
-// rank sees the same views, so all grow patient together, also where the cause is one that no
-// timer shows, such as a network that drops packets.
+// rank sees the same views, so all lengthen their timeouts together, also where the cause is one
+// that no timer shows, such as a network that drops packets.
 class FalseAlarms {
  public:
   explicit FalseAlarms(const Context& context) : context_(context) {}

@@ -8,17 +8,18 @@ namespace {
 constexpr Duration kLaunchGrace = seconds(10);
 // A restarted process is up in the view before it has received that view and built its tables.
 constexpr Duration kRestartGrace = seconds(1);
-constexpr Duration kLookPeriod = seconds(1);
+constexpr Duration kReviewPeriod = seconds(1);
 constexpr Duration kDeafAfter = milliseconds(600);
-// Wake-ups cost more than messages. So one rank in a few beats by its timer, and the others pass
-// the beat on while they are awake for it anyway; their own timers run a little later, as spares.
+// Wake-ups cost more than messages. So only one rank in kPacemakerSpacing sends its heartbeat by
+// timer. The others send theirs when the one from the rank before arrives, as they are awake then
+// anyway. Their own timers run kSpareDelay later, in case it does not come.
 constexpr uint32_t kPacemakerSpacing = 32;
 constexpr Duration kSpareDelay = milliseconds(8);
 constexpr Duration kShortestPeriod = kHeartbeatPeriod / 4;
 // A failure only stalls a job that is making calls, and then a few more messages cost little. So
 // a rank that hears this many in a second beats twice as often, and is missed sooner.
 constexpr uint32_t kBusyMessages = 100;
-constexpr Duration kBriskPeriod = kHeartbeatPeriod / 2;
+constexpr Duration kFastPeriod = kHeartbeatPeriod / 2;
 constexpr size_t kMaxSilentWatched = 16;
 constexpr uint32_t kMaxStarted = UINT8_MAX;
 
@@ -33,14 +34,14 @@ Heartbeats::Heartbeats(const Context& context, const DetectorTimeouts& timeouts,
       opened_(context.now),
       last_heard_(context.now),
       next_beat_(context.now),
-      next_look_(context.now + kLookPeriod),
+      next_review_(context.now + kReviewPeriod),
       started_(context.self.incarnation.value > 0 ? kMaxStarted : 0) {
   on_view();
 }
 
 void Heartbeats::on_heard(Member from) {
   last_heard_ = context_.now;
-  if (++heard_since_look_ == kBusyMessages) brisk_ = true;
+  if (++heard_since_review_ == kBusyMessages) fast_ = true;
   for (Watch& watch : watches_) {
     if (watch.who == from) watch.expected = context_.now + watch.period;
   }
@@ -49,7 +50,7 @@ void Heartbeats::on_heard(Member from) {
 void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   const auto watch = std::ranges::find(watches_, from, &Watch::who);
   if (watch == watches_.end()) return;
-  watch->period = heartbeat.brisk ? kBriskPeriod : kHeartbeatPeriod;
+  watch->period = heartbeat.fast ? kFastPeriod : kHeartbeatPeriod;
   watch->expected = context_.now + watch->period;
   if (started_ < kMaxStarted) note_started(from, heartbeat.started);
   if (sets_pace() || watch != watches_.begin()) return;
@@ -57,10 +58,12 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
 }
 
 bool Heartbeats::sets_pace() const {
-  return brisk_ || watches_.empty() ||
+  return fast_ || watches_.empty() ||
          context_.view->ring().position(context_.self.rank) % kPacemakerSpacing == 0;
 }
 
+// Ranks leave the launch at different moments. Each heartbeat says how many ranks before its sender
+// have started, so that their silence counts without waiting out kLaunchGrace.
 void Heartbeats::note_started(Member from, uint32_t started_before_it) {
   const View& view = *context_.view;
   const uint32_t steps = view.ring().steps(from.rank, context_.self.rank);
@@ -92,7 +95,7 @@ void Heartbeats::on_view() {
   }
 }
 
-void Heartbeats::listen_afresh() {
+void Heartbeats::on_own_pause() {
   last_heard_ = context_.now;
   for (Watch& watch : watches_) {
     watch.expected = std::max(watch.expected, context_.now + kHeartbeatPeriod);
@@ -102,19 +105,19 @@ void Heartbeats::listen_afresh() {
 void Heartbeats::beat() {
   for (const Member watcher : watchers_) send_heartbeat(watcher);
   last_beat_ = context_.now;
-  next_beat_ = last_beat_ + (brisk_ ? kBriskPeriod : kHeartbeatPeriod) +
+  next_beat_ = last_beat_ + (fast_ ? kFastPeriod : kHeartbeatPeriod) +
                (sets_pace() ? Duration::zero() : kSpareDelay);
 }
 
 void Heartbeats::send_heartbeat(Member to) {
-  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, brisk_});
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_});
 }
 
 Time Heartbeats::tick() {
   const Time now = context_.now;
   if (context_.layout().size() == 1) return kNever;
   if (now >= next_beat_) {
-    if (now >= next_look_) look_around();
+    if (now >= next_review_) review();
     beat();
   }
   Time next = next_beat_;
@@ -129,9 +132,9 @@ Time Heartbeats::tick() {
   return next;
 }
 
-void Heartbeats::look_around() {
-  next_look_ = context_.now + kLookPeriod;
-  brisk_ = std::exchange(heard_since_look_, 0) >= kBusyMessages;
+void Heartbeats::review() {
+  next_review_ = context_.now + kReviewPeriod;
+  fast_ = std::exchange(heard_since_review_, 0) >= kBusyMessages;
   // This finds a port that has closed, and tells a rank that was cut off where to fetch views.
   for (const Member who : silent_) send_heartbeat(who);
   // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to

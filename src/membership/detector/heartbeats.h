@@ -18,7 +18,7 @@ class Heartbeats {
   void on_heartbeat(Member from, const Heartbeat& heartbeat);
   void on_view();
   // This rank was not running, so what it has not heard counts for nothing.
-  void listen_afresh();
+  void on_own_pause();
   // Passes this rank's epoch along the ring now.
   void beat();
   Time tick();
@@ -36,7 +36,7 @@ class Heartbeats {
   };
 
   void send_heartbeat(Member to);
-  void look_around();
+  void review();
   void note_started(Member from, uint32_t started_before_it);
   [[nodiscard]] bool sets_pace() const;
 
@@ -51,9 +51,10 @@ class Heartbeats {
   Time last_heard_;
   Time last_beat_ = Time::min();
   Time next_beat_;
-  Time next_look_;
-  uint32_t heard_since_look_ = 0;
-  bool brisk_ = false;
+  Time next_review_;
+  uint32_t heard_since_review_ = 0;
+  bool fast_ = false;
+  // As in Heartbeat::started.
   uint8_t started_ = 0;
 };
 

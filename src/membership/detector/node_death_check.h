@@ -10,7 +10,8 @@ namespace holdfast::core {
 
 // Finds the rest of a killed node. Linux frees a process's memory before it closes its sockets, so
 // ranks that were killed together are found dead tens of milliseconds apart. A seat that hears of
-// one probes its neighbours, and gives up on them if a second is dead and none has answered.
+// one probes the other ranks of its node, and accuses them all if a second is dead and none has
+// answered.
 class NodeDeathCheck {
  public:
   NodeDeathCheck(const Context& context, const DetectorTimeouts& timeouts)
@@ -18,8 +19,8 @@ class NodeDeathCheck {
 
   void on_dead(Member dead);
   void on_probe_answer(Member from, Time sent);
-  void listen_afresh() { checks_.clear(); }
-  // Adds to `accusations` the ranks that it gives up on.
+  void on_own_pause() { checks_.clear(); }
+  // Adds its own to `accusations`.
   Time tick(std::vector<Accusation>& accusations);
 
  private:

@@ -98,7 +98,7 @@ void Suspicions::on_refused(Member peer) {
   const View& view = *context_.view;
   Suspicion* suspicion = find(peer);
   if (suspicion == nullptr && heartbeats_.watches(peer)) {
-    // Its silence already had a witness.
+    // A witness confirmed its silence when it was suspended, so the refusal needs none.
     if (!view.is_up(peer)) return council_client_.accuse(peer, true);
     suspicion = start(peer, 0);
   }
@@ -117,7 +117,7 @@ void Suspicions::on_view() {
   });
 }
 
-void Suspicions::listen_afresh() {
+void Suspicions::on_own_pause() {
   close_if([](const Suspicion& suspicion) { return !suspicion.refused; });
 }
 
@@ -129,7 +129,7 @@ bool Suspicions::is_stuck() const {
 Time Suspicions::tick() {
   const Time now = context_.now;
   Time next = kNever;
-  // By index, because asking may start further inquiries.
+  // By index, because asking may start further suspicions.
   for (size_t index = 0; index < suspicions_.size(); ++index) {  // NOLINT(modernize-loop-convert)
     if (now >= std::min(suspicions_[index].probe_at, suspicions_[index].ask_at)) {
       suspicions_[index].probe_at = kNever;
@@ -149,7 +149,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   for (const Member witness : witnesses) {
     context_.send(witness, AskWitness{suspect, stamp_of(now), heartbeats_.hears_nobody()});
   }
-  // A council of one seat can outlive every witness.
+  // A rank that is the whole council may have outlived every witness, and then decides alone.
   const bool last_alive = suspicion.rounds > kQuickRounds && !suspicion.finding &&
                           context_.view->council() == std::vector{context_.self};
   if (witnesses.empty() || last_alive) {
@@ -176,7 +176,8 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   const Rank self = context_.self.rank;
   // The first round goes to ring neighbours, and later ones anywhere: these may be gone too.
   const uint32_t skip = round == 0 ? 0 : context_.random() % layout.size();
-  // All the witnesses that are far from both ends may be dead too, and have nobody to report that.
+  // The preferred witnesses, which share no hardware with either end, may all be dead with nobody
+  // left to report that. So every other late round takes any rank.
   const bool anyone = round >= kQuickRounds && round % 2 == 0;
   Members best;
   int best_independence = 0;

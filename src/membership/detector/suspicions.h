@@ -11,6 +11,7 @@ namespace holdfast::core {
 class Heartbeats;
 class CouncilClient;
 
+// Why a rank is suspected.
 enum class Doubt : uint8_t {
   kOverdue,  // Its heartbeat is late.
   kDeaf,     // It says that it hears nobody. Only an answer to a probe clears it.
@@ -35,10 +36,11 @@ class Suspicions {
   void on_broken(Member peer);
   void on_refused(Member peer);
   void on_view();
-  void listen_afresh();
+  void on_own_pause();
   Time tick();
 
-  // Whether an inquiry drags on, as all do once a restart has replaced this process.
+  // Whether a suspicion has gone through many rounds with no result, as all do once a restart has
+  // replaced this process.
   [[nodiscard]] bool is_stuck() const;
 
  private:
@@ -51,7 +53,7 @@ class Suspicions {
     Time first_asked = kNever;
     uint32_t rounds = 0;
     uint32_t breaks = 0;
-    uint32_t depth = 0;  // How many watchers in doubt lie between this rank and the suspect.
+    uint32_t depth = 0;  // How many suspected watchers lie between this rank and the suspect.
     bool needs_answer = false;
     bool blocks = false;
     bool refused = false;

@@ -36,7 +36,7 @@ void Witness::on_refused(Member peer) {
   testify(Finding::kRefuses, [&](const Check& check) { return check.suspect == peer; });
 }
 
-void Witness::listen_afresh() {
+void Witness::on_own_pause() {
   for (Check& check : checks_) check.began = check.probe_at = context_.now;
 }
 

@@ -17,7 +17,7 @@ class Witness {
   void on_probe_answer(Member from, Time sent);
   void on_broken(Member peer);
   void on_refused(Member peer);
-  void listen_afresh();
+  void on_own_pause();
   Time tick();
 
  private:

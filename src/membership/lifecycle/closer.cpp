@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kFarewellWait = milliseconds(250);
 constexpr uint32_t kMaxNeighboursTried = 6;
 constexpr uint32_t kMaxSuspendedTold = 16;
-constexpr size_t kMaxKnowing = 64;
+constexpr size_t kMaxKnowOfClose = 64;
 constexpr size_t kMaxPending = 1024;
 constexpr Duration kLongestTimeout = std::chrono::years(100);
 
@@ -31,8 +31,10 @@ void Closer::on_call(CallId id, const Call& call) {
   on_view();
 }
 
-// The last step is a view that this rank has no vote in. It shows that the ranks which stay know of
-// the earlier ones, so those are not lost when all who decided them have gone.
+// A rank leaves in three views: Departure::kAsked, Departure::kConfirmed, and, once it has no copy
+// and no seat, one that declares it dead at its own request. It has no vote in that last one. So
+// the ranks that stay must know the earlier views, which are then not lost when all who decided
+// them have gone.
 void Closer::on_view() {
   const View& view = *context_.view;
   const Member self = context_.self;
@@ -52,7 +54,7 @@ void Closer::on_view() {
 
 void Closer::on_farewell(Member from, const Farewell& farewell) {
   told_at_ = std::min(told_at_, context_.now);
-  if (knowing_.size() < kMaxKnowing) knowing_.push_back(from);
+  if (know_of_close_.size() < kMaxKnowOfClose) know_of_close_.push_back(from);
   if (!farewell.is_answer) context_.send(from, Farewell{.is_answer = true});
 }
 
@@ -71,7 +73,7 @@ void Closer::end_all(Status status) {
 void Closer::advance(Walk& walk, bool forward) {
   const View& view = *context_.view;
   while (!walk.done) {
-    if (walk.tried > 0 && std::ranges::count(knowing_, walk.awaited) > 0) break;
+    if (walk.tried > 0 && std::ranges::count(know_of_close_, walk.awaited) > 0) break;
     if (context_.now < walk.give_up_at) return;
     if (walk.tried == kMaxNeighboursTried || ++walk.steps >= view.layout().size()) break;
     const Rank self = context_.self.rank;

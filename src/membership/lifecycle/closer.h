@@ -11,8 +11,8 @@ class CouncilClient;
 class RollCall;
 
 // Serves Op::kClose and Op::kLeave. A process exits as soon as the call returns, so before that it
-// makes sure that its neighbours on the ring know of the closing view. Around the ring, everyone
-// then does.
+// makes sure, by a Farewell, that its neighbours on the ring know that the job has closed. As every
+// rank does so, all of them learn it.
 class Closer {
  public:
   Closer(const Context& context, CouncilClient& council_client, RollCall& roll_call)
@@ -50,14 +50,16 @@ class Closer {
   RollCall& roll_call_;
   std::vector<Pending> pending_;
   std::array<Walk, 2> walks_;
-  std::vector<Member> knowing_;
+  std::vector<Member> know_of_close_;
+  // When the first Farewell arrived.
   Time told_at_ = kNever;
   Time report_at_ = kNever;  // A hand-over that lasts this long says so.
   bool finished_ = false;
   bool leaving_ = false;
   bool left_ = false;
   Departure asked_ = Departure::kNone;
-  std::optional<Epoch> accused_since_;  // This rank's standing when it last asked to be let go.
+  // RankState::since when this rank last asked to be declared dead.
+  std::optional<Epoch> accused_since_;
 };
 
 }  // namespace holdfast::core

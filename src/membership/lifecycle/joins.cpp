@@ -21,7 +21,7 @@ void Joins::on_call(CallId id, const Call& call) {
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
   council_client_.request({.joins = {*join}});
   on_view();
-  // Either half of a council of two is needed for a majority, even to replace that very half.
+  // A council of two needs both seats for a majority, even to replace one of them.
   const auto& council = context_.view->council();
   if (council.size() == 2 && context_.view->is_seated(join->replaces) &&
       !is_settled(*join, *context_.view)) {

@@ -22,6 +22,7 @@ class Readmission {
   const Context& context_;
   CouncilClient& council_client_;
   Epoch suspension_;  // The view that began the latest one.
+  // Suspensions in close succession, and when they are forgotten.
   uint32_t strikes_ = 0;
   Time strikes_lapse_;
   Time ask_at_ = kNever;

@@ -42,22 +42,22 @@ void Recoveries::force_join(const Join& join) {
   if (!attempt_) begin(std::nullopt, std::move(change), {{join.replaces.rank}});
 }
 
-void Recoveries::begin(std::optional<CallId> id, Change change, Recovery word) {
+void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request) {
   const Time now = context_.now;
   const View& view = *context_.view;
   attempt_ = {.id = id,
               .change = std::move(change),
-              .word = std::move(word),
+              .request = std::move(request),
               .first_epoch = view.epoch(),
               .began = now,
               .deadline = now + context_.settings.call_deadline,
               .due = now};
   if (risks_old_values()) return end(Status::kCancelled);
-  if (std::ranges::binary_search(attempt_->word.dead, context_.self.rank)) {
+  if (std::ranges::binary_search(attempt_->request.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
   }
   to_probe_.clear();
-  for (const Rank rank : attempt_->word.dead) to_probe_.push_back(view.member(rank));
+  for (const Rank rank : attempt_->request.dead) to_probe_.push_back(view.member(rank));
   // If the list is too long to probe whole, the ranks that are up come first. Any other that
   // lives would have asked to come back.
   std::stable_partition(to_probe_.begin(), to_probe_.end(),
@@ -65,23 +65,23 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery word) {
 }
 
 bool Recoveries::risks_old_values() const {
-  return !attempt_->word.accept_old_values &&
-         dead_could_have_written(attempt_->word, *context_.view,
+  return !attempt_->request.accept_old_values &&
+         dead_could_have_written(attempt_->request, *context_.view,
                                  context_.settings.restarts_on_record);
 }
 
 void Recoveries::on_probe_answer(Member from, Time sent) {
   if (!attempt_ || sent < attempt_->began) return;
-  if (!std::ranges::binary_search(attempt_->word.dead, from.rank)) return;
+  if (!std::ranges::binary_search(attempt_->request.dead, from.rank)) return;
   if (std::ranges::count(attempt_->answering, from.rank) == 0) {
     attempt_->answering.push_back(from.rank);
   }
 }
 
-// A rank that restarted in a view which only it and the dead know is a stranger here, and has no
-// vote. A recovery that went ahead without that view would strand it.
+// A rank that restarted in a view which only it and the dead know is not in this one, and has no
+// vote. So the recovery waits until that view is fetched, or it would shut that rank out.
 void Recoveries::on_later_view(Member from, Epoch epoch) {
-  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->word.dead, from.rank))
+  if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->request.dead, from.rank))
     return;
   attempt_->heard_of = std::max(attempt_->heard_of, epoch);
 }
@@ -99,7 +99,7 @@ void Recoveries::on_view() {
     return end(Status::kOk);
   }
   if (risks_old_values()) return end(Status::kCancelled);
-  // The user's word was about the processes that were probed, not about their replacements.
+  // The user declared the processes that were probed dead, not their replacements.
   for (const Member who : to_probe_) {
     const bool came_back =
         view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
@@ -107,7 +107,7 @@ void Recoveries::on_view() {
   }
 }
 
-void Recoveries::listen_afresh() {
+void Recoveries::on_own_pause() {
   if (attempt_ && !attempt_->proposing) attempt_->probes = 0;
 }
 
@@ -128,7 +128,7 @@ Time Recoveries::tick() {
     std::vector<Rank> missing;
     if (has_proposer()) {
       for (const Member voter : proposer_.unanswered()) {
-        if (!std::ranges::binary_search(attempt_->word.dead, voter.rank))
+        if (!std::ranges::binary_search(attempt_->request.dead, voter.rank))
           missing.push_back(voter.rank);
       }
     }
@@ -173,7 +173,7 @@ void Recoveries::propose() {
   attempt_->proposing = true;
   attempt_->due = kNever;
   const auto declared = [&](Rank rank) {
-    return std::ranges::binary_search(attempt_->word.dead, rank);
+    return std::ranges::binary_search(attempt_->request.dead, rank);
   };
   const auto survives = [&](Member who) {
     return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
@@ -188,7 +188,7 @@ void Recoveries::propose() {
   Electorate electorate = council_electorate(view);
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
-    electorate = {.forks = dead_held_majority(attempt_->word, view)};
+    electorate = {.forks = dead_held_majority(attempt_->request, view)};
     if (electorate.forks) {
       const auto tag = static_cast<uint32_t>(context_.random());
       change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};

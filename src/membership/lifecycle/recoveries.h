@@ -21,14 +21,14 @@ class Recoveries {
   Recoveries(const Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
 
   void on_call(CallId id, const Call& call);
-  // The same for a restart that needs the vote of the seat that it replaces. With no user's word
-  // to go on, silence is not enough: the old process's port must refuse connections.
+  // The same for a restart that would need the vote of the seat that it replaces. No user has
+  // declared the old process dead, so silence is not enough: its port must refuse connections.
   void force_join(const Join& join);
   void on_probe_answer(Member from, Time sent);
   void on_later_view(Member from, Epoch epoch);
   void on_refused(Member peer);
   void on_view();
-  void listen_afresh();
+  void on_own_pause();
   void end_all(Status status);
   Time tick();
 
@@ -36,9 +36,9 @@ class Recoveries {
 
  private:
   struct Attempt {
-    std::optional<CallId> id;
+    std::optional<CallId> id;  // None for force_join.
     Change change;
-    Recovery word;  // Its dead are sorted.
+    Recovery request;  // Its dead are sorted.
     std::vector<Rank> answering;
     Epoch first_epoch;
     Epoch heard_of;  // The latest that a survivor is known to hold.
@@ -50,7 +50,7 @@ class Recoveries {
     bool refused = false;
   };
 
-  void begin(std::optional<CallId> id, Change change, Recovery word);
+  void begin(std::optional<CallId> id, Change change, Recovery request);
   [[nodiscard]] bool risks_old_values() const;
   [[nodiscard]] bool may_propose() const;
   void probe();

@@ -48,7 +48,8 @@ bool RollCall::council_is_missing() const {
 void RollCall::ask_the_rest() {
   const uint32_t size = context_.layout().size();
   const uint32_t at_once = std::max(context_.settings.link_budget, kLeastAskedAtOnce);
-  // All the ranks of a large job may be doing this, so one that still hears others takes its time.
+  // All the ranks of a large job may be doing this, so one that still hears others skips most
+  // rounds, at random.
   if (heard_in_round_ && context_.random() % size >= at_once) return;
   context_.count("roll_called");
   uint32_t asked = 0;

@@ -21,7 +21,7 @@ Floor lower_of(Floor one, Floor other);
 // What a view makes of a Join.
 enum class Admission : uint8_t {
   kAllowed,
-  kOutdated,  // The rank has changed hands, or the claim has lapsed.
+  kOutdated,  // Another process has taken the rank, or the claim has lapsed.
   kUp,        // The process that it would replace is not suspended.
   kLastCopy,  // That process is only silent, and a range has no other holder that is up.
 };
@@ -51,7 +51,8 @@ class View {
   [[nodiscard]] const Ring& ring() const { return *ring_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] Epoch epoch_after(const Change& change) const;
-  // Whether no view that follows this one can have view `other` in its past.
+  // Whether view `other` was given up by a recovery, so that neither this view nor any later one
+  // descends from it.
   [[nodiscard]] bool has_abandoned(Epoch other) const;
   [[nodiscard]] const std::vector<Member>& council() const { return council_; }
   [[nodiscard]] bool is_seated(Member who) const;
@@ -98,7 +99,8 @@ class View {
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
   [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // Its other holders are up.
-  // Once the other ranks have left, all the nodes and domains that stay are enough.
+  // Ranks whose departure is confirmed do not count towards the floor, so a list that spans all the
+  // nodes and domains that stay meets it.
   [[nodiscard]] bool meets_floor(std::span<const Member> holders) const;
   // The ranges that list `who`. Takes time in proportion to the job.
   [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;

@@ -161,6 +161,7 @@ void View::lower_floor() {
                     }));
 }
 
+// After a recovery, ranges that lack only dead holders may store values on a list below the floor.
 void View::waive_floor() {
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
     RangeState& range = ranges_[id.value];

@@ -4,8 +4,9 @@
 
 namespace holdfast::core {
 
-// A rank's place on the network. Start-up builds it, and the running rank takes it over.
-struct Station {
+// A rank's event loop, credentials and listening socket. Start-up sets them up, and the running
+// rank takes them over.
+struct Networking {
   Reactor reactor;
   Identity identity;
   std::optional<Listener> listener;
