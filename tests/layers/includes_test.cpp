@@ -81,6 +81,22 @@ TEST(Layers, NoIncludePointsUpward) {
   }
 }
 
+// The council and the detector are peers: the detector's accusations go to the council, and a seat
+// runs one of the detector's checks.
+TEST(Layers, NoIncludePointsUpwardWithinMembership) {
+  const std::map<std::string, int> heights{{"view", 0},     {"context", 1},   {"council", 2},
+                                           {"detector", 2}, {"lifecycle", 3}, {"membership", 4}};
+  const auto height_of = [&](const fs::path& path, const fs::path& folder) {
+    return heights.at(path.lexically_relative(folder).begin()->stem());
+  };
+  for (const auto& [file, header, is_ours] : includes_under("src/membership")) {
+    if (!header.starts_with("membership/")) continue;
+    EXPECT_LE(height_of(header, "membership"),
+              height_of(file, HOLDFAST_SOURCE_DIR "/src/membership"))
+        << file << " includes " << header;
+  }
+}
+
 // Only the commands that test or measure the store may use the code that does so.
 TEST(Layers, TheCommandsOfTheProductIncludeNoTestCode) {
   for (const auto& [file, header, is_ours] : includes_under("cli")) {
