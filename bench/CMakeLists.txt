@@ -15,3 +15,5 @@ target_link_libraries(startup_bench PRIVATE holdfast_tools)
 
 add_executable(snapshot_bench snapshot_bench.cpp)
 target_link_libraries(snapshot_bench PRIVATE holdfast)
+
+add_subdirectory(overload)

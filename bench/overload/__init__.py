@@ -1,0 +1,1 @@
+"""What overload costs a job, measured on real processes. README.md says how."""

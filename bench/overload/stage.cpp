@@ -1,0 +1,99 @@
+// Owns the network and the processes of one run, and takes orders from stage.py, a line of JSON
+// each. All that it made goes when its input ends.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "harness/faults/network.h"
+#include "tools/launcher/job.h"
+
+namespace holdfast::bench {
+namespace {
+
+using Json = nlohmann::json;
+
+class Stage {
+ public:
+  Json obey(const Json& order) {
+    const std::string verb = order.at("do");
+    if (verb == "wire") return wire(order.at("nodes"));
+    if (verb == "launch") return launch(order);
+    if (verb == "one_range") return keys_in_one_range(order.at("prefix"), order.at("count"));
+    if (verb == "start") {
+      tools::Launch launch{order.at("command"), order.at("environment")};
+      place({order.at("node")}, launch);
+      others_.emplace_back(launch);
+    } else if (verb == "restart") {
+      job_.value().restart({order.at("rank")});
+    } else if (verb == "silence") {
+      network_.value().drop(harness::FaultKind::kPowerLoss, {{core::NodeId{order.at("node")}}});
+    } else {
+      throw std::invalid_argument(fmt::format("there is no order {:?}", verb));
+    }
+    return Json::object();
+  }
+
+ private:
+  // With no nodes, this still gives the run a loopback of its own, whose bytes can be counted.
+  Json wire(uint32_t nodes) {
+    if (const auto why = harness::Network::why_unavailable()) return {{"refused", *why}};
+    network_.emplace(nodes);
+    wired_nodes_ = nodes;
+    Json places = Json::array();
+    for (core::NodeId node; node.value < nodes; node = node.next()) {
+      places.push_back(
+          {{"address", harness::Network::address_of(node)},
+           {"namespace", fmt::format("/proc/{}/fd/{}", getpid(), network_->namespace_of(node))}});
+    }
+    return {{"nodes", places}};
+  }
+
+  Json launch(const Json& order) {
+    const tools::Shape shape{order.at("nodes"), order.at("ranks"), order.at("nodes_per_domain")};
+    job_.emplace(tools::JobOptions{
+        .shape = shape,
+        .command = order.at("command"),
+        .environment = order.at("environment"),
+        .directory = order.at("directory").get<std::string>(),
+        .adjust = [this](core::NodeId node, tools::Launch& launch) { place(node, launch); }});
+    return {{"copies", layout_.emplace(shape.sites(), order.at("copies")).copies()}};
+  }
+
+  [[nodiscard]] Json keys_in_one_range(const std::string& prefix, size_t count) const {
+    Json names = Json::array();
+    for (uint64_t index = 0; names.size() < count; ++index) {
+      const std::string name = fmt::format("{}{}", prefix, index);
+      if (layout_.value().range_of(name).value == 0) names.push_back(name);
+    }
+    return {{"names", names}};
+  }
+
+  void place(core::NodeId node, tools::Launch& launch) const {
+    if (wired_nodes_ == 0) return;
+    launch.network = network_->namespace_of(node);
+    launch.environment["HOLDFAST_ADDRESS"] = harness::Network::address_of(node);
+  }
+
+  std::optional<harness::Network> network_;
+  uint32_t wired_nodes_ = 0;
+  std::optional<core::Layout> layout_;
+  std::optional<tools::Job> job_;
+  std::list<tools::Process> others_;
+};
+
+}  // namespace
+}  // namespace holdfast::bench
+
+int main() try {
+  holdfast::bench::Stage stage;
+  for (std::string line; std::getline(std::cin, line);) {
+    std::cout << stage.obey(nlohmann::json::parse(line)) << '\n' << std::flush;
+  }
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "overload_stage: {}\n", error.what());
+  return 1;
+}
