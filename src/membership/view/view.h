@@ -109,6 +109,8 @@ class View {
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
+  void apply_departures(const Change& change);
+  void apply_joins(const Change& change, absl::FunctionRef<void(Member, Standing)> set);
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
   bool drop_suspended(RangeState& range) const;

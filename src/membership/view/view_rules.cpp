@@ -76,6 +76,19 @@ std::vector<Member> View::apply_standings(const Change& change) {
       if (rank.value < ranks_.size()) set(member(rank), Standing::kDead);
     }
   }
+  apply_departures(change);
+  last_holders_.reset();
+  apply_joins(change, set);
+  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
+
+  std::vector<Member> moved;
+  for (const auto& [who, up] : was_up) {
+    if (up != is_up(who)) moved.push_back(who);
+  }
+  return moved;
+}
+
+void View::apply_departures(const Change& change) {
   for (const Member who : change.finished) {
     if (is_current(who)) ranks_[who.rank.value].finished = true;
   }
@@ -85,7 +98,9 @@ std::vector<Member> View::apply_standings(const Change& change) {
     leaver.finished = true;
     leaver.departure = std::max(leaver.departure, leave.step);
   }
-  last_holders_.reset();
+}
+
+void View::apply_joins(const Change& change, absl::FunctionRef<void(Member, Standing)> set) {
   std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
   for (const Join& join : change.joins) {
     if (admission_of(join) != Admission::kAllowed) continue;
@@ -94,13 +109,6 @@ std::vector<Member> View::apply_standings(const Change& change) {
     if (join.confirmed) admit(join, moves);
   }
   if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
-  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
-
-  std::vector<Member> moved;
-  for (const auto& [who, up] : was_up) {
-    if (up != is_up(who)) moved.push_back(who);
-  }
-  return moved;
 }
 
 void View::admit(const Join& join, std::vector<Move>& moves) {
