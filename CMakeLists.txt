@@ -52,12 +52,11 @@ target_link_libraries(holdfast PRIVATE holdfast_dependencies)
 target_link_options(holdfast PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
 
 file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS tools/*.cpp harness/*.cpp sim/*.cpp)
-add_library(holdfast_tools STATIC ${tool_sources} cli/command.cpp)
+add_library(holdfast_tools STATIC ${tool_sources})
 target_include_directories(holdfast_tools PUBLIC .)
 target_link_libraries(holdfast_tools PUBLIC holdfast_core)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
-list(FILTER cli_sources EXCLUDE REGEX "/command.cpp$")
 add_executable(holdfast_cli ${cli_sources})
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)

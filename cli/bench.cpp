@@ -1,6 +1,3 @@
-#include <CLI/CLI.hpp>
-#include <memory>
-
 #include "cli/command.h"
 #include "harness/bench/store_target.h"
 
@@ -14,7 +11,8 @@ struct Arguments {
   uint32_t links = 0;
 };
 
-int launch(const Arguments& arguments) {
+int run(const Arguments& arguments) {
+  if (arguments.plan.in_job) return bench::run_rank(arguments.plan);
   if (arguments.plan.clients % arguments.ranks_per_node != 0) {
     throw std::invalid_argument("--ranks must be a multiple of --ranks-per-node");
   }
@@ -29,24 +27,20 @@ int launch(const Arguments& arguments) {
   return bench::launch_clients(std::move(options));
 }
 
-Action declare(CLI::App& app) {
-  auto arguments = std::make_shared<Arguments>();
-  arguments->plan.declare(app);
-  app.add_option("--ranks-per-node", arguments->ranks_per_node, "Ranks that count as one node")
+void declare(CLI::App& app, Arguments& arguments) {
+  arguments.plan.declare(app);
+  app.add_option("--ranks-per-node", arguments.ranks_per_node, "Ranks that count as one node")
       ->check(CLI::Range(1, 1024));
-  app.add_option("--copies", arguments->copies, "Default: as HOLDFAST_COPIES")
+  app.add_option("--copies", arguments.copies, "Default: as HOLDFAST_COPIES")
       ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}))
       ->default_str("");
-  app.add_option("--links", arguments->links, "Default: as HOLDFAST_LINKS")
+  app.add_option("--links", arguments.links, "Default: as HOLDFAST_LINKS")
       ->check(CLI::Range(1, 1'000'000))
       ->default_str("");
-  return [arguments] {
-    return arguments->plan.in_job ? bench::run_rank(arguments->plan) : launch(*arguments);
-  };
 }
 
 const Command kBench("bench", "Run a job under load, check every answer and report its speed",
-                     declare);
+                     declare, run);
 
 }  // namespace
 }  // namespace holdfast::cli

@@ -1,5 +1,3 @@
-#include <memory>
-
 #include "cli/chaos_report.h"
 #include "cli/command.h"
 #include "cli/shape_options.h"
@@ -32,10 +30,10 @@ int work(const fs::path& files) {
   return 0;
 }
 
-int chaos(Options& options) {
+int chaos(const Options& options) {
   if (!options.files.empty()) return work(options.files);
   if (!options.out.empty()) harness::prepare_to_save(options.out, options.machine.first_node);
-  harness::Machine& machine = options.machine;
+  harness::Machine machine = options.machine;
   machine.worker = {tools::own_program(), "chaos", "--worker"};
   machine.own_network = !options.loopback;
   machine.progress = [&](const std::string& line) {
@@ -92,24 +90,22 @@ void declare_machines(CLI::App& app, Options& options) {
                  "A fault that you apply yourself, so that its victims do not count as healthy");
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  declare_job(app, *options);
-  app.add_option("--out", options->out, "Keep the records in this directory, for `holdfast check`");
-  app.add_flag("--quiet", options->quiet, "Show no progress");
-  options->report.declare(app);
-  app.add_option("--worker", options->files)->group("");
-  declare_load(app, options->plan);
-  declare_machines(app, *options);
+void declare(CLI::App& app, Options& options) {
+  declare_job(app, options);
+  app.add_option("--out", options.out, "Keep the records in this directory, for `holdfast check`");
+  app.add_flag("--quiet", options.quiet, "Show no progress");
+  options.report.declare(app);
+  app.add_option("--worker", options.files)->group("");
+  declare_load(app, options.plan);
+  declare_machines(app, options);
   app.footer(
       "Kinds: kill, power, pause, partition, mute, deafen, cut, saturate.\n"
       "Victims: node=3,5  domain=1  rank=0  random=2  percent=5  council=2  group=2  all.\n"
       "A fault with a length is undone after it; the dead restart empty. For example:\n"
       "  holdfast chaos --seconds 45 --fault power:domain=1@5 --fault pause:random=1@10+20");
-  return [options] { return chaos(*options); };
 }
 
-const Command kChaos("chaos", "Run a load through faults, and check every promise", declare);
+const Command kChaos("chaos", "Run a load through faults, and check every promise", declare, chaos);
 
 }  // namespace
 }  // namespace holdfast::cli

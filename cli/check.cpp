@@ -1,5 +1,4 @@
 #include <fstream>
-#include <memory>
 
 #include "cli/chaos_report.h"
 #include "cli/command.h"
@@ -43,19 +42,17 @@ int check(const Options& options) {
   return options.report.present(harness::Report(history, std::move(*timeline)));
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  app.add_option("path", options->paths, "History files, or directories that hold them")
+void declare(CLI::App& app, Options& options) {
+  app.add_option("path", options.paths, "History files, or directories that hold them")
       ->required()
       ->check(CLI::ExistingPath);
-  app.add_option("--clock-uncertainty", options->uncertainty_ms,
+  app.add_option("--clock-uncertainty", options.uncertainty_ms,
                  "The most by which two machines' clocks may differ, in milliseconds");
-  app.add_option("--export", options->export_file, "Also write the history here as JSON lines");
-  options->report.declare(app);
-  return [options] { return check(*options); };
+  app.add_option("--export", options.export_file, "Also write the history here as JSON lines");
+  options.report.declare(app);
 }
 
-const Command kCheck("check", "Check recorded histories against the five promises", declare);
+const Command kCheck("check", "Check recorded histories against the five promises", declare, check);
 
 }  // namespace
 }  // namespace holdfast::cli

@@ -2,9 +2,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
-#include <memory>
 #include <optional>
 
 #include "cli/command.h"
@@ -136,43 +134,35 @@ int snapshot(const Arguments& arguments) {
   return 0;
 }
 
-template <int (*run)(const Arguments&), class Declare>
-Action command(CLI::App& app, Declare declare) {
-  auto arguments = std::make_shared<Arguments>();
-  declare(*arguments);
-  arguments->guest.declare(app);
-  return [arguments] {
-    const int code = run(*arguments);
-    checked(std::fflush(stdout), "cannot write the output");
-    return code;
-  };
+void declare_get(CLI::App& app, Arguments& given) {
+  given.key.declare(app, "key", "The key");
+  given.guest.declare(app);
 }
 
-const Command kGet("get", "Write a key's value to standard output", [](CLI::App& app) {
-  return command<get>(app, [&](Arguments& given) { given.key.declare(app, "key", "The key"); });
-});
+void declare_put(CLI::App& app, Arguments& given) {
+  given.key.declare(app, "key", "The key");
+  app.add_option_function<std::string>(
+      "value", [&given](const std::string& value) { given.value = value; },
+      "The value; if there is none, standard input");
+  app.add_option("--if-version", given.if_version, "Only at this version; 0 means if absent")
+      ->check(CLI::Range(int64_t{0}, INT64_MAX));
+  given.guest.declare(app);
+}
 
-const Command kPut("put", "Store a value in a running job", [](CLI::App& app) {
-  return command<put>(app, [&](Arguments& given) {
-    given.key.declare(app, "key", "The key");
-    app.add_option_function<std::string>(
-        "value", [&given](const std::string& value) { given.value = value; },
-        "The value; if there is none, standard input");
-    app.add_option("--if-version", given.if_version, "Only at this version; 0 means if absent")
-        ->check(CLI::Range(int64_t{0}, INT64_MAX));
-  });
-});
+void declare_scan(CLI::App& app, Arguments& given) {
+  given.key.declare(app, "prefix", "By default, all keys");
+  given.guest.declare(app);
+}
 
-const Command kScan("scan", "List the keys that start with a prefix", [](CLI::App& app) {
-  return command<scan>(
-      app, [&](Arguments& given) { given.key.declare(app, "prefix", "By default, all keys"); });
-});
+void declare_snapshot(CLI::App& app, Arguments& given) {
+  app.add_option("path", given.path, "A new directory that all ranks can write")->required();
+  given.guest.declare(app);
+}
 
-const Command kSnapshot("snapshot", "Save a running job's data", [](CLI::App& app) {
-  return command<snapshot>(app, [&](Arguments& given) {
-    app.add_option("path", given.path, "A new directory that all ranks can write")->required();
-  });
-});
+const Command kGet("get", "Write a key's value to standard output", declare_get, get);
+const Command kPut("put", "Store a value in a running job", declare_put, put);
+const Command kScan("scan", "List the keys that start with a prefix", declare_scan, scan);
+const Command kSnapshot("snapshot", "Save a running job's data", declare_snapshot, snapshot);
 
 }  // namespace
 }  // namespace holdfast::cli

@@ -1,9 +1,7 @@
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstring>
-#include <memory>
 
 #include "cli/command.h"
 #include "cli/demo_job.h"
@@ -27,7 +25,14 @@ bool same_bits(const std::vector<double>& a, const std::vector<double>& b) {
   return std::ranges::equal(std::as_bytes(std::span(a)), std::as_bytes(std::span(b)));
 }
 
-int demo(bool json) {
+struct Arguments {
+  bool json = false;
+  std::vector<int> in_job;  // Members, steps, and milliseconds a step.
+};
+
+int demo(const Arguments& given) {
+  const auto& [json, job] = given;
+  if (!job.empty()) return run_demo_rank({job[0], job[1]}, job[2] * 1ms);
   DemoPlan plan = plan_for_this_machine();
   if (!json) {
     fmt::print(
@@ -80,22 +85,13 @@ int demo(bool json) {
   return passed ? 0 : 1;
 }
 
-struct Arguments {
-  bool json = false;
-  std::vector<int> in_job;  // Members, steps, and milliseconds a step.
-};
+void declare(CLI::App& app, Arguments& given) {
+  app.add_flag("--json", given.json, "Print only the verdict, as JSON");
+  app.add_option("--in-job", given.in_job)->expected(3)->group("");
+}
 
-const Command kDemo(
-    "demo", "Run a flood ensemble through a lost chassis, a crash and a pause",
-    [](CLI::App& app) -> Action {
-      auto given = std::make_shared<Arguments>();
-      app.add_flag("--json", given->json, "Print only the verdict, as JSON");
-      app.add_option("--in-job", given->in_job)->expected(3)->group("");
-      return [given] {
-        const std::vector<int>& job = given->in_job;
-        return job.empty() ? demo(given->json) : run_demo_rank({job[0], job[1]}, job[2] * 1ms);
-      };
-    });
+const Command kDemo("demo", "Run a flood ensemble through a lost chassis, a crash and a pause",
+                    declare, demo);
 
 }  // namespace
 }  // namespace holdfast::cli

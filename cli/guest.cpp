@@ -3,8 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
-
 #include "api/failure.h"
 #include "api/translate.h"
 

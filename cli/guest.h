@@ -4,13 +4,10 @@
 #include <string>
 #include <string_view>
 
+#include "cli/command.h"
 #include "membership/view/view.h"
 #include "runtime/endpoint.h"
 #include "wire/codec.h"
-
-namespace CLI {
-class App;
-}
 
 // What the commands that attach to a running job share.
 namespace holdfast::cli {

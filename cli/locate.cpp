@@ -1,8 +1,5 @@
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
-#include <memory>
-
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "guest/attach.h"
@@ -73,13 +70,13 @@ int locate(const Arguments& arguments) {
   return 0;
 }
 
-const Command kLocate("locate", "Show a key's holders and its route", [](CLI::App& app) -> Action {
-  auto arguments = std::make_shared<Arguments>();
-  arguments->key.declare(app, "key", "The key, which need not exist");
-  app.add_option("--from", arguments->from, "The rank that the route starts at");
-  arguments->guest.declare(app);
-  return [arguments] { return locate(*arguments); };
-});
+void declare(CLI::App& app, Arguments& arguments) {
+  arguments.key.declare(app, "key", "The key, which need not exist");
+  app.add_option("--from", arguments.from, "The rank that the route starts at");
+  arguments.guest.declare(app);
+}
+
+const Command kLocate("locate", "Show a key's holders and its route", declare, locate);
 
 }  // namespace
 }  // namespace holdfast::cli

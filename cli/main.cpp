@@ -2,7 +2,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <cstring>
 #include <exception>
 #include <map>
@@ -10,6 +9,7 @@
 
 #include "cli/command.h"
 #include "holdfast/holdfast.h"
+#include "tools/system/files.h"
 
 namespace {
 
@@ -65,7 +65,7 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", holdfast_version());
   app.require_subcommand(1);
   std::map<const CLI::App*, holdfast::cli::Action> actions;
-  for (const auto* command : holdfast::cli::commands()) {
+  for (const auto* command : holdfast::cli::Command::all()) {
     CLI::App* subcommand = app.add_subcommand(command->name, command->summary);
     actions[subcommand] = command->declare(*subcommand);
     read_as_typed(*subcommand);
@@ -77,7 +77,9 @@ int main(int argc, char** argv) try {
   } catch (const CLI::ParseError& error) {
     refuse(app, error);
   }
-  return actions.at(app.get_subcommands().front())();
+  const int code = actions.at(app.get_subcommands().front())();
+  holdfast::tools::checked(std::fflush(stdout), "cannot write the output");
+  return code;
 } catch (const std::exception& error) {
   fmt::print(stderr, "holdfast: {}\n", error.what());
   return 1;

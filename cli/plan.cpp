@@ -2,10 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <cmath>
 #include <map>
-#include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -196,42 +194,42 @@ void print_table(const nlohmann::ordered_json& plan) {
   for (const auto& line : plan.at("advice")) fmt::print("Advice: {}\n", line.get<std::string>());
 }
 
-Action declare(CLI::App& app) {
-  auto question = std::make_shared<Question>();
+int print_plan(const Question& question) {
+  const auto plan = answer(question);
+  if (question.json) {
+    fmt::print("{}\n", plan.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    print_table(plan);
+  }
+  return 0;
+}
+
+void declare(CLI::App& app, Question& question) {
   const auto count = CLI::Range(1U, core::kMaxRanks);
-  auto* nodes = app.add_option("--nodes", question->nodes, "Nodes; with --topology, its first N")
+  auto* nodes = app.add_option("--nodes", question.nodes, "Nodes; with --topology, its first N")
                     ->check(count);
-  app.add_option("--ranks-per-node", question->ranks_per_node, "Ranks on each node")
+  app.add_option("--ranks-per-node", question.ranks_per_node, "Ranks on each node")
       ->check(count)
       ->capture_default_str();
-  auto* topology = app.add_option("--topology", question->topology, "File of hosts and domains");
-  app.add_option("--nodes-per-domain", question->nodes_per_domain, "Nodes in each chassis")
+  auto* topology = app.add_option("--topology", question.topology, "File of hosts and domains");
+  app.add_option("--nodes-per-domain", question.nodes_per_domain, "Nodes in each chassis")
       ->check(count)
       ->excludes(topology);
-  app.add_option("--hosts", question->hosts, "The job's hosts in the file, such as nid[001-128]")
+  app.add_option("--hosts", question.hosts, "The job's hosts in the file, such as nid[001-128]")
       ->needs(topology)
       ->excludes(nodes);
-  app.add_option("--copies", question->copies, "Copies of each key; by default from the job's size")
+  app.add_option("--copies", question.copies, "Copies of each key; by default from the job's size")
       ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
-  app.add_option("--data", question->data, "One copy of all keys and values, such as 4TB")
+  app.add_option("--data", question.data, "One copy of all keys and values, such as 4TB")
       ->type_name("SIZE");
-  app.add_option("--links", question->links, "Link budget of a rank")
+  app.add_option("--links", question.links, "Link budget of a rank")
       ->check(count)
       ->capture_default_str();
-  app.add_flag("--json", question->json, "Print JSON");
-  return [question] {
-    const auto plan = answer(*question);
-    if (question->json) {
-      fmt::print("{}\n", plan.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
-    } else {
-      print_table(plan);
-    }
-    return 0;
-  };
+  app.add_flag("--json", question.json, "Print JSON");
 }
 
 const Command kPlan("plan", "Copies, memory and odds of loss for a job, before it is submitted",
-                    declare);
+                    declare, print_plan);
 
 }  // namespace
 }  // namespace holdfast::cli

@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
 #include <map>
-#include <memory>
 #include <set>
 
 #include "cli/command.h"
@@ -141,22 +139,21 @@ int recover(const Arguments& arguments) {
   return 0;
 }
 
-const Command kRecover(
-    "recover", "Declare nodes dead when the job cannot decide that, or reset lost ranges",
-    [](CLI::App& app) -> Action {
-      auto arguments = std::make_shared<Arguments>();
-      app.add_option("--dead", arguments->dead,
-                     "Nodes or domains that are gone for good, such as n[3-4] or chassis1. They "
-                     "must be off, not merely cut off: two halves that each recover diverge");
-      app.add_option("--dead-ranks", arguments->dead_ranks, "The same for single ranks")
-          ->delimiter(',');
-      app.add_flag("--reset-lost", arguments->reset_lost,
-                   "Start ranges whose every holder is dead again, empty");
-      app.add_flag("--accept-old-values", arguments->accept_old_values,
-                   "Carry on even if the dead nodes could have taken writes without the others");
-      arguments->guest.declare(app);
-      return [arguments] { return recover(*arguments); };
-    });
+void declare(CLI::App& app, Arguments& arguments) {
+  app.add_option("--dead", arguments.dead,
+                 "Nodes or domains that are gone for good, such as n[3-4] or chassis1. They "
+                 "must be off, not merely cut off: two halves that each recover diverge");
+  app.add_option("--dead-ranks", arguments.dead_ranks, "The same for single ranks")->delimiter(',');
+  app.add_flag("--reset-lost", arguments.reset_lost,
+               "Start ranges whose every holder is dead again, empty");
+  app.add_flag("--accept-old-values", arguments.accept_old_values,
+               "Carry on even if the dead nodes could have taken writes without the others");
+  arguments.guest.declare(app);
+}
+
+const Command kRecover("recover",
+                       "Declare nodes dead when the job cannot decide that, or reset lost ranges",
+                       declare, recover);
 
 }  // namespace
 }  // namespace holdfast::cli

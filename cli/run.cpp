@@ -1,8 +1,5 @@
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
-#include <memory>
-
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "tools/launcher/job.h"
@@ -49,7 +46,13 @@ int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
   return kSignalExitBase + signal;
 }
 
-int run(const tools::JobOptions& options, bool quiet) {
+struct Arguments {
+  tools::JobOptions options{.shape = {.nodes = 6}};
+  bool quiet = false;
+};
+
+int run(const Arguments& arguments) {
+  const auto& [options, quiet] = arguments;
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::Job job(options);
@@ -70,23 +73,20 @@ int run(const tools::JobOptions& options, bool quiet) {
   return code.get();
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<tools::JobOptions>();
-  options->shape = {.nodes = 6, .ranks_per_node = 1, .nodes_per_domain = 1};
-  add_shape_options(app, options->shape);
-  app.add_option("--dir", options->directory, "Where the ranks meet; by default a new directory")
+void declare(CLI::App& app, Arguments& arguments) {
+  auto& [options, quiet] = arguments;
+  add_shape_options(app, options.shape);
+  app.add_option("--dir", options.directory, "Where the ranks meet; by default a new directory")
       ->envname("HOLDFAST_DIR");
-  const CLI::Option* quiet =
-      app.add_flag("--quiet")->description("Do not print the job's directory");
-  app.add_option("program", options->command, "What each rank runs, after --")->required();
+  app.add_flag("--quiet", quiet, "Do not print the job's directory");
+  app.add_option("program", options.command, "What each rank runs, after --")->required();
   app.footer(
       "Once it has started, the job goes on when ranks die. The exit code is that of the first "
       "rank\n"
       "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count only if no rank finished.");
-  return [options, quiet] { return run(*options, quiet->count() > 0); };
 }
 
-const Command kRun("run", "Run a whole job on this machine", declare);
+const Command kRun("run", "Run a whole job on this machine", declare, run);
 
 }  // namespace
 }  // namespace holdfast::cli

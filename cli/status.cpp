@@ -1,8 +1,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
-#include <memory>
 #include <thread>
 
 #include "cli/command.h"
@@ -50,19 +48,17 @@ int status(const Arguments& arguments) {
   }
 }
 
-const Command kStatus(
-    "status", "Say whether a job's data is safe now", [](CLI::App& app) -> Action {
-      auto arguments = std::make_shared<Arguments>();
-      arguments->guest.declare(app);
-      app.add_flag("--prometheus", arguments->prometheus, "Report in Prometheus's text format")
-          ->excludes("--json");
-      app.add_flag("--watch", arguments->watch, "Report after every interval, until the job ends");
-      app.add_option("--interval", arguments->interval_seconds,
-                     "Seconds over which rates are measured")
-          ->check(CLI::Range(0.05, 86400.0))
-          ->capture_default_str();
-      return [arguments] { return status(*arguments); };
-    });
+void declare(CLI::App& app, Arguments& arguments) {
+  arguments.guest.declare(app);
+  app.add_flag("--prometheus", arguments.prometheus, "Report in Prometheus's text format")
+      ->excludes("--json");
+  app.add_flag("--watch", arguments.watch, "Report after every interval, until the job ends");
+  app.add_option("--interval", arguments.interval_seconds, "Seconds over which rates are measured")
+      ->check(CLI::Range(0.05, 86400.0))
+      ->capture_default_str();
+}
+
+const Command kStatus("status", "Say whether a job's data is safe now", declare, status);
 
 }  // namespace
 }  // namespace holdfast::cli

@@ -1,4 +1,4 @@
-// What is typed is what a command gets.
+// What is typed is what a command gets, and what it prints must arrive.
 #include <gmock/gmock.h>
 
 #include "tests/support/shell.h"
@@ -16,6 +16,10 @@ TEST(Arguments, NumbersWithLeadingZerosAreDecimal) {
   const auto plan = shell("holdfast plan --nodes 010 --ranks-per-node=08 --json").json();
   EXPECT_EQ(plan["nodes"], 10);
   EXPECT_EQ(plan["ranks"], 80);
+}
+
+TEST(Output, ThatCannotBeWrittenFailsTheCommand) {
+  EXPECT_EQ(shell("holdfast plan --nodes 5 >/dev/full").code, 1);
 }
 
 TEST(Arguments, AWordTooManyIsNamed) {
