@@ -5,7 +5,6 @@
 namespace holdfast::core {
 namespace {
 
-using State = Troupe::State;
 using Fate = Troupe::Fate;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -22,21 +21,19 @@ bool is_seated(const Troupe& job, Rank rank) {
 
 class Decisions : public testing::Test {
  protected:
-  Decisions() { job.run(1s); }
-
-  Troupe job{16, 2, 4, 8};
+  WarmTroupe job{16, 2, 4, 8};
   const Rank leader = job.view().council().front().rank;
 };
 
 TEST_F(Decisions, AChangeThatOnlyItsDeadProposerKnewToBeChosenStands) {
   promote(job, {leader.value});
-  job.fate = [&](const Letter& letter) {
+  job.drop([&](const Letter& letter) {
     const bool knows = job.actor(leader).context.view->epoch() > Epoch{0};
-    return letter.from.rank == leader && knows ? Fate::kDrop : Fate::kDeliver;
-  };
+    return letter.from.rank == leader && knows;
+  });
   job.run_until([&] { return job.view().epoch() == Epoch{1}; });
   job.set({leader}, State::kSilent);
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on({leader}); }), 500ms);
+  EXPECT_LT(job.settle({leader}), 500ms);
   EXPECT_EQ(job.count("accepted_change_adopted"), 1U);
 }
 
@@ -53,7 +50,7 @@ TEST_F(Decisions, RivalProposersAgreeUnderLossAndReordering) {
     job.release_held();
   }
   job.fate = nullptr;
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on({}); }), 10s);
+  EXPECT_LT(job.settle({}), 10s);
   EXPECT_GT(job.count("ballot_outbid"), 0U);
   EXPECT_GT(job.count("accepted_change_adopted"), 0U);
   EXPECT_GT(job.view().epoch().value, 20U);
@@ -61,9 +58,7 @@ TEST_F(Decisions, RivalProposersAgreeUnderLossAndReordering) {
 }
 
 TEST_F(Decisions, AreReachedHoweverSlowTheVotes) {
-  job.fate = [](const Letter& letter) {
-    return letter.is<Promise>() ? Fate::kHold : Fate::kDeliver;
-  };
+  job.hold([](const Letter& letter) { return letter.is<Promise>(); });
   job.set({{21}}, State::kKilled);
   for (int second = 0; second < 10; ++second) {
     job.run(1s);
@@ -81,15 +76,13 @@ TEST_F(Decisions, OutlivesMostOfItsNodesLostOneAfterAnother) {
     const auto victims = job.node_of(seat->rank);
     job.set(victims, State::kKilled);
     lost.insert(lost.end(), victims.begin(), victims.end());
-    ASSERT_LT(job.run_until([&] { return job.all_agree_on(lost); }), 500ms) << turn;
+    ASSERT_LT(job.settle(lost), 500ms) << turn;
     job.run(200ms);
   }
 }
 
 TEST_F(Decisions, SeatsOnlyRanksThatHaveJustAnswered) {
-  job.fate = [](const Letter& letter) {
-    return letter.is<ProbeAnswer>() ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.drop([](const Letter& letter) { return letter.is<ProbeAnswer>(); });
   job.set({leader}, State::kKilled);
   job.run(2s);
   EXPECT_TRUE(is_seated(job, leader));
@@ -99,8 +92,7 @@ TEST_F(Decisions, SeatsOnlyRanksThatHaveJustAnswered) {
 }
 
 TEST(SmallCouncil, APauseDoesNotShrinkIt) {
-  Troupe job(5, 1, 0);
-  job.run(1s);
+  WarmTroupe job(5, 1, 0);
   job.set({{0}, {1}}, State::kPaused);
   job.run(20s);
   EXPECT_TRUE(job.all_agree_on({{0}, {1}}));
@@ -108,13 +100,12 @@ TEST(SmallCouncil, APauseDoesNotShrinkIt) {
 }
 
 TEST(SmallCouncil, WithoutAMajorityItSaysSoOnceAndCarriesOnWhenItReturns) {
-  Troupe job(5, 1, 0);
-  job.run(1s);
+  WarmTroupe job(5, 1, 0);
   job.set({{0}, {1}, {2}}, State::kPaused);
   job.run(20s);
   EXPECT_THAT(job.log, ElementsAre(HasSubstr("holdfast recover")));
   job.set({{0}, {1}}, State::kRunning);
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on({{2}}); }), 3s);
+  EXPECT_LT(job.settle({{2}}), 3s);
 }
 
 TEST(CouncilClient, ReachTheCouncilMergedAndOverFewLinks) {
@@ -139,7 +130,7 @@ TEST_F(Decisions, ARankThatMissedMoreThanTheHistoryGetsAWholeView) {
     job.run(20ms);
   }
   job.set({sleeper}, State::kRunning);
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on({}); }), 1s);
+  EXPECT_LT(job.settle({}), 1s);
   EXPECT_EQ(job.count("view_image_adopted"), 1U);
 }
 

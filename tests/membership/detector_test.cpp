@@ -5,8 +5,6 @@
 namespace holdfast::core {
 namespace {
 
-using State = Troupe::State;
-using Fate = Troupe::Fate;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -14,13 +12,10 @@ using testing::IsEmpty;
 // 16 nodes of 2 ranks in 4 domains, with routes of several hops.
 class Detector : public testing::Test {
  protected:
-  Detector() { job.run(1s); }
-  Duration settle(const std::vector<Rank>& suspended) {
-    return job.run_until([&] { return job.all_agree_on(suspended); }, 5s);
-  }
+  Duration settle(const std::vector<Rank>& suspended) { return job.settle(suspended, 5s); }
   Rank first_seat() { return job.view().council().front().rank; }
 
-  Troupe job{16, 2, 4, 8};
+  WarmTroupe job{16, 2, 4, 8};
 };
 
 TEST(DetectorTargets, HoldWhicheverNodeOrDomainFails) {
@@ -33,7 +28,7 @@ TEST(DetectorTargets, HoldWhicheverNodeOrDomainFails) {
       job.run(1s + node * 7ms);
       const auto victims = whole_domain ? job.domain_of({node * 4}) : job.node_of({node * 4});
       job.set(victims, state);
-      EXPECT_LT(job.run_until([&] { return job.all_agree_on(victims); }, 2s), limit)
+      EXPECT_LT(job.settle(victims, 2s), limit)
           << "node " << node << (whole_domain ? "'s domain" : "")
           << testing::PrintToString(job.log);
       EXPECT_LE(job.log.size(), 2U) << testing::PrintToString(job.log);
@@ -131,11 +126,10 @@ TEST_F(Detector, AJobWideFreezeWithAStaggeredThawSuspendsNobody) {
 TEST_F(Detector, AccusationsFromTheLosingSideOfAPartitionAreIgnored) {
   std::vector<Rank> minority = job.domain_of({0});
   std::ranges::copy(job.node_of({8}), std::back_inserter(minority));
-  job.fate = [&](const Letter& letter) {
-    const bool crosses = std::ranges::count(minority, letter.from.rank) !=
-                         std::ranges::count(minority, letter.to.rank);
-    return crosses ? Fate::kHold : Fate::kDeliver;
-  };
+  job.hold([&](const Letter& letter) {
+    return std::ranges::count(minority, letter.from.rank) !=
+           std::ranges::count(minority, letter.to.rank);
+  });
   job.run(40s);
   ASSERT_TRUE(job.all_agree_on(minority));
   job.fate = nullptr;
@@ -146,9 +140,7 @@ TEST_F(Detector, AccusationsFromTheLosingSideOfAPartitionAreIgnored) {
 }
 
 TEST_F(Detector, ADeafRankIsSuspendedAndNobodyElse) {
-  job.fate = [](const Letter& letter) {
-    return letter.to.rank == Rank{7} ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.drop([](const Letter& letter) { return letter.to.rank == Rank{7}; });
   EXPECT_LT(settle({{7}}), 1500ms);
   job.run(5s);
   EXPECT_THAT(job.ever_suspended, ElementsAre(Rank{7}));
@@ -159,9 +151,9 @@ TEST_F(Detector, ADeafRankIsSuspendedAndNobodyElse) {
 TEST_F(Detector, ACutLinkCostsOneEndOnlyIfItBlocksARange) {
   const Rank primary{3};
   const Rank follower = job.view().ring().before(primary, 1);
-  job.fate = [&](const Letter& letter) {
-    return letter.from.rank == follower && letter.to.rank == primary ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.drop([&](const Letter& letter) {
+    return letter.from.rank == follower && letter.to.rank == primary;
+  });
   job.run(5s);
   EXPECT_THAT(job.ever_suspended, IsEmpty());
   for (int turn = 0; turn < 10 && job.ever_suspended.empty(); ++turn) {
@@ -195,9 +187,7 @@ TEST_F(Detector, AFlappingRankStaysOutLongerEachTime) {
 TEST_F(Detector, LearnsPatienceFromFalseAlarmsAndUnlearnsIt) {
   for (uint32_t turn = 0; turn < 16; ++turn) {
     const Rank victim{turn * 10 % 32};
-    job.fate = [=](const Letter& letter) {
-      return letter.from.rank == victim ? Fate::kHold : Fate::kDeliver;
-    };
+    job.hold([=](const Letter& letter) { return letter.from.rank == victim; });
     job.run(620ms);  // Two lost packets in a row, for TCP.
     job.fate = nullptr;
     job.release_held();
@@ -230,19 +220,18 @@ TEST_F(Detector, ASilentRankThatThenDiesIsKnownDead) {
 // The first `killed` ranks of a node have closed their sockets, and the rest are in `state`.
 class DyingNode : public testing::Test {
  protected:
-  DyingNode() { job.run(1s); }
   void strike(size_t killed, State state) {
     job.set({node.begin(), node.begin() + killed}, State::kKilled);
     job.set({node.begin() + killed, node.end()}, state);
   }
 
-  Troupe job{16, 8, 4};
+  WarmTroupe job{16, 8, 4};
   std::vector<Rank> node = job.node_of({40});
 };
 
 TEST_F(DyingNode, IsSuspendedBeforeItsSlowestRankHasClosedItsSockets) {
   strike(2, State::kPaused);
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on(node); }, 2s), 40ms);
+  EXPECT_LT(job.settle(node, 2s), 40ms);
   job.set(node, State::kKilled);
   job.run(2s);
   for (const Rank rank : node) EXPECT_TRUE(job.view().is_dead(job.view().member(rank)));
@@ -276,15 +265,11 @@ TEST(Launch, WaitsForALateRankButNotForEver) {
 TEST(Witnesses, TwoDeadRanksAreFoundThoughEachIsTheOthersBestWitness) {
   Troupe job({{"a", ""}, {"b", ""}, {"b", ""}, {"c", ""}});
   job.run(1s);
-  job.set({{0}}, Troupe::State::kKilled);
+  job.set({{0}}, State::kKilled);
   job.run(1s);  // Its seat goes to node b, which then has a majority.
   ASSERT_EQ(job.restart({0}, {1}), Status::kOk);
-  job.set({{0}, {3}}, Troupe::State::kKilled);
-  EXPECT_LT(job.run_until([&] {
-    return job.all_agree_on({{0}, {3}});
-  }),
-            10s)
-      << testing::PrintToString(job.log);
+  job.set({{0}, {3}}, State::kKilled);
+  EXPECT_LT(job.settle({{0}, {3}}), 10s) << testing::PrintToString(job.log);
 }
 
 }  // namespace

@@ -7,8 +7,6 @@
 namespace holdfast::core {
 namespace {
 
-using State = Troupe::State;
-using Fate = Troupe::Fate;
 using testing::ElementsAre;
 
 std::vector<CallId> close_running(Troupe& job, Duration timeout = 50s) {
@@ -42,8 +40,7 @@ TEST(Close, EndsPromptlyInJobsOfEverySize) {
 }
 
 TEST(Close, WaitsForTheLastRankAndForOneThatIsPaused) {
-  Troupe job(16, 2, 4, 8);
-  job.run(1s);
+  WarmTroupe job(16, 2, 4, 8);
   job.set({{9}}, State::kPaused);
   auto calls = close_running(job);
   job.run(20s);
@@ -57,8 +54,7 @@ TEST(Close, WaitsForTheLastRankAndForOneThatIsPaused) {
 TEST(Close, GivesUpOnASilentDomainAndNotOnTheSurvivors) {
   for (const auto& [state, limit] :
        {std::pair(State::kKilled, 2s), std::pair(State::kSilent, 34s)}) {
-    Troupe job(16, 2, 4, 8);
-    job.run(1s);
+    WarmTroupe job(16, 2, 4, 8);
     job.set(job.domain_of(job.view().council().front().rank), state);
     EXPECT_LT(time_to_succeed(job, close_running(job)), limit);
   }
@@ -66,15 +62,12 @@ TEST(Close, GivesUpOnASilentDomainAndNotOnTheSurvivors) {
 
 TEST(Close, ReachesEveryoneThoughTheClosingViewIsNotPassedOn) {
   Troupe job(16, 2, 4, 8);
-  job.fate = [&](const Letter& letter) {
-    return job.view().closing() && letter.is<Decided>() ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.drop([&](const Letter& letter) { return job.view().closing() && letter.is<Decided>(); });
   EXPECT_LT(time_to_succeed(job, close_running(job)), 1s);
 }
 
 TEST(Close, EndsForARankThatWakesAfterTheOthersHaveGone) {
-  Troupe job(16, 2, 4, 8);
-  job.run(1s);
+  WarmTroupe job(16, 2, 4, 8);
   job.set({{30}}, State::kPaused);
   auto calls = close_running(job);
   time_to_succeed(job, calls);
@@ -86,10 +79,7 @@ TEST(Close, EndsForARankThatWasCutOffWhileTheOthersLeft) {
   Troupe job(16, 2, 4, 8);
   job.directory_reachable = true;
   job.run(1s);
-  job.fate = [](const Letter& letter) {
-    return letter.to.rank == Rank{30} || letter.from.rank == Rank{30} ? Fate::kDrop
-                                                                      : Fate::kDeliver;
-  };
+  job.cut_off({30});
   EXPECT_LT(time_to_succeed(job, close_running(job)), 34s);
 }
 
@@ -100,11 +90,11 @@ TEST(Close, WaitsThroughACutOfAnyLength) {
     job.directory_reachable = true;
     job.run(1s);
     const auto early = [](Rank rank) { return rank.value < 4; };
-    job.fate = [&](const Letter& letter) {
+    job.drop([&](const Letter& letter) {
       const bool from = early(letter.from.rank);
       const bool to = early(letter.to.rank);
-      return (each_alone ? from || to : from != to) ? Fate::kDrop : Fate::kDeliver;
-    };
+      return each_alone ? from || to : from != to;
+    });
     std::vector<CallId> calls;
     for (const Rank rank : job.ranks_where(early)) {
       job.actor(rank).exits_on_outcome = true;
@@ -120,8 +110,7 @@ TEST(Close, WaitsThroughACutOfAnyLength) {
 }
 
 TEST(Close, EndsInALargeJobForARankThatFindsEveryPortClosed) {
-  Troupe job(100, 2, 25, 8);
-  job.run(1s);
+  WarmTroupe job(100, 2, 25, 8);
   job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
   EXPECT_LT(time_to_succeed(job, close_running(job)), 7s);
 }
@@ -132,9 +121,7 @@ TEST(Close, EndsInALargeJobForADomainThatWasCutOffWhileTheOthersLeft) {
     job.directory_reachable = directory;
     job.run(1s);
     const auto cut_off = [](Member who) { return who.rank.value < 20; };
-    job.fate = [&](const Letter& letter) {
-      return cut_off(letter.from) != cut_off(letter.to) ? Fate::kDrop : Fate::kDeliver;
-    };
+    job.drop([&](const Letter& letter) { return cut_off(letter.from) != cut_off(letter.to); });
     const auto calls = close_running(job, 5min);
     job.run(40s);
     if (!directory) job.fate = nullptr;
@@ -144,8 +131,7 @@ TEST(Close, EndsInALargeJobForADomainThatWasCutOffWhileTheOthersLeft) {
 
 TEST(Close, EndsForTheOnlySurvivorOfASmallJob) {
   for (const uint32_t ranks : {2U, 3U, 8U}) {
-    Troupe job(ranks, 1, 0);
-    job.run(1s);
+    WarmTroupe job(ranks, 1, 0);
     job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);
     EXPECT_LT(time_to_succeed(job, close_running(job)), 2s);
   }
@@ -200,8 +186,7 @@ void fill_every_list(Troupe& job) {
 
 TEST(Join, WorksForEveryRankOfASmallJob) {
   for (const uint32_t ranks : {2U, 3U, 4U, 5U}) {
-    Troupe job(ranks, 1, 0);
-    job.run(1s);
+    WarmTroupe job(ranks, 1, 0);
     for (uint32_t rank = 0; rank < ranks; ++rank) {
       job.set({{rank}}, rank % 2 == 0 || ranks == 2 ? State::kKilled : State::kSilent);
       job.run(rank * 200ms);
@@ -215,8 +200,7 @@ TEST(Join, WorksForEveryRankOfASmallJob) {
 }
 
 TEST(Join, KeepsUpWithSeatsThatRestartInQuickSuccession) {
-  Troupe job(5, 1, 0);
-  job.run(1s);
+  WarmTroupe job(5, 1, 0);
   for (uint32_t turn = 0; turn < 15; ++turn) {
     job.set({{turn % 5}}, State::kKilled);
     ASSERT_EQ(job.restart({turn % 5}, {(turn + 1) % 5}), Status::kOk) << turn;
@@ -224,9 +208,8 @@ TEST(Join, KeepsUpWithSeatsThatRestartInQuickSuccession) {
 }
 
 TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
-  Troupe job(2, 1, 0);
-  job.run(1s);
-  job.fate = [](const Letter&) { return Fate::kDrop; };
+  WarmTroupe job(2, 1, 0);
+  job.drop([](const Letter&) { return true; });
   for (const bool gone : {false, true}) {
     const Status refusal = gone ? Status::kUnavailable : Status::kConflict;
     EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1, gone))).status, refusal);
@@ -236,8 +219,7 @@ TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
 }
 
 TEST(Join, TellsTheProcessThatItReplaced) {
-  Troupe job(8, 2, 2);
-  job.run(1s);
+  WarmTroupe job(8, 2, 2);
   Troupe::Actor& old = job.actor({3});
   const CallId closing = job.call({3}, {.op = Op::kClose, .timeout = 50s});
   job.run(1ms);
@@ -249,8 +231,7 @@ TEST(Join, TellsTheProcessThatItReplaced) {
 }
 
 TEST(Join, ARankReturnsThoughEveryProcessThatItKnewWasReplaced) {
-  Troupe job(5, 1, 0);
-  job.run(1s);
+  WarmTroupe job(5, 1, 0);
   job.set({{0}}, State::kSilent);
   job.run(1s);
   for (uint32_t rank = 1; rank < 5; ++rank) {
@@ -259,20 +240,19 @@ TEST(Join, ARankReturnsThoughEveryProcessThatItKnewWasReplaced) {
     job.run(1s);
   }
   job.set({{0}}, State::kRunning);
-  EXPECT_LT(job.run_until([&] { return job.all_agree_on({}); }), 2s);
+  EXPECT_LT(job.settle({}), 2s);
 }
 
 TEST(Join, AProcessThatDecidesItsOwnReplacementPassesThatOn) {
-  Troupe job(3, 1, 0);
-  job.run(1s);
+  WarmTroupe job(3, 1, 0);
   const auto seats = job.view().council();
   Troupe::Actor& old = job.actor(seats[0].rank);
   job.set({seats[2].rank}, State::kSilent);
   // The old process is taken for dead, and its own word to the contrary gets nowhere.
   const Join claim = claim_on(job.view(), seats[0], 1);
-  job.fate = [](const Letter& letter) {
-    return letter.envelope.epoch > Epoch{1} || letter.is<Petition>() ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.drop([](const Letter& letter) {
+    return letter.envelope.epoch > Epoch{1} || letter.is<Petition>();
+  });
   job.ask(seats[0].rank, claim);
   job.run_until([&] { return old.context.view->epoch() == Epoch{1}; });
   old.membership.on_message(seats[1], {1},
@@ -299,8 +279,7 @@ TEST(Join, OnlyOneOfTwoRacingProcessesGetsTheRank) {
 }
 
 TEST(Join, AClaimThatOutlivesItsProcessReplacesNobody) {
-  Troupe job(9, 1, 0);
-  job.run(1s);
+  WarmTroupe job(9, 1, 0);
   job.set({{8}}, State::kPaused);
   job.run(1s);
   const auto seats = job.ranks_where([](Rank rank) { return rank.value > 0 && rank.value < 8; });
@@ -320,8 +299,7 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
   for (const auto& [restart, status] : {std::pair(Restart{{{2}, {1}}, false}, Status::kCancelled),
                                         std::pair(Restart{{{0}, {1}}, true}, Status::kCancelled),
                                         std::pair(Restart{{{0}, {1}}, false}, Status::kOk)}) {
-    Troupe job(3, 1, 0);
-    job.run(1s);
+    WarmTroupe job(3, 1, 0);
     job.set(dead, State::kSilent);
     EXPECT_EQ(recover(job, {2}, {.dead = dead, .restarts = {restart}}).status, status);
     EXPECT_EQ(recover(job, {2}, {dead, false, true, {restart}}).status, Status::kOk);
@@ -330,11 +308,8 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
 
 // Only the restarted rank knows of its restart, and it is paused while the others recover.
 TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
-  Troupe job(7, 1, 0);
-  job.run(1s);
-  job.fate = [](const Letter& letter) {
-    return letter.to.rank == Rank{0} || letter.from.rank == Rank{0} ? Fate::kDrop : Fate::kDeliver;
-  };
+  WarmTroupe job(7, 1, 0);
+  job.cut_off({0});
   job.set({{1}}, State::kKilled);
   ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
   Troupe::Actor& stranger = job.actor({1});
@@ -353,8 +328,7 @@ TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
 
 TEST(Recover, ReplacesADeadCouncilAndLowersTheFloor) {
   for (uint32_t survivor = 0; survivor < 4; ++survivor) {
-    Troupe job(4, 2, 2);
-    job.run(1s);
+    WarmTroupe job(4, 2, 2);
     const Rank through{survivor * 2 + 1};
     const auto dead = job.ranks_where([&](Rank rank) { return rank.value / 2 != survivor; });
     job.set(dead, State::kSilent);
@@ -368,8 +342,7 @@ TEST(Recover, ReplacesADeadCouncilAndLowersTheFloor) {
 }
 
 TEST(Recover, RefusesRanksThatAnswerAndNamesThoseThatItWaitsFor) {
-  Troupe job(5, 1, 0);
-  job.run(1s);
+  WarmTroupe job(5, 1, 0);
   job.set({{0}, {1}, {2}}, State::kSilent);
   Outcome outcome = recover(job, {4}, {{{0}, {1}, {2}, {3}}, false, true});
   EXPECT_EQ(outcome.status, Status::kConflict);
@@ -382,13 +355,10 @@ TEST(Recover, RefusesRanksThatAnswerAndNamesThoseThatItWaitsFor) {
 }
 
 TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
-  Troupe job(7, 1, 0);
-  job.run(1s);
+  WarmTroupe job(7, 1, 0);
   job.set({{1}}, State::kKilled);
   job.run(1s);
-  job.fate = [](const Letter& letter) {
-    return letter.to.rank == Rank{0} || letter.from.rank == Rank{0} ? Fate::kDrop : Fate::kDeliver;
-  };
+  job.cut_off({0});
   ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
   const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
   job.set(dead, State::kKilled);
@@ -397,23 +367,21 @@ TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
 
 // The troupe itself fails the test if two views ever share an epoch.
 TEST(Recover, BuildsOnAViewThatOnlyOneSurvivorHeardOf) {
-  Troupe job(12, 1, 0);
-  job.run(1s);
+  WarmTroupe job(12, 1, 0);
   const auto seats = job.view().council();
   const auto seated = [&](Rank rank) { return std::ranges::count(seats, rank, &Member::rank) > 0; };
   const auto others = job.ranks_where([&](Rank rank) { return !seated(rank); });
-  job.fate = [&](const Letter& letter) {
+  job.drop([&](const Letter& letter) {
     const bool news = letter.envelope.epoch > Epoch{0};
-    return news && letter.to.rank != others[0] && !seated(letter.to.rank) ? Fate::kDrop
-                                                                          : Fate::kDeliver;
-  };
+    return news && letter.to.rank != others[0] && !seated(letter.to.rank);
+  });
   job.call(seats.front().rank, {.op = Op::kClose, .timeout = 1s});
   job.run_until([&] { return job.actor(others[0]).context.view->epoch() == Epoch{1}; });
   job.set(job.ranks_where(seated), State::kSilent);
-  job.fate = [&](const Letter& letter) {
+  job.drop([&](const Letter& letter) {
     const bool recovering = job.count("recovery_without_council") > 0;
-    return letter.envelope.epoch > Epoch{0} && !recovering ? Fate::kDrop : Fate::kDeliver;
-  };
+    return letter.envelope.epoch > Epoch{0} && !recovering;
+  });
   EXPECT_EQ(recover(job, others[1], {job.ranks_where(seated), false, true}).status, Status::kOk);
   EXPECT_TRUE(job.view().state(seats.front().rank).finished);
 }

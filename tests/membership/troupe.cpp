@@ -124,6 +124,14 @@ void Troupe::stagger() {
   }
 }
 
+void Troupe::treat(const Letters& which, Fate chosen) {
+  fate = [=](const Letter& letter) { return which(letter) ? chosen : Fate::kDeliver; };
+}
+
+void Troupe::cut_off(Rank rank) {
+  drop([rank](const Letter& letter) { return letter.to.rank == rank || letter.from.rank == rank; });
+}
+
 void Troupe::release_held() {
   for (Letter& letter : std::exchange(held_, {})) deliver(std::move(letter));
 }

@@ -30,6 +30,7 @@ class Troupe {
  public:
   enum class State : uint8_t { kRunning, kPaused, kFrozen, kSilent, kKilled };
   enum class Fate : uint8_t { kDeliver, kDrop, kHold };
+  using Letters = std::function<bool(const Letter&)>;
 
   // One process. A frozen one is paused with its clock stopped.
   class Actor : public Host, public RouterHost {
@@ -70,9 +71,16 @@ class Troupe {
   void run(Duration duration);
   // How long it took for `done` to hold, or `limit`.
   Duration run_until(const std::function<bool()>& done, Duration limit = 60s);
+  // The same for all_agree_on(suspended).
+  Duration settle(const std::vector<Rank>& suspended, Duration limit = 60s) {
+    return run_until([&] { return all_agree_on(suspended); }, limit);
+  }
   void set(const std::vector<Rank>& ranks, State state);
   // Starts the ranks at different moments of a heartbeat period, as real ones do.
   void stagger();
+  void drop(const Letters& which) { treat(which, Fate::kDrop); }
+  void hold(const Letters& which) { treat(which, Fate::kHold); }
+  void cut_off(Rank rank);  // Drops all that it sends and is sent.
   void release_held();
   CallId call(Rank rank, Call call);
   Outcome await(CallId id);
@@ -97,6 +105,7 @@ class Troupe {
   std::set<Rank> ever_suspended;
 
  private:
+  void treat(const Letters& which, Fate chosen);
   void deliver(Letter&& letter);
   void check_agreement(const ViewPtr& view);
 
@@ -109,5 +118,15 @@ class Troupe {
   std::map<Epoch, ViewPtr> views_;
   CallId last_call_ = 0;
 };
+
+// One that has run for a second.
+struct WarmTroupe : Troupe {
+  WarmTroupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t per_domain, uint32_t links = 384)
+      : Troupe(nodes, ranks_per_node, per_domain, links) {
+    run(1s);
+  }
+};
+
+using State = Troupe::State;
 
 }  // namespace holdfast::core
