@@ -14,8 +14,7 @@ namespace {
 // Serves the job until the key "stop" appears. Reports how open went in `folder`/RANK.
 int be_a_rank(const std::string& folder) {
   auto store = holdfast::Store::open();
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
-  std::ofstream(folder + "/" + std::getenv("HOLDFAST_RANK"))
+  std::ofstream(folder + "/" + holdfast::core::process_environment("HOLDFAST_RANK"))
       << (store.ok() ? "open" : store.message()) << '\n';
   if (!store.ok()) return 1;
   return store->wait("stop", 0, holdfast::Seconds(600)).ok() ? 0 : 1;
@@ -42,21 +41,7 @@ int be_a_held_rank(const std::filesystem::path& folder) {
 
 // real_job_test.cpp starts this same program as its ranks.
 int main(int argc, char** argv) {
-  if (argc == 3 && std::string_view(argv[1]) == "held") {
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started.
-    const bool restarted = std::string_view(std::getenv("HOLDFAST_RESTARTS")) != "0";
-    const std::string other = holdfast::core::process_environment("HOLDFAST_RESTORE") + "-restart";
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): as above.
-    if (restarted && std::filesystem::exists(other)) setenv("HOLDFAST_RESTORE", other.c_str(), 1);
-    return restarted ? be_a_rank(argv[2]) : be_a_held_rank(argv[2]);
-  }
-  if (argc == 3 && std::string_view(argv[1]) == "own-copy") {
-    using holdfast::core::process_environment;
-    const std::string path =
-        process_environment("HOLDFAST_RESTORE") + "-" + process_environment("HOLDFAST_RANK");
-    setenv("HOLDFAST_RESTORE", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): as above.
-    return be_a_rank(argv[2]);
-  }
+  if (argc == 3 && std::string_view(argv[1]) == "held") return be_a_held_rank(argv[2]);
   if (argc == 3 && std::string_view(argv[1]) == "rank") return be_a_rank(argv[2]);
   testing::InitGoogleMock(&argc, argv);
   return RUN_ALL_TESTS();

@@ -19,14 +19,28 @@ using testing::HasSubstr;
 
 bool in_time(const std::function<bool()>& holds) { return eventually(holds, 60s, 2ms); }
 
+using Role = decltype(tools::JobOptions::adjust);
+
+// A first process holds back its part of the restore. A restarted one restores PATH-restart, if
+// that exists.
+void held(NodeId /*node*/, tools::Launch& launch) {
+  std::string& path = launch.environment["HOLDFAST_RESTORE"];
+  if (launch.environment["HOLDFAST_RESTARTS"] == "0") {
+    launch.command[1] = "held";
+  } else if (fs::exists(path + "-restart")) {
+    path += "-restart";
+  }
+}
+
 // Real processes, one a node, and a guest that talks to them.
 class RealJob {
  public:
-  explicit RealJob(uint32_t size, const std::string& restore = "", const std::string& role = "rank")
+  explicit RealJob(uint32_t size, const std::string& restore = "", const Role& role = nullptr)
       : size_(size),
         processes_({.shape = {.nodes = size},
-                    .command = {fs::read_symlink("/proc/self/exe"), role, reports_.path()},
-                    .environment = {{"HOLDFAST_RESTORE", restore}, {"HOLDFAST_LOG", "off"}}}) {}
+                    .command = {fs::read_symlink("/proc/self/exe"), "rank", reports_.path()},
+                    .environment = {{"HOLDFAST_RESTORE", restore}, {"HOLDFAST_LOG", "off"}},
+                    .adjust = role}) {}
 
   // Each rank's "open", or its error.
   std::vector<std::string> reports() {
@@ -178,7 +192,7 @@ TEST_F(RealSnapshot, ARestartedRankDoesNotBringErasedKeysBack) {
 
 TEST_F(RealSnapshot, NeitherAnEarlyRestartNorAGuestSeesAPartlyLoadedStore) {
   take_snapshot(source.guest(), path);
-  RealJob restored(6, path, "held");
+  RealJob restored(6, path, held);
   ASSERT_THAT(restored.reports(), Each("held"));
   restored.restart({2});
   ASSERT_TRUE(in_time([&] {
@@ -195,13 +209,12 @@ TEST_F(RealSnapshot, NeitherAnEarlyRestartNorAGuestSeesAPartlyLoadedStore) {
   EXPECT_TRUE(restored.contents() == saved);
 }
 
-// A restarted rank restores PATH-restart.
 TEST_F(RealSnapshot, ARankRestartedWithAnotherSnapshotLoadsNoneOfIt) {
   take_snapshot(source.guest(), path);
   Contents later = saved;
   for (const auto& [key, stored] : saved) source.put(later, key, "later");
   take_snapshot(source.guest(), path.native() + "-restart");
-  RealJob restored(6, path, "held");
+  RealJob restored(6, path, held);
   ASSERT_THAT(restored.reports(), Each("held"));
   restored.restart({2});
   std::this_thread::sleep_for(1s);  // Time enough to rejoin and load its share.
@@ -212,7 +225,7 @@ TEST_F(RealSnapshot, ARankRestartedWithAnotherSnapshotLoadsNoneOfIt) {
 
 TEST_F(RealSnapshot, OthersLoadForDeadAndPausedRanksWhoseLateWritesAreRefused) {
   take_snapshot(source.guest(), path);
-  RealJob restored(6, path, "held");
+  RealJob restored(6, path, held);
   ASSERT_THAT(restored.reports(), Each("held"));
   restored.kill({1});
   restored.signal({4}, SIGSTOP);
@@ -246,20 +259,22 @@ TEST_F(RealSnapshot, ARankRestartsWhileARangeIsLost) {
             Status::kUnavailable);
 }
 
-// Each rank restores PATH-RANK.
 TEST_F(RealSnapshot, RanksMayNameCopiesOfOneSnapshotButNotTwo) {
   take_snapshot(source.guest(), path);
-  const auto of_rank = [&](int rank) { return path.native() + "-" + std::to_string(rank); };
+  const auto of_rank = [&](uint32_t rank) { return path.native() + "-" + std::to_string(rank); };
+  const auto own_copy = [&](NodeId node, tools::Launch& launch) {
+    launch.environment["HOLDFAST_RESTORE"] = of_rank(node.value);
+  };
   for (const int rank : {0, 1, 2}) fs::copy(path, of_rank(rank));
   {
-    RealJob restored(3, path, "own-copy");
+    RealJob restored(3, path, own_copy);
     ASSERT_THAT(restored.reports(), Each("open"));
     EXPECT_TRUE(restored.contents() == saved);
   }
   fs::remove_all(of_rank(1));
   source.put(saved, "k", "later");
   take_snapshot(source.guest(), of_rank(1));
-  EXPECT_THAT(RealJob(3, path, "own-copy").reports(),
+  EXPECT_THAT(RealJob(3, path, own_copy).reports(),
               Each(HasSubstr("rank 1 and rank 0 do not restore the same snapshot")));
 }
 

@@ -1,6 +1,7 @@
 """Starts the jobs that the tests use."""
 
 import contextlib
+import json
 import os
 import random
 import re
@@ -19,6 +20,7 @@ import holdfast
 SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(holdfast.__file__).resolve().parents[2]
 HOLDFAST = BUILD / "bin/holdfast"
+LIBRARY = [f"-I{SOURCE}/include", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"]
 SERVE = "import holdfast; holdfast.open().close()"
 MPI_ON_LOOPBACK = {
     "HOLDFAST_ADDRESS": "127.0.0.1",
@@ -119,14 +121,15 @@ class JobTest(Test):
 
     size = 6
 
-    def start_rank(self, rank, program=SERVE, **variables):
-        place = {"DIR": self.scratch, "RANK": rank, "SIZE": self.size, "NODE": f"node{rank}"}
-        settings = {"ADDRESS": "127.0.0.1", "LOG": "off", **place, **variables}
+    def start_program(self, program, stdin=None, stderr=subprocess.STDOUT, **variables):
+        """Starts a Python script, with HOLDFAST_ put before each variable's name."""
+        settings = {"DIR": self.scratch, "ADDRESS": "127.0.0.1", "LOG": "off", **variables}
         process = subprocess.Popen(
             [sys.executable, "-uc", program],
             env={**os.environ, **{f"HOLDFAST_{k}": str(v) for k, v in settings.items()}},
+            stdin=stdin,
             stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
+            stderr=stderr,
             text=True,
             # A test runner in the background passes on an ignored SIGINT.
             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
@@ -134,6 +137,16 @@ class JobTest(Test):
         self.addCleanup(process.communicate)
         self.addCleanup(process.kill)
         return process
+
+    def start_rank(self, rank, program=SERVE, **variables):
+        place = {"RANK": rank, "SIZE": self.size, "NODE": f"node{rank}"}
+        return self.start_program(program, **{**place, **variables})
+
+    def report(self, *command, code=0):
+        return json.loads(shell(HOLDFAST, *command, "--json", "--dir", self.scratch, code=code))
+
+    def status(self):
+        return self.report("status", code=None)
 
     def open(self, programs=None, memory="2GiB"):
         """`programs` maps a rank to its script; the others only serve."""

@@ -1,11 +1,10 @@
 """Ranks that end without close, are replaced, or come back on another node."""
 
-import json
 import signal
 import time
 
 import holdfast
-from jobs import BUILD, HOLDFAST, SOURCE, JobTest, eventually, run_job, shell
+from jobs import LIBRARY, JobTest, eventually, run_job, shell
 
 PAIRS = {f"key/{i}": b"%d" % i for i in range(200)}
 WAIT = "import ctypes, holdfast\ns = holdfast.open(); s.wait('go', timeout=None)\n"
@@ -63,8 +62,7 @@ class Departures(JobTest):
     def test_the_programs_own_exit_handlers_run_first(self):
         source = self.scratch / "late.c"
         source.write_text(LATE_PUT)
-        library = f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"
-        shell("cc", source, f"-I{SOURCE}/include", *library, "-o", self.scratch / "late")
+        shell("cc", source, *LIBRARY, "-o", self.scratch / "late")
         self.assertEqual(run_job(self.scratch / "late").count("put: ok"), 6)
 
     def test_a_signal_handler_that_exits_inside_a_call_does_not_hang(self):
@@ -79,9 +77,6 @@ class Departures(JobTest):
 
 
 class Restarts(JobTest):
-    def status(self):
-        return json.loads(shell(HOLDFAST, "status", "--json", "--dir", self.scratch, code=None))
-
     def test_ranks_restarted_on_one_spare_count_as_one_node(self):
         store = self.open()
         store.put_many(PAIRS)
@@ -94,7 +89,7 @@ class Restarts(JobTest):
         eventually(lambda: self.status()["verdict"] == "safe")
         self.assertEqual(self.status()["job"]["nodes"], self.size - 1)
         for key in list(PAIRS)[:20]:
-            place = json.loads(shell(HOLDFAST, "locate", key, "--json", "--dir", self.scratch))
+            place = self.report("locate", key)
             nodes = [holder["node"] for holder in place["holders"]]
             self.assertEqual(len(set(nodes)), 4, nodes)
 

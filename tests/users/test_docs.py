@@ -3,7 +3,7 @@
 import re
 import sys
 
-from jobs import BUILD, SOURCE, PageTest, blocks, run_job, shell
+from jobs import LIBRARY, SOURCE, PageTest, blocks, run_job, shell
 
 SUM = "has every block: sum 15"
 
@@ -33,8 +33,7 @@ class Pages(PageTest):
             "void use(std::string_view value, uint64_t) { std::cout << value; }\n"
             f'int main() {{ std::string block = "a block";\n{lines}}}\n'
         )
-        library = f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"
-        shell("c++", "-std=c++20", f"-I{SOURCE}/include", "main.cpp", *library, cwd=self.scratch)
+        shell("c++", "-std=c++20", "main.cpp", *LIBRARY, cwd=self.scratch)
         self.assertEqual(run_job(self.scratch / "a.out").count("a block"), 6)
 
     def test_every_page_with_an_example_has_a_test(self):

@@ -1,13 +1,10 @@
 """Jobs that the system refuses memory: by `ulimit`, or because the application took it."""
 
 import ast
-import json
-import os
 import subprocess
-import sys
 import time
 
-from jobs import HOLDFAST, Test, eventually, shell
+from jobs import JobTest, eventually
 
 # A rank or a guest, which evaluates each line that it is sent.
 PROGRAM = """
@@ -83,29 +80,17 @@ store = holdfast.open() if "HOLDFAST_RANK" in os.environ else holdfast.attach()
 for line in sys.stdin:
     print(repr(eval(line)))
 """
+ASKED = {"stdin": subprocess.PIPE, "stderr": None}
 MIB = 1 << 20
 # Size and count, of values that are packed, pooled, sent apart, and too large for the reserve.
 BATCHES = ((600, 4000), (30_000, 300), (MIB, 4), (16 * MIB, 1))
 
 
-class MemoryLimits(Test):
-    def start(self, **variables):
-        settings = {"DIR": self.scratch, "ADDRESS": "127.0.0.1", "LOG": "off", **variables}
-        process = subprocess.Popen(
-            [sys.executable, "-uc", PROGRAM],
-            env={**os.environ, **{f"HOLDFAST_{k}": str(v) for k, v in settings.items()}},
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-        self.addCleanup(process.communicate)
-        self.addCleanup(process.kill)
-        return process
-
+class MemoryLimits(JobTest):
     def launch(self, size=3):
+        self.size = size
         ranks = [
-            self.start(RANK=rank, SIZE=size, NODE=f"node{rank}", COPIES=3, MEMORY="64GiB")
-            for rank in range(size)
+            self.start_rank(r, PROGRAM, COPIES=3, MEMORY="64GiB", **ASKED) for r in range(size)
         ]
         for rank in ranks:
             self.ask(rank, "0")
@@ -114,9 +99,6 @@ class MemoryLimits(Test):
     def ask(self, process, line):
         print(line, file=process.stdin, flush=True)
         return ast.literal_eval(process.stdout.readline())
-
-    def status(self):
-        return json.loads(shell(HOLDFAST, "status", "--json", "--dir", self.scratch, code=None))
 
     def assert_all_answer(self, size=3):
         ranks = self.status()["ranks"]
@@ -168,10 +150,10 @@ class MemoryLimits(Test):
 
     def test_a_caller_without_memory_is_told_full_or_unavailable(self):
         ranks = self.launch(4)
-        holders = json.loads(shell(HOLDFAST, "locate", "big/0", "--json", "--dir", self.scratch))
+        holders = self.report("locate", "big/0")
         (outsider,) = set(range(4)) - {holder["rank"] for holder in holders["holders"]}
         self.assertEqual(self.ask(ranks[outsider - 1], f"put('big', {16 * MIB}, 1)"), {"ok"})
-        for caller in (ranks[outsider], self.start()):
+        for caller in (ranks[outsider], self.start_program(PROGRAM, **ASKED)):
             self.ask(caller, "limit('AS', 1 << 20)")
             self.assertEqual(self.ask(caller, f"put('mine', {16 * MIB}, 1)"), {"Full"})
             self.assertEqual(self.ask(caller, "get('big/0')"), "Unavailable")

@@ -2,9 +2,8 @@
 
 import sys
 
-from jobs import BUILD, HOLDFAST, MPI_ON_LOOPBACK, SOURCE, Test, eventually, shell
+from jobs import BUILD, HOLDFAST, LIBRARY, MPI_ON_LOOPBACK, SOURCE, Test, eventually, shell
 
-LIBRARY = [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lholdfast"]
 LAUNCH = {
     "openmpi": ["mpirun.openmpi", "--enable-recovery", "--oversubscribe", "-n", 6],
     "mpich": ["mpiexec.mpich", "-disable-auto-cleanup", "-n", 6]
@@ -42,8 +41,7 @@ class Mpi(Test):
         return shell(*LAUNCH[mpi], *command, code=None, env=env, cwd=self.scratch)
 
     def build_and_launch(self, compiler, mpi, *sources):
-        includes = [f"-I{SOURCE}/include", f"-I{BUILD}/fortran"]
-        shell(f"{compiler}.{mpi}", *includes, *sources, *LIBRARY, cwd=self.scratch)
+        shell(f"{compiler}.{mpi}", f"-I{BUILD}/fortran", *sources, *LIBRARY, cwd=self.scratch)
         return self.launch(mpi, "./a.out")
 
     def test_c_under_open_mpi(self):
