@@ -142,6 +142,55 @@ void walk(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * state.range(1));
 }
 
+// Fills 256 MiB with values of the first size, and for each further size erases a random 60% and
+// fills again. The counters are shares of those 256 MiB.
+void refill(benchmark::State& state) {
+  constexpr size_t kBudget = size_t{256} << 20;
+  const double before = resident_bytes();
+  Table table;
+  std::mt19937_64 random;
+  size_t rows = 0;
+  for (auto _ : state) {
+    for (const int64_t size : {state.range(0), state.range(1), state.range(2)}) {
+      for (size_t row = 0; row < rows; ++row) {
+        if (random() % 10 < 6) table.erase(key_of(row));
+      }
+      const std::string bytes(size, 'v');
+      while (table.memory_bytes() < kBudget) table.store(key_of(rows++), 1, Value::copy_of(bytes));
+    }
+  }
+  release_idle_memory();
+  release_idle_memory();
+  state.counters["resident_%"] = 100 * (resident_bytes() - before) / kBudget;
+  state.counters["data_%"] = 100.0 * static_cast<double>(table.data_bytes()) / kBudget;
+}
+
+// Gets or overwrites in 256 MiB of values. Arguments: the least and the largest size.
+template <bool kWrites>
+void midsized(benchmark::State& state) {
+  const std::string source(state.range(1), 'v');
+  std::mt19937_64 random;
+  std::uniform_int_distribution<size_t> sizes(state.range(0), state.range(1));
+  Leaves table;
+  const auto store = [&](size_t row) {
+    table.store(key_of(row), 1, Value::copy_of(std::string_view(source).substr(0, sizes(random))));
+  };
+  const size_t rows = (size_t{512} << 20) / (state.range(0) + state.range(1));
+  const Clock::time_point began = Clock::now();
+  for (size_t row = 0; row < rows; ++row) store(row);
+  state.counters["insert_ns"] =
+      static_cast<double>((Clock::now() - began).count()) / static_cast<double>(rows);
+  FrameWriter writer;
+  for (auto _ : state) {
+    if constexpr (kWrites) {
+      store(random() % rows);
+    } else {
+      writer.push(table.get(key_of(random() % rows)));
+      writer.consume(writer.queued_bytes());
+    }
+  }
+}
+
 // What a large value would be if it came from malloc.
 class HeapBlock {
  public:
@@ -220,6 +269,11 @@ void warm_shapes(benchmark::internal::Benchmark* bench) {
   bench->Args({12'500, 2'500})->Args({2'400'000, 600'000})->Iterations(10'000'000);
 }
 
+void refill_shapes(benchmark::internal::Benchmark* bench) {
+  for (const int64_t size : {2'100, 8'300, 16'500, 33'000}) bench->Args({size, 3 * size, 9 * size});
+  bench->Iterations(1)->Unit(benchmark::kMillisecond);
+}
+
 void block_shapes(benchmark::internal::Benchmark* bench) {
   for (const int64_t passes : {0, 10}) {
     bench->Args({65'600, 65'600, passes})->Args({8 << 20, 8 << 20, passes});
@@ -237,6 +291,9 @@ BENCHMARK(get<HashMap>)->Apply(warm_shapes);
 BENCHMARK(overwrite<Leaves>)->Apply(warm_shapes);
 BENCHMARK(overwrite<HashMap>)->Apply(warm_shapes);
 BENCHMARK(walk)->Args({600'000, 600'000});
+BENCHMARK(refill)->Apply(refill_shapes);
+BENCHMARK(midsized<false>)->Args({4'000, 4'000})->Args({16'000, 16'000})->Args({2'100, 32'000});
+BENCHMARK(midsized<true>)->Args({4'000, 4'000})->Args({16'000, 16'000})->Args({2'100, 32'000});
 BENCHMARK(blocks<Value>)->Apply(block_shapes);
 BENCHMARK(blocks<HeapBlock>)->Apply(block_shapes);
 BENCHMARK(frame_round_trip)->Arg(kLedgerValueBytes)->Arg(1 << 20);

@@ -20,7 +20,7 @@ class BlockPool {
   };
 
   static constexpr size_t kGranuleBytes = 64;
-  static constexpr size_t kLeastBlockBytes = 2049;  // Smaller values are packed into their table.
+  static constexpr size_t kLeastBlockBytes = 2049;  // Smaller ones are left to the heap.
   // Freed memory that a dense pool keeps while busy, unless its largest block, or 1/32 of what is
   // in use, is more.
   static constexpr size_t kSpareBytes = size_t{40} << 20;

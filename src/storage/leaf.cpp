@@ -47,8 +47,7 @@ std::optional<Row> Leaf::find(uint64_t position, std::string_view key) const {
 bool Leaf::store(uint64_t position, std::string_view key, Version version, const Value& value) {
   const Place place = locate(position, key);
   // Built first, because `key` may point into the arena.
-  const Row::Record built = Row::record_of(key, version, value);
-  const std::string_view record(built.data(), built.size());
+  const Row::Record record = Row::record_of(key, version, value);
   const size_t old_size = place.found ? row_at(place.index).record().size() : 0;
   if (record.size() <= old_size) {
     const uint32_t offset = index_[place.index] & kOffsetMask;
@@ -96,7 +95,8 @@ bool Leaf::walk(Cursor from, RowVisitor visit) const {
 void Leaf::append(uint64_t position, const Row& row) {
   reserve_one_more(index_);
   const uint32_t offset = make_room(row.record().size());
-  write(offset, row.record(), row.packed() ? Value() : row.value());
+  std::ranges::copy(row.record(), arena_.data() + offset);
+  adopt(offset, row.packed() ? Value() : row.value());
   index_.push_back(tag_of(position) | offset);
 }
 
@@ -173,9 +173,14 @@ uint32_t Leaf::make_room(size_t size) {
   return offset;
 }
 
-void Leaf::write(uint32_t offset, std::string_view record, const Value& value) {
+void Leaf::write(uint32_t offset, const Row::Record& record, const Value& value) {
+  std::ranges::copy(record.packed, std::ranges::copy(record.head, arena_.data() + offset).out);
+  adopt(offset, value);
+}
+
+// Counts the record that was just written, and gives it its value if that is not packed.
+void Leaf::adopt(uint32_t offset, const Value& value) {
   char* const out = arena_.data() + offset;
-  std::ranges::copy(record, out);
   const Row row(out, nullptr);
   data_bytes_ += row.key().size() + row.value_size();
   if (row.packed()) return;

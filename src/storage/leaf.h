@@ -61,7 +61,8 @@ class Leaf {
   [[nodiscard]] Place locate(uint64_t position, std::string_view key) const;
   [[nodiscard]] Place bisect(size_t first, Cursor wanted) const;
   uint32_t make_room(size_t size);
-  void write(uint32_t offset, std::string_view record, const Value& value);
+  void write(uint32_t offset, const Row::Record& record, const Value& value);
+  void adopt(uint32_t offset, const Value& value);
   void forget(const Row& row);
   void add_hole(size_t offset, size_t size);
   void make_hole(const Row& row);

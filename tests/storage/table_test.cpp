@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <fstream>
 #include <map>
 #include <random>
 #include <string>
 
+#include "base/block_pool.h"
 #include "tests/storage/colliding_keys.h"
 
 namespace holdfast::core {
@@ -89,7 +91,7 @@ TEST(Table, AgreesWithAMapAsItGrowsAndShrinks) {
     std::mt19937_64 random(
         *rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>())));
     const size_t keys = *rc::gen::element<size_t>(3, 200, 5000);
-    const size_t longest = *rc::gen::element<size_t>(1, 8, 300, 2100, 5000);
+    const size_t longest = *rc::gen::element<size_t>(1, 8, 300, 2100, 20000);
     const size_t padding = *rc::gen::element<size_t>(0, 0, 120, 1000);
     Twin twin;
     for (const unsigned store_percent : {90U, 50U, 3U}) {
@@ -195,6 +197,35 @@ TEST(Table, SharesLargeAndHollowValues) {
   EXPECT_EQ(table.find("hollow")->value().bytes(), "head");
   EXPECT_EQ(table.find("hollow")->value_size(), size_t{8} << 20);
   EXPECT_GT(table.memory_bytes(), size_t{8} << 20);
+  table.store("small hollow", 3, Value::hollow("head", 4000));
+  EXPECT_EQ(table.find("small hollow")->value().bytes(), "head");
+}
+
+TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFit) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's own memory is resident too";
+#endif
+  const auto resident_bytes = [] {
+    BlockPool::shared(BlockPool::Use::kDense).release_spare();
+    size_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages >> pages;
+    return pages * BlockPool::page_bytes();
+  };
+  constexpr size_t kBudget = size_t{64} << 20;
+  for (const size_t first_size : {size_t{2100}, 4 * BlockPool::page_bytes()}) {
+    const size_t before = resident_bytes();
+    Table table;
+    std::minstd_rand random(1);
+    size_t rows = 0;
+    for (size_t size = first_size; size < 10 * first_size; size = 3 * size + 100) {
+      for (size_t row = 0; row < rows; ++row) {
+        if (random() % 10 < 6) table.erase(key_of(row));
+      }
+      const std::string bytes(size, 'v');
+      while (table.memory_bytes() < kBudget) table.store(key_of(rows++), 1, Value::copy_of(bytes));
+    }
+    EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 8) << first_size;
+  }
 }
 
 TEST(Table, AcceptsAKeyThatPointsIntoItself) {
