@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "sim/overload.h"
 #include "sim/scale.h"
 #include "sim/search.h"
 
@@ -23,6 +24,7 @@ struct Options {
   sim::TraceFilter filter;
   bool at_scale = false;
   sim::ScaleOptions scale;
+  sim::OverloadOptions overload;
   std::vector<std::string> faults;
   bool json = false;
 };
@@ -89,31 +91,88 @@ void print_tree(const sim::Report& report, size_t indent) {
   for (const auto& [key, value] : report.items()) {
     std::string name = key;
     std::ranges::replace(name, '_', ' ');
-    const std::string text = value.is_structured() ? "" : value.dump();
-    fmt::print("{:{}}{:<{}}{}\n", "", indent, name, text.empty() ? 0 : 40 - indent, text);
-    if (value.is_structured()) print_tree(value, indent + 2);
+    const bool nested =
+        value.is_structured() && (value.empty() || !value.front().is_number() || value.is_object());
+    const std::string text = nested ? "" : value.dump();
+    fmt::print("{:{}}{:<{}}{}\n", "", indent, name, nested ? 0 : 40 - indent, text);
+    if (nested) print_tree(value, indent + 2);
   }
 }
 
-int run_at_scale(Options& options) {
-  options.scale.seed = options.seed.value_or(1);
-  for (const std::string& fault : options.faults) {
-    options.scale.faults.push_back(harness::parse_fault(fault));
-  }
-  const sim::Report report = sim::run_at_scale(options.scale);
+template <class Run>
+int measure(const Options& options, Run run, sim::Report (*simulate)(const Run&)) {
+  run.seed = options.seed.value_or(1);
+  for (const std::string& fault : options.faults) run.faults.push_back(harness::parse_fault(fault));
+  const sim::Report report = simulate(run);
   options.json ? fmt::print("{}\n", report.dump(2)) : print_tree(report, 0);
   return report["ok"] == true ? 0 : 1;
+}
+
+CLI::Option* add_number(CLI::App& app, const char* name, auto& value, const char* help,
+                        double least, double most) {
+  return app.add_option(name, value, help)
+      ->capture_default_str()
+      ->check(CLI::Range(least, most).description(""));
+}
+
+CLI::Option* declare_trace(CLI::App& app, Options& options) {
+  auto* trace = app.add_flag("--trace", options.trace, "Print the run's events");
+  sim::TraceFilter& filter = options.filter;
+  for (CLI::Option* option :
+       {app.add_option("--rank", filter.rank, "Trace only this rank"),
+        app.add_option("--range", filter.range, "Trace only this range"),
+        app.add_option("--key", filter.key, "Trace only this key's range"),
+        app.add_option("--from", filter.from_seconds, "Trace messages from this second on"),
+        app.add_option("--to", filter.to_seconds, "Trace messages up to this second"),
+        app.add_flag("--heartbeats", filter.heartbeats, "Trace heartbeats too")}) {
+    option->needs(trace);
+  }
+  return trace;
+}
+
+void declare_link(sim::LinkOptions& link, const auto& add) {
+  add("--gigabits", link.gigabits, "A node's bandwidth, each way", 0.01, 1e4);
+  add("--packets", link.packets, "A node's packets a second, each way; 0 sets no limit", 0, 1e9);
+  add("--queue-ms", link.queue_ms, "A node's queue, as the time to empty it", 0.1, 1e5);
+  add("--packet-bytes", link.packet_bytes, "The most that a packet carries", 500, 65'000);
+}
+
+CLI::App* declare_overload(CLI::App& parent, Options& options) {
+  CLI::App& app = *parent.add_subcommand("overload", "Offer one job more than it can carry");
+  const auto add = [&](auto&&... arguments) { return add_number(app, arguments...); };
+  sim::OverloadOptions& run = options.overload;
+  add("--nodes", run.nodes, "Nodes", 2, 100'000);
+  add("--ranks-per-node", run.ranks_per_node, "Ranks on each", 1, 256);
+  add("--domains", run.domains, "Chassis", 1, 100'000);
+  add("--copies", run.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
+  declare_link(run.link, add);
+  add("--processor-slowdown", run.processor_slowdown, "Multiplies processor time", 0.1, 1e4);
+  add("--value-bytes", run.value_bytes, "Size of each value", 1, core::kMaxValueBytes);
+  app.add_flag("--gets", run.gets, "Flood with gets instead of puts");
+  add("--skew", run.skew, "Zipf's exponent over the keys; 0 is uniform", 0, 10);
+  add("--senders", run.senders, "How many ranks flood; 0 means all", 0, 1e8);
+  add("--warm-up", run.warm_up, "Seconds from the launch to the flood", 0, 3000);
+  auto* burst = add("--burst", run.burst, "Calls that each sender starts at once", 1, 1e7);
+  auto* load = add("--load", run.load, "Open loop at this multiple of capacity", 0, 1000);
+  add("--rate", run.rate, "Open loop at so many calls a second in all", 0, 1e8)
+      ->excludes(burst, load->excludes(burst));
+  add("--seconds", run.seconds, "Length of the open loop", 0.01, 3000);
+  app.add_option("--fault", options.faults, "As for holdfast chaos, such as power:node=3@2");
+  add("--link-slowdown", run.link_slowdown, "All links are so many times slower", 1, 1000);
+  add("--slow-from", run.slow_from, "from this second on,", 0, 3000);
+  add("--slow-seconds", run.slow_seconds, "for so long", 0.001, 3000);
+  add("--patience", run.patience, "Seconds to wait for calm", 0, 3000);
+  app.add_option("--seed", options.seed, "Decides every random choice");
+  app.add_flag("--json", options.json, "Report as JSON");
+  declare_trace(app, options);
+  return &app;
 }
 
 void declare_scale(CLI::App& app, Options& options) {
   auto* flag = app.add_flag("--scale", options.at_scale,
                             "Measure one large job, with modelled bandwidth and processor time");
-  const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
-    app.add_option(name, value, help)
-        ->capture_default_str()
-        ->check(CLI::Range(least, most).description(""))
-        ->needs(flag)
-        ->group("With --scale");
+  const auto add = [&](auto&&... arguments) {
+    add_number(app, arguments...)->needs(flag)->group("With --scale");
   };
   sim::ScaleOptions& scale = options.scale;
   add("--nodes", scale.nodes, "Nodes", 2, 100'000);
@@ -121,8 +180,7 @@ void declare_scale(CLI::App& app, Options& options) {
   add("--nodes-per-domain", scale.nodes_per_domain, "Nodes in a chassis", 1, 100'000);
   add("--copies", scale.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
   add("--links", scale.links, "Link budget of a rank", 1, 1e6);
-  add("--gigabits", scale.gigabits, "A node's bandwidth", 0.01, 1e4);
-  add("--packets", scale.packets, "A node's packets a second; 0 sets no limit", 0, 1e9);
+  declare_link(scale.link, add);
   add("--drop-share", scale.drop_share, "Share of messages that TCP must resend", 0, 1);
   add("--block-megabytes", scale.block_megabytes, "Blocks for each rank, in one copy", 0, 1000);
   add("--ledger-entries", scale.ledger_entries, "Small keys for each rank", 0, 1e6);
@@ -151,20 +209,13 @@ Action declare(CLI::App& app) {
       ->check(CLI::Range(1, 1'000'000));
   app.add_flag("--json", options->json, "Report as JSON");
 
-  auto* trace = app.add_flag("--trace", options->trace, "Print the seed's events")->needs(seed);
-  sim::TraceFilter& filter = options->filter;
-  for (CLI::Option* option :
-       {app.add_option("--rank", filter.rank, "Trace only this rank"),
-        app.add_option("--range", filter.range, "Trace only this range"),
-        app.add_option("--key", filter.key, "Trace only this key's range"),
-        app.add_option("--from", filter.from_seconds, "Trace messages from this second on"),
-        app.add_option("--to", filter.to_seconds, "Trace messages up to this second"),
-        app.add_flag("--heartbeats", filter.heartbeats, "Trace heartbeats too")}) {
-    option->needs(trace);
-  }
+  declare_trace(app, *options)->needs(seed);
   declare_scale(app, *options);
-  return [options] {
-    if (options->at_scale) return run_at_scale(*options);
+  const CLI::App* overload = declare_overload(app, *options);
+  return [options, overload] {
+    if (options->trace) options->overload.trace = options->filter;
+    if (overload->parsed()) return measure(*options, options->overload, sim::run_overload);
+    if (options->at_scale) return measure(*options, options->scale, sim::run_at_scale);
     return options->trace ? replay(*options) : search(*options);
   };
 }

@@ -16,6 +16,9 @@ using Instant = std::chrono::nanoseconds;
 using Span = std::chrono::nanoseconds;
 
 inline double seconds_of(Span span) { return std::chrono::duration<double>(span).count(); }
+inline Span span_of(double seconds) {
+  return std::chrono::duration_cast<Span>(std::chrono::duration<double>(seconds));
+}
 
 // The simulator's random choices, which are the same with every standard library.
 class Dice {
@@ -29,6 +32,8 @@ class Dice {
   bool chance(double probability) { return probability > 0 && fraction() < probability; }
 
   Span up_to(Span most) { return std::chrono::duration_cast<Span>(most * fraction()); }
+  // Until the next of events that come at random, `rate` a second.
+  Span gap(double rate) { return span_of(random_.gap(rate)); }
   // Every order of magnitude between the two is as likely as any other.
   Span magnitude(Span least, Span most) {
     const double ratio = seconds_of(most) / seconds_of(least);

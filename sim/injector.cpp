@@ -60,13 +60,26 @@ void Injector::obstruct(const Ranks& from, const Ranks& to, Span delay, Span len
 }
 
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
-  const auto set_rate = [this, victims](double to) {
-    for (const Rank rank : victims) cluster_.process(rank).set_clock_rate(to);
+  // By the end a rank's latest process may be another.
+  std::vector<Process*> processes;
+  for (const Rank rank : victims) processes.push_back(&cluster_.process(rank));
+  const auto set_rate = [processes](double to) {
+    for (Process* process : processes) process->set_clock_rate(to);
   };
   set_rate(rate);
   for (const Rank rank : victims) cluster_.process(rank).jump_clock(jump);
   begin(fmt::format("clock rate {:.2f} after a jump of {:.3f} s", rate, seconds_of(jump)), victims,
         length, [set_rate] { set_rate(1); });
+}
+
+void Injector::slow_links(const Ranks& victims, double factor, Span length) {
+  const auto set = [this, victims](double to) {
+    for (const Rank rank : victims) {
+      cluster_.network().set_slowdown(cluster_.process(rank).node(), to);
+    }
+  };
+  set(factor);
+  begin(fmt::format("slow by {:.1f} the links of", factor), victims, length, [set] { set(1); });
 }
 
 void Injector::break_connections(const Ranks& victims) {

@@ -28,6 +28,8 @@ class Injector {
   void pause_with_clock_stopped(const Ranks& victims, Span length);
   void obstruct(const Ranks& from, const Ranks& to, Span delay, Span length);
   void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
+  // The links of the victims' nodes take `factor` times as long over everything.
+  void slow_links(const Ranks& victims, double factor, Span length);
   void break_connections(const Ranks& victims);
   void replace_while_alive(const Ranks& victims);
   // Pauses the victims, and starts second processes for them that soon give up.

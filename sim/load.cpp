@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kKeysPerRank = 16;
 constexpr uint64_t kOneKeyCheckedIn = 16;
+constexpr Span kPrompt = 100ms;
 
 }  // namespace
 
@@ -31,8 +32,7 @@ void Load::wake() {
   scheduled_ = rate_ > 0;
   if (!scheduled_) return;
   make_call();
-  const auto gap = std::chrono::duration_cast<Span>(1s * -std::log1p(-dice_.fraction()) / rate_);
-  cluster_.agenda().wake_at(cluster_.now() + gap, *this);
+  cluster_.agenda().wake_at(cluster_.now() + dice_.gap(rate_), *this);
 }
 
 void Load::make_call() {
@@ -56,7 +56,9 @@ void Load::on_answer(RangeId range, Instant began, const Outcome& outcome) {
   Instant& since = failing_since_[range.value];
   since = std::min(since, began);
   experience_.stall = std::max(experience_.stall, cluster_.now() - since);
-  if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
+  const bool failed = outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown;
+  if (failed || cluster_.now() - began > kPrompt) last_troubled_ = std::max(last_troubled_, began);
+  if (failed) {
     ++experience_.errors;
   } else {
     since = Instant::max();

@@ -29,6 +29,8 @@ class Load final : Sleeper {
   void excuse(Rank rank) { excused_[rank.value] = true; }
   // Since this was last called.
   Experience take_experience() { return std::exchange(experience_, {}); }
+  // When the latest call began that failed or took over 100 ms.
+  [[nodiscard]] Instant last_troubled_call() const { return last_troubled_; }
   [[nodiscard]] bool is_excused(Rank rank) const { return excused_[rank.value]; }
 
  private:
@@ -45,6 +47,7 @@ class Load final : Sleeper {
   std::vector<bool> excused_;
   std::vector<Instant> failing_since_;  // By range.
   Experience experience_;
+  Instant last_troubled_{};
 };
 
 }  // namespace holdfast::sim

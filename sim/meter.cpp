@@ -18,6 +18,14 @@ Report rates(const Traffic& traffic, double seconds) {
 
 }  // namespace
 
+Report report_of(const Experience& experience) {
+  return {{"calls", experience.calls},
+          {"errors", experience.errors},
+          {"p50_ms", milliseconds_of(experience.latencies.quantile(0.5))},
+          {"p99_ms", milliseconds_of(experience.latencies.quantile(0.99))},
+          {"stall_ms", milliseconds_of(experience.stall)}};
+}
+
 uint64_t total(Cluster& cluster, uint64_t Stats::*count) {
   uint64_t sum = 0;
   for (const Process& process : cluster.processes()) sum += process.stats().*count;
@@ -52,7 +60,7 @@ Report Meter::report() const {
           {"busiest_of_council", rates(busiest_seat, seconds)}};
 }
 
-Survey::Survey(Cluster& cluster) : cluster_(cluster), ever_suspended_(cluster.layout().size()) {
+Survey::Survey(Cluster& cluster) : cluster_(cluster), suspensions_(cluster.layout().size()) {
   cluster.watch(*this);
 }
 
@@ -66,7 +74,10 @@ void Survey::on_receive(const Process& at, Member /*from*/, const Envelope& enve
 
 void Survey::on_view(const Process& /*process*/) {
   if (std::exchange(epoch_, cluster_.view().epoch()) == cluster_.view().epoch()) return;
-  for (const Rank rank : cluster_.view().suspended()) ever_suspended_[rank.value] = true;
+  const std::vector<Rank> before = std::exchange(suspended_, cluster_.view().suspended());
+  for (const Rank rank : suspended_) {
+    if (!std::ranges::binary_search(before, rank)) ++suspensions_[rank.value];
+  }
 }
 
 Report Survey::routes() const {

@@ -3,11 +3,14 @@
 #include <vector>
 
 #include "sim/cluster.h"
+#include "sim/load.h"
 #include "sim/scale.h"
 
 namespace holdfast::sim {
 
 inline double milliseconds_of(Span span) { return std::round(seconds_of(span) * 1e6) / 1e3; }
+
+Report report_of(const Experience& experience);
 
 // The sum of one of Stats' counts over every process there has been.
 uint64_t total(Cluster& cluster, uint64_t Stats::*count);
@@ -26,7 +29,7 @@ class Meter {
   std::vector<Member> council_;
 };
 
-// How many hops requests take to their targets, and which ranks are ever suspended.
+// How many hops requests take to their targets, and how often each rank is suspended.
 class Survey final : public Observer {
  public:
   explicit Survey(Cluster& cluster);
@@ -34,12 +37,13 @@ class Survey final : public Observer {
   void on_view(const Process& process) override;
 
   [[nodiscard]] Report routes() const;
-  [[nodiscard]] const std::vector<bool>& ever_suspended() const { return ever_suspended_; }
+  [[nodiscard]] const std::vector<uint32_t>& suspensions() const { return suspensions_; }
 
  private:
   Cluster& cluster_;
   Epoch epoch_;
-  std::vector<bool> ever_suspended_;
+  std::vector<Rank> suspended_;
+  std::vector<uint32_t> suspensions_;
   uint64_t requests_ = 0;
   uint64_t hops_ = 0;
   size_t most_hops_ = 0;

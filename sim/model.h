@@ -12,11 +12,14 @@ using namespace std::chrono_literals;
 struct Model {
   Span latency = 20us;  // One way.
   Span jitter = 10us;   // The most that is added to it.
+  // A node's link, each way. All its connections share one queue, which drops what does not fit.
   double node_bytes_per_second = 25e9 / 8;
-  // If not zero, a node sends small messages no faster than one packet in this time. A message
-  // joins a packet of its connection that is still waiting. Handshakes are not counted.
-  Span packet_gap = 0us;
-  // A sender whose connection delivers nothing for this long drops it, with what it held.
+  Span packet_gap = 0us;  // The least time that a packet takes.
+  Span queue = 1s;        // As the time that the link needs to empty it.
+  size_t packet_bytes = 1448;
+  size_t receive_buffer = size_t{4}
+                          << 20;  // A connection's sender waits while this much is unread.
+  // A sender whose connection makes no progress for this long drops it, with what it held.
   Span stall_limit = 5s;
 
   // A rank wakes up to this long after its input arrives, and takes all that has gathered.
@@ -29,7 +32,7 @@ struct Model {
   double nanoseconds_per_byte = 0;
 
   // The chance, for each message, of worse.
-  double hiccup_chance = 0;  // Its connection stalls for up to `hiccup`.
+  double hiccup_chance = 0;  // Its segment is held up for up to `hiccup`.
   Span hiccup = 0us;
   // Its connection breaks. With the same chance its sender runs short of memory for queues, and a
   // dial finds no free descriptor.

@@ -1,5 +1,7 @@
 #include "sim/network.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "sim/process.h"
@@ -7,13 +9,15 @@
 namespace holdfast::sim {
 namespace {
 
-// Connections share a port packet by packet, so a small message waits for a busy port's queue and
-// not for whole values.
-constexpr Span kPortQueue = 100us;
+constexpr size_t kHeaderBytes = 66;  // Ethernet, IP and TCP.
+// Linux sends about this much of a flow at once. It also keeps the events of a transfer few.
+constexpr Span kSegmentTime = 1ms;
+constexpr size_t kMostSegmentBytes = size_t{256} << 10;
+constexpr int kLeastSegmentsInQueue = 8;
 
-bool is_bulk(const Packet& packet) {
-  return packet.signal >= Signal::kMessage && packet.from->connection().dialed.lane == Lane::kBulk;
-}
+bool is_local(const Socket& from) { return from.process().node() == from.other().process().node(); }
+
+bool would_bounce(const Socket& from) { return from.other().is_gone() || from.connection().broken; }
 
 bool joins(const Connection& connection, const Process& a, const Process& b) {
   const auto& [dialer, listener] = connection.ends;
@@ -27,7 +31,16 @@ bool joins(const Connection& connection, const Process& a, const Process& b) {
 void Packet::wake() { network.arrive(*this); }
 
 Network::Network(Agenda& agenda, const Layout& layout, const Model& model, uint64_t seed)
-    : agenda_(agenda), model_(model), dice_(seed), ports_(layout.node_count()) {}
+    : agenda_(agenda), model_(model), dice_(seed), ports_(layout.node_count()) {
+  size_segments();
+}
+
+void Network::size_segments() {
+  const Span time = std::min(kSegmentTime, model_.queue / kLeastSegmentsInQueue);
+  const size_t fitting = time / std::max(work_for(model_.packet_bytes, 1), Span(1));
+  segment_packets_ =
+      std::max<size_t>(std::min(fitting, kMostSegmentBytes / model_.packet_bytes), 1);
+}
 
 Socket& Network::connect(Process& dialer, Process& listener, LinkId link) {
   if (spare_connections_.empty()) {
@@ -37,12 +50,19 @@ Socket& Network::connect(Process& dialer, Process& listener, LinkId link) {
   const uint32_t index = spare_connections_.back();
   spare_connections_.pop_back();
   Connection& connection = connections_[index];
-  connection = {{Socket(connection, dialer), Socket(connection, listener)}, link, index};
-  return connection.ends[0];
+  auto& [near, far] = connection.ends;
+  connection = {{Socket(connection, dialer), Socket(connection, listener)},
+                {TcpFlow(*this, near), TcpFlow(*this, far)},
+                link,
+                index};
+  ++counts_.dials;
+  return near;
 }
 
 void Network::release(Connection& connection) {
-  if (--connection.holders == 0) spare_connections_.push_back(connection.index);
+  if (--connection.holders > 0) return;
+  for (TcpFlow& flow : connection.flows) flow.free_segments();
+  spare_connections_.push_back(connection.index);
 }
 
 Packet& Network::allocate(Socket& from, Signal signal, size_t bytes) {
@@ -52,8 +72,7 @@ Packet& Network::allocate(Socket& from, Signal signal, size_t bytes) {
   ++from.connection().holders;
   packet.from = &from;
   packet.signal = signal;
-  packet.in_order = true;
-  packet.downloaded = !is_bulk(packet);
+  packet.in_order = packet.whole = true;
   packet.bytes = bytes;
   return packet;
 }
@@ -64,17 +83,31 @@ void Network::recycle(Packet& packet) {
   spare_packets_.push_back(&packet);
 }
 
-Span Network::transfer_time(size_t bytes) const {
-  return Span(
-      static_cast<int64_t>(static_cast<double>(bytes) * 1e9 / model_.node_bytes_per_second));
+Segment& Network::new_segment() {
+  if (spare_segments_.empty()) return segments_.emplace_back();
+  Segment& segment = *spare_segments_.back();
+  spare_segments_.pop_back();
+  return segment;
 }
 
-Network::Port& Network::port_of(const Socket& socket) {
+Span Network::work_for(size_t payload, uint32_t packets) const {
+  const auto bytes = static_cast<double>(payload + packets * kHeaderBytes);
+  return std::max(Span(static_cast<int64_t>(bytes * 1e9 / model_.node_bytes_per_second)),
+                  model_.packet_gap * packets);
+}
+
+Network::Ports& Network::ports_of(const Socket& socket) {
   return ports_[socket.process().node().value];
 }
 
+void Network::set_slowdown(NodeId node, double factor) {
+  ports_[node.value].up.set_slowdown(factor);
+  ports_[node.value].down.set_slowdown(factor);
+}
+
 void Network::send(Socket& from, Signal signal) {
-  transmit(allocate(from, signal, 0), from.process().busy_until());
+  from.flow().write(allocate(from, signal, 0));
+  from.flow().advance();
 }
 
 void Network::send(Socket& from, Envelope&& envelope, size_t bytes) {
@@ -82,34 +115,17 @@ void Network::send(Socket& from, Envelope&& envelope, size_t bytes) {
   packet.envelope = std::move(envelope);
   const Message& message = packet.envelope.message;
   if (std::holds_alternative<Request>(message) || std::holds_alternative<Reply>(message)) {
-    if (dice_.chance(model_.late_chance)) {
-      from.forget(bytes);
-      return set_aside(packet);
-    }
+    if (dice_.chance(model_.late_chance)) return set_aside(packet);
     if (dice_.chance(model_.double_chance)) {
       Packet& copy = allocate(from, Signal::kMessage, bytes);
       copy.envelope = packet.envelope;
       set_aside(copy);
     }
   }
-  transmit(packet, from.process().busy_until());
-  if (is_bulk(packet)) last_bulk_arrival_ = std::max(last_bulk_arrival_, from.last_arrival);
-}
+  if (!from.flow().has_unsent()) unflushed_.push_back(&from.flow());
+  from.flow().write(packet);
 
-void Network::transmit(Packet& packet, Instant when) {
-  Socket& from = *packet.from;
-  Instant arrival = std::max(when, upload(packet)) + draw_latency();
-  if (dice_.chance(model_.hiccup_chance)) arrival += dice_.up_to(model_.hiccup);
-  for (const Obstacle& obstacle : obstacles_) {
-    if (obstacle.from[from.process().rank().value] &&
-        obstacle.to[from.other().process().rank().value]) {
-      arrival += obstacle.delay;
-    }
-  }
-  from.last_arrival = std::max(from.last_arrival, arrival);
-  agenda_.wake_at(from.last_arrival, packet);
-
-  if (packet.signal != Signal::kMessage || !dice_.chance(model_.break_chance)) return;
+  if (!dice_.chance(model_.break_chance)) return;
   Connection& connection = from.connection();
   ++connection.holders;
   agenda_.after(dice_.up_to(2 * model_.latency), [this, &connection] {
@@ -118,21 +134,105 @@ void Network::transmit(Packet& packet, Instant when) {
   });
 }
 
-// Returns when the packet starts to leave its node.
-Instant Network::upload(const Packet& packet) {
-  Port& port = port_of(*packet.from);
-  const Instant start = std::max(agenda_.now(), port.upload_free);
-  port.upload_free = start + transfer_time(packet.bytes);
-  if (is_bulk(packet)) return start;
-  if (model_.packet_gap > Span{} && packet.signal == Signal::kMessage) return queue_packet(packet);
-  return std::min(start, agenda_.now() + kPortQueue) + transfer_time(packet.bytes);
+void Network::flush() {
+  for (TcpFlow* flow : unflushed_) flow->advance();
+  unflushed_.clear();
 }
 
-Instant Network::queue_packet(const Packet& packet) {
-  Instant& leaves = packet_leaves_[packet.from->number()];
-  if (leaves > agenda_.now()) return leaves;
-  Instant& next = port_of(*packet.from).next_packet;
-  return leaves = next = std::max(next, agenda_.now()) + model_.packet_gap;
+std::optional<Instant> Network::enter(Port& port, const Segment& segment) {
+  const Span work = work_for(segment.extent.size(), segment.packets);
+  const std::optional<Instant> start = port.enter(now(), work, model_.queue);
+  if (!start) counts_.packets_dropped += segment.packets;
+  return start;
+}
+
+void Network::transmit(Segment& segment) {
+  TcpFlow& flow = *segment.flow;
+  Socket& from = flow.from();
+  if (!is_local(from)) {
+    const std::optional<Instant> start = enter(ports_of(from).up, segment);
+    if (!start) return flow.on_drop(segment);
+    flow.last_departure = *start;
+    counts_.bytes += segment.extent.size() + segment.packets * kHeaderBytes;
+    counts_.packets += segment.packets;
+  }
+  Instant arrival = std::max({now(), flow.last_departure, from.process().busy_until()});
+  arrival += draw_latency();
+  if (dice_.chance(model_.hiccup_chance)) arrival += dice_.up_to(model_.hiccup);
+  for (const Obstacle& obstacle : obstacles_) {
+    if (obstacle.from[from.process().rank().value] &&
+        obstacle.to[from.other().process().rank().value]) {
+      arrival += obstacle.delay;
+    }
+  }
+  flow.last_arrival = std::max(flow.last_arrival, arrival);
+  if (from.connection().dialed.lane == Lane::kBulk &&
+      segment.extent.first->signal == Signal::kMessage) {
+    last_bulk_arrival_ = std::max(last_bulk_arrival_, flow.last_arrival);
+  }
+  ++from.connection().holders;
+  agenda_.wake_at(flow.last_arrival, segment);
+}
+
+void Network::arrive(Segment& segment) {
+  Connection& connection = segment.flow->from().connection();
+  if (!download(segment)) release(connection);
+}
+
+// True if the segment waits at the far port, and will wake again.
+bool Network::download(Segment& segment) {
+  const Socket& from = segment.flow->from();
+  if (segment.stage == Segment::Stage::kOnTheWire && !is_local(from)) {
+    Port& port = ports_of(from.other()).down;
+    const std::optional<Instant> start = enter(port, segment);
+    if (!start) {
+      segment.flow->on_drop(segment);
+      return false;
+    }
+    // Most segments are one packet at an idle port, and those are spared a second event.
+    if (*start > now() || segment.packets > 1) {
+      segment.stage = Segment::Stage::kAtFarPort;
+      agenda_.wake_at(port.free_at(), segment);
+      return true;
+    }
+  }
+  if (!segment.flow->is_abandoned()) receive(segment);
+  return false;
+}
+
+void Network::receive(Segment& segment) {
+  TcpFlow& flow = *segment.flow;
+  Socket& from = flow.from();
+  if (!can_pass(from, true)) {
+    if (!obstacles_.empty()) obstructed_.insert(from.number());
+    return flow.on_drop(segment);
+  }
+  if (would_bounce(from) && segment.extent.first->signal != Signal::kSyn) {
+    reset(from, draw_latency());
+    return flow.abandon();
+  }
+  flow.on_arrival(segment, acknowledge(segment));
+  if (flow.is_half_received()) from.other().on_part_received();
+}
+
+// Returns when the sender hears of the segment. A lone packet's acknowledgement rides on other
+// traffic, and takes no room of its own.
+Instant Network::acknowledge(const Segment& segment) {
+  const Socket& from = segment.flow->from();
+  Instant heard = now() + model_.latency;
+  if (is_local(from)) return heard;
+  for (Port* port : {&ports_of(from.other()).up, &ports_of(from).down}) {
+    heard += port->backlog(now());
+    if (segment.packets > 1) port->enter(now(), work_for(0, 1), model_.queue);
+  }
+  return heard;
+}
+
+void Network::deliver(Packet& packet) {
+  Socket& to = packet.from->other();
+  if (packet.signal != Signal::kSyn) return to.process().arrive(packet);
+  send(to, to.process().dead() ? Signal::kRefusal : Signal::kSynAck);
+  recycle(packet);
 }
 
 void Network::set_aside(Packet& packet) {
@@ -142,7 +242,8 @@ void Network::set_aside(Packet& packet) {
 
 // What had reached the far kernel can still be read there, after a new connection's messages.
 void Network::lose(Packet& packet) {
-  const bool straggles = packet.signal == Signal::kMessage && dice_.chance(model_.straggle_chance);
+  const bool straggles =
+      packet.signal == Signal::kMessage && packet.whole && dice_.chance(model_.straggle_chance);
   straggles ? set_aside(packet) : recycle(packet);
 }
 
@@ -150,7 +251,6 @@ void Network::reset(Socket& socket, Span delay) {
   if (socket.is_gone()) return;
   Packet& packet = allocate(socket.other(), Signal::kReset, 0);
   packet.in_order = false;
-  packet.downloaded = true;
   agenda_.wake_at(agenda_.now() + delay, packet);
 }
 
@@ -161,68 +261,34 @@ void Network::bounce(Packet& packet) {
 }
 
 // A packet for a socket that is gone does not settle anything until the reset can come back.
-bool Network::can_pass(const Packet& packet) const {
-  const Socket& to = packet.from->other();
-  if (!to.process().powered()) return false;
+bool Network::can_pass(const Socket& from, bool may_bounce) const {
+  const Process& to = from.other().process();
+  if (!to.powered()) return false;
   if (obstacles_.empty()) return true;
-  const Rank sender = packet.from->process().rank();
-  const Rank receiver = to.process().rank();
-  const bool bounces = packet.in_order && (to.is_gone() || to.connection().broken);
-  return !blocked(sender, receiver) && !(bounces && blocked(receiver, sender));
+  const Rank sender = from.process().rank();
+  return !blocked(sender, to.rank()) &&
+         !(may_bounce && would_bounce(from) && blocked(to.rank(), sender));
 }
 
-void Network::arrive(Packet& packet) {
-  Socket& to = packet.from->other();
-  if (!packet.downloaded) {
-    packet.downloaded = true;
-    Port& port = port_of(to);
-    port.download_free = std::max(port.download_free, agenda_.now()) + transfer_time(packet.bytes);
-    return agenda_.wake_at(port.download_free, packet);
-  }
-  const bool from_own_kernel = packet.signal == Signal::kReset && !packet.in_order;
-  if (!from_own_kernel && !can_pass(packet)) return hold(packet);
-  if (packet.signal == Signal::kSyn) {
-    const Signal answer = to.process().dead() ? Signal::kRefusal : Signal::kSynAck;
-    transmit(allocate(to, answer, 0), agenda_.now());
-    return recycle(packet);
-  }
-  const bool broken = to.connection().broken && packet.signal != Signal::kReset;
-  if (to.process().dead() || (packet.in_order && (broken || to.is_gone()))) return bounce(packet);
-  to.process().arrive(packet);
+void Network::arrive(Packet& stray) {
+  Process& to = stray.from->other().process();
+  const bool from_own_kernel = stray.signal == Signal::kReset;
+  const bool passes = from_own_kernel || can_pass(*stray.from, false);
+  passes && !to.dead() ? to.arrive(stray) : recycle(stray);
 }
 
-// A dial gives up before TCP would repeat its first packets, so a cut swallows those.
-void Network::hold(Packet& packet) {
-  if (!packet.in_order || packet.signal <= Signal::kSynAck) return recycle(packet);
-  Socket& from = *packet.from;
-  Stall& stall = stalls_[from.number()];
-  stall.packets.push_back(&packet);
-  if (stall.packets.size() > 1) return;
-  stall.since = agenda_.now();
-  // Only the sender's kernel gives up. The other end stays half open until it next sends.
-  agenda_.after(model_.stall_limit, [this, &from] {
-    if (stalled_for(from) < model_.stall_limit) return;
-    from.connection().broken = true;
-    reset(from);
-    lose_held(from);
-  });
-}
-
-Span Network::stalled_for(const Socket& socket) const {
-  const auto stall = stalls_.find(socket.number());
-  return stall == stalls_.end() ? Span{} : agenda_.now() - stall->second.since;
-}
-
-void Network::lose_held(const Socket& socket) {
-  if (auto stall = stalls_.extract(socket.number())) {
-    for (Packet* packet : stall.mapped().packets) lose(*packet);
-  }
+// Only the sender's kernel gives up. The other end stays half open until it next sends.
+void Network::give_up(TcpFlow& flow) {
+  ++counts_.stalled_connections;
+  flow.from().connection().broken = true;
+  reset(flow.from());
+  flow.abandon();
 }
 
 void Network::sever(Connection& connection) {
   connection.broken = true;
   for (Socket& end : connection.ends) reset(end, draw_latency());
-  for (const Socket& end : connection.ends) lose_held(end);
+  for (TcpFlow& flow : connection.flows) flow.abandon();
 }
 
 void Network::break_connection(Process& a, Process& b, Lane lane) {
@@ -237,14 +303,14 @@ Network::ObstacleId Network::add(Obstacle obstacle) {
 
 void Network::remove(ObstacleId obstacle) {
   obstacles_.erase(obstacle);
-  std::vector<Packet*> freed;
-  std::erase_if(stalls_, [&](const auto& entry) {
-    const std::vector<Packet*>& packets = entry.second.packets;
-    if (!can_pass(*packets.front())) return false;
-    freed.insert(freed.end(), packets.begin(), packets.end());
-    return true;
-  });
-  for (Packet* packet : freed) arrive(*packet);
+  for (const uint32_t number : std::exchange(obstructed_, {})) {
+    const Socket& from = connections_[number / 2].ends[number % 2];
+    if (can_pass(from, true)) {
+      from.flow().resend_now();
+    } else {
+      obstructed_.insert(number);
+    }
+  }
 }
 
 bool Network::blocked(Rank from, Rank to) const {
@@ -255,6 +321,8 @@ bool Network::blocked(Rank from, Rank to) const {
 
 void Network::calm() {
   model_.node_bytes_per_second = Model{}.node_bytes_per_second;
+  model_.packet_gap = {};
+  size_segments();
   model_.hiccup_chance = model_.break_chance = model_.late_chance = model_.double_chance = 0;
 }
 

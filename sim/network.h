@@ -1,34 +1,17 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <list>
-#include <map>
+#include <set>
 #include <vector>
 
 #include "kademlia/layout.h"
 #include "sim/agenda.h"
 #include "sim/model.h"
+#include "sim/port.h"
 #include "sim/socket.h"
 
 namespace holdfast::sim {
-
-class Network;
-
-// One message or signal in flight.
-struct Packet final : Sleeper {
-  explicit Packet(Network& network) : network(network) {}
-  void wake() override;
-
-  Network& network;
-  Socket* from = nullptr;
-  Signal signal = Signal::kMessage;
-  bool in_order = true;     // False for a message that was set aside.
-  bool downloaded = false;  // A bulk message has had its turn at the receiving node's port.
-  size_t bytes = 0;
-  Envelope envelope;
-};
 
 // Trouble on the way from one set of ranks to another. The other direction is unaffected.
 struct Obstacle {
@@ -37,8 +20,18 @@ struct Obstacle {
   Span delay{};  // Zero lets nothing pass.
 };
 
-// The wires, and each node's kernel. A connection keeps its order, holds packets back while its
-// path is cut, and loses them only by breaking.
+// What has happened between nodes, from the launch on.
+struct NetworkCounts {
+  uint64_t bytes = 0;  // That left a node, with headers and resends.
+  uint64_t packets = 0;
+  uint64_t packets_dropped = 0;  // By a full queue.
+  uint64_t timeouts = 0;         // Of TCP, each of 200 ms or more.
+  uint64_t stalled_connections = 0;
+  uint64_t dials = 0;
+};
+
+// The wires, each node's two ports, and its kernel. A connection keeps its order, and loses
+// messages only by breaking. Ranks of one node reach each other without its ports.
 class Network {
  public:
   using ObstacleId = std::list<Obstacle>::iterator;
@@ -50,7 +43,9 @@ class Network {
   void release(Connection& connection);
 
   void send(Socket& from, Signal signal);
+  // Messages leave at the next flush, so those of one waking share packets.
   void send(Socket& from, Envelope&& envelope, size_t bytes);
+  void flush();
   // Disposes of a packet whose socket is gone, and lets its sender know.
   void bounce(Packet& packet);
   void recycle(Packet& packet);
@@ -58,62 +53,75 @@ class Network {
   void reset(Socket& socket, Span delay = {});
 
   ObstacleId add(Obstacle obstacle);
+  // Connections that it held up go on at once, without waiting for their next timeout.
   void remove(ObstacleId obstacle);
   [[nodiscard]] bool blocked(Rank from, Rank to) const;
   void break_connection(Process& a, Process& b, Lane lane);
+  // The node's link takes this many times as long over everything, both ways.
+  void set_slowdown(NodeId node, double factor);
   // Whether a process finds itself without a free descriptor, or short of memory.
   bool draw_shortage() { return dice_.chance(model_.break_chance); }
   // From now on ports are fast, no message is late or doubled, no connection stalls or breaks, and
   // no shortage begins.
   void calm();
 
+  [[nodiscard]] NetworkCounts& counts() { return counts_; }
   [[nodiscard]] Instant last_bulk_arrival() const { return last_bulk_arrival_; }
-  // How long the socket's packets have been held back.
-  [[nodiscard]] Span stalled_for(const Socket& socket) const;
   [[nodiscard]] bool linked(const Process& a, const Process& b) const;
   // The most connections that any process has open on the small lane.
   [[nodiscard]] uint32_t most_links() const;
 
+  // For its flows.
+  [[nodiscard]] Agenda& agenda() const { return agenda_; }
+  [[nodiscard]] Instant now() const { return agenda_.now(); }
+  [[nodiscard]] const Model& model() const { return model_; }
+  [[nodiscard]] uint32_t segment_packets() const { return segment_packets_; }  // The most.
+  Segment& new_segment();
+  void recycle(Segment& segment) { spare_segments_.push_back(&segment); }
+  void transmit(Segment& segment);
+  void deliver(Packet& packet);
+  void lose(Packet& packet);
+  void give_up(TcpFlow& flow);
+
  private:
   friend struct Packet;
-  struct Port {
-    Instant upload_free{};
-    Instant download_free{};
-    Instant next_packet{};
-  };
-  struct Stall {
-    Instant since{};
-    std::vector<Packet*> packets;
+  friend struct Segment;
+  struct Ports {
+    Port up;
+    Port down;
   };
 
   Packet& allocate(Socket& from, Signal signal, size_t bytes);
-  void transmit(Packet& packet, Instant when);
-  Instant upload(const Packet& packet);
-  Instant queue_packet(const Packet& packet);
   void set_aside(Packet& packet);
-  void lose(Packet& packet);
-  void arrive(Packet& packet);
-  [[nodiscard]] bool can_pass(const Packet& packet) const;
-  void hold(Packet& packet);
-  void lose_held(const Socket& socket);
+  void arrive(Packet& stray);
+  void arrive(Segment& segment);
+  bool download(Segment& segment);
+  void receive(Segment& segment);
+  Instant acknowledge(const Segment& segment);
+  std::optional<Instant> enter(Port& port, const Segment& segment);
+  [[nodiscard]] bool can_pass(const Socket& from, bool may_bounce) const;
   void sever(Connection& connection);
+  void size_segments();
   [[nodiscard]] Span draw_latency() { return model_.latency + dice_.up_to(model_.jitter); }
-  [[nodiscard]] Span transfer_time(size_t bytes) const;
-  [[nodiscard]] Port& port_of(const Socket& socket);
+  [[nodiscard]] Span work_for(size_t payload, uint32_t packets) const;
+  [[nodiscard]] Ports& ports_of(const Socket& socket);
 
   Agenda& agenda_;
   Model model_;
   Dice dice_;
   std::deque<Packet> packets_;
   std::vector<Packet*> spare_packets_;
+  std::deque<Segment> segments_;
+  std::vector<Segment*> spare_segments_;
   std::deque<Connection> connections_;
   std::vector<uint32_t> spare_connections_;
-  std::vector<Port> ports_;
+  std::vector<TcpFlow*> unflushed_;
+  std::vector<Ports> ports_;
+  uint32_t segment_packets_ = 0;
   Instant last_bulk_arrival_{};
   std::list<Obstacle> obstacles_;
-  // Both by the number of the sending socket.
-  absl::flat_hash_map<uint32_t, Instant> packet_leaves_;
-  std::map<uint32_t, Stall> stalls_;
+  std::set<uint32_t> obstructed_;  // The numbers of sockets whose segments have met an obstacle.
+  NetworkCounts counts_;
 };
 
 }  // namespace holdfast::sim

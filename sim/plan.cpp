@@ -63,6 +63,8 @@ Model draw_model(Dice& dice) {
   model.lateness = dice.magnitude(10ms, 60s);
   model.through_codec = dice.chance(0.15);
   model.share_views = dice.chance(0.5);
+  model.queue = dice.one_of<Span>({2ms, 20ms, 500ms});
+  model.receive_buffer = dice.one_of({128 << 10, 4 << 20});
   return model;
 }
 

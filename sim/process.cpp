@@ -14,6 +14,8 @@ namespace {
 // A protocol that asks to be woken at once, again and again, still lets the world go on.
 constexpr Span kShortestSleep = 1us;
 constexpr Span kShortage = 1s;
+// As in the runtime, a flood of calls takes turns with the sockets.
+constexpr size_t kMostCallsInInbox = 512;
 
 }  // namespace
 
@@ -64,7 +66,15 @@ void Process::call(Call call, Answer answer) {
   finished_ = finished_ || call.op >= Op::kClose;
   leaving_ = leaving_ || call.op == Op::kLeave;
   answers_.emplace(next_call_, std::move(answer));
-  enqueue(Submission{next_call_++, std::make_unique<Call>(std::move(call))});
+  submissions_.push_back({next_call_++, time_awake(), std::make_unique<Call>(std::move(call))});
+  admit_submissions();
+}
+
+void Process::admit_submissions() {
+  for (; !submissions_.empty() && calls_in_inbox_ < kMostCallsInInbox; ++calls_in_inbox_) {
+    enqueue(std::move(submissions_.front()));
+    submissions_.pop_front();
+  }
 }
 
 Network& Process::network() const { return cluster_.network(); }
@@ -115,6 +125,7 @@ void Process::run() {
   links_->run_timers();
   Time due = peer_->flush();
   review_view();
+  network().flush();
   due = std::min(due, links_->next_due());
   for (const auto& [when, socket] : deadlines_) due = std::min(due, when);
   traffic_.busy += busy_until_ - agenda_.now();
@@ -123,6 +134,7 @@ void Process::run() {
     const auto sleep = std::chrono::ceil<Span>((due.time_since_epoch() - clock_now) / clock_rate_);
     next_run_ = std::max(busy_until_, agenda_.now() + std::max(sleep, kShortestSleep));
   }
+  admit_submissions();
   if (!inbox_.empty()) next_run_ = busy_until_;
   if (const Epoch epoch = peer_->view().epoch(); epoch != epoch_) {
     epoch_ = epoch;
@@ -132,9 +144,11 @@ void Process::run() {
 
 void Process::take(Input&& input) {
   if (auto* submission = std::get_if<Submission>(&input)) {
-    busy_until_ += cluster_.model().message_cost;
+    --calls_in_inbox_;
+    spend_on(submission->call->value.size());
     memory_.admit(*submission->call);
-    return peer_->submit(submission->id, std::move(*submission->call));
+    const auto waited = std::chrono::floor<Duration>(time_awake() - submission->made);
+    return peer_->submit(submission->id, std::move(*submission->call), waited);
   }
   Packet& packet = *std::get<Packet*>(input);
   Socket& socket = packet.from->other();
@@ -195,12 +209,17 @@ void Process::run_deadlines() {
   }
 }
 
-void Process::charge(uint32_t channel, size_t bytes) {
+void Process::spend_on(size_t bytes) {
   const Model& model = cluster_.model();
   const Span copying(static_cast<int64_t>(static_cast<double>(bytes) * model.nanoseconds_per_byte));
   busy_until_ += model.message_cost;
   // The runtime moves a large value in slices, between other work.
   (bytes < kLargeValueBytes ? busy_until_ : traffic_.busy) += copying;
+}
+
+void Process::charge(uint32_t channel, size_t bytes) {
+  const Model& model = cluster_.model();
+  spend_on(bytes);
   if (model.packet_cost == Span{} || std::ranges::count(exchanged_with_, channel) > 0) return;
   exchanged_with_.push_back(channel);
   busy_until_ += model.packet_cost;
@@ -242,6 +261,7 @@ void Process::end(State how) {
   last_stats_ = stats();
   peer_.reset();
   links_.reset();
+  submissions_.clear();
   for (Input& input : std::exchange(inbox_, {})) {
     auto* packet = std::get_if<Packet*>(&input);
     if (packet != nullptr) powered() ? network().bounce(**packet) : network().recycle(**packet);

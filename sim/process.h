@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -82,6 +83,7 @@ class Process final : Host, Transport, Sleeper {
  private:
   struct Submission {
     CallId id;
+    Span made;  // By time_awake().
     std::unique_ptr<Call> call;
   };
   using Input = std::variant<Packet*, Submission>;
@@ -100,10 +102,12 @@ class Process final : Host, Transport, Sleeper {
   void wake() override;
   void run();
   void take(Input&& input);
+  void spend_on(size_t bytes);  // Of one message or call.
   void receive(Packet& packet);
   void on_link_lost(Member peer, LinkLoss loss);
   void review_view();
   void run_deadlines();
+  void admit_submissions();
   void enqueue(Input&& input);
   void wake_by(Instant when);
   void interleave_inbox();
@@ -130,6 +134,8 @@ class Process final : Host, Transport, Sleeper {
   std::vector<std::pair<Time, Socket*>> deadlines_;
   Instant short_of_memory_until_{};
   std::vector<Input> inbox_;
+  size_t calls_in_inbox_ = 0;
+  std::deque<Submission> submissions_;  // Those that have no place in it yet.
   Instant next_run_ = Instant::max();
   std::vector<Instant> alarms_;  // Wakings that are on the agenda, latest first.
   Instant busy_until_{};

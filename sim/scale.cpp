@@ -19,33 +19,15 @@ constexpr Span kLongestRepair = 3min;
 constexpr Span kPromisedRecovery = 30s;
 constexpr int kMemorySamples = 30;
 
-Span span_of(double seconds) { return std::chrono::duration_cast<Span>(1s * seconds); }
-
-// The costs are those of loopback TCP on a current server: about 16 µs for a round trip on one
-// core, 75 µs between sleeping processes, and 4 GB/s in one stream.
 Job job_for(const ScaleOptions& options) {
+  Model model = servers_on(options.link);
+  model.hiccup_chance = options.drop_share;
+  model.hiccup = 400ms;
   return {.sites = uniform_sites(options.nodes, options.ranks_per_node, options.nodes_per_domain),
           .copies = options.copies,
           .settings = {.link_budget = options.links, .memory_budget = uint64_t{8} << 30},
-          .model = {.latency = 25us,
-                    .jitter = 10us,
-                    .node_bytes_per_second = options.gigabits * 1e9 / 8,
-                    .packet_gap = span_of(options.packets > 0 ? 1 / options.packets : 0),
-                    .wake_cost = 2us,
-                    .packet_cost = 3us,
-                    .message_cost = 500ns,
-                    .nanoseconds_per_byte = 0.25,
-                    .hiccup_chance = options.drop_share,
-                    .hiccup = 400ms},
+          .model = model,
           .first_generation = Stock::kGeneration.next()};
-}
-
-Report report_of(const Experience& experience) {
-  return {{"calls", experience.calls},
-          {"errors", experience.errors},
-          {"p50_ms", milliseconds_of(experience.latencies.quantile(0.5))},
-          {"p99_ms", milliseconds_of(experience.latencies.quantile(0.99))},
-          {"stall_ms", milliseconds_of(experience.stall)}};
 }
 
 class ScaleRun {
@@ -231,7 +213,7 @@ class ScaleRun {
     uint64_t wrongly_suspended = 0;
     for (uint32_t index = 0; index < size_; ++index) {
       if (aftermath_.is_lost({index})) ++lost;
-      if (survey_.ever_suspended()[index] && !load_.is_excused({index})) ++wrongly_suspended;
+      if (survey_.suspensions()[index] > 0 && !load_.is_excused({index})) ++wrongly_suspended;
     }
     report_["end"] = {{"ranges_lost", lost},
                       {"healthy_ranks_suspended", wrongly_suspended},

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "harness/faults/fault.h"
-#include "sim/model.h"
+#include "sim/hardware.h"
 
 namespace holdfast::sim {
 
@@ -17,8 +17,7 @@ struct ScaleOptions {
   uint32_t nodes_per_domain = 64;
   uint32_t copies = 0;
   uint32_t links = 384;
-  double gigabits = 25;   // A second, for a node, each way.
-  double packets = 0;     // The most that a node sends a second; 0 sets no limit.
+  LinkOptions link;
   double drop_share = 0;  // Of messages. TCP resends each, which holds its connection up to 400 ms.
 
   // What each rank holds one copy of at the start. Block bytes are counted and not stored.

@@ -4,17 +4,10 @@
 #include "wire/frame.h"
 
 namespace holdfast::sim {
-namespace {
-
-// The kernels hold this much of a connection's unread bytes. The rest counts as queued.
-constexpr size_t kKernelBufferBytes = size_t{64} << 10;
-// TCP's first two pauses before it sends again.
-constexpr Span kSecondRetransmission = 200ms + 400ms;
-
-}  // namespace
 
 bool Socket::dialed() const { return this == connection_->ends.data(); }
 Socket& Socket::other() const { return connection_->ends[dialed() ? 1 : 0]; }
+TcpFlow& Socket::flow() const { return connection_->flows[dialed() ? 0 : 1]; }
 uint32_t Socket::number() const { return connection_->index * 2 + (dialed() ? 0 : 1); }
 bool Socket::is_gone() const { return stage_ == Stage::kClosed || process_->dead(); }
 
@@ -23,14 +16,14 @@ LinkId Socket::link() const {
   return {other().process().member(), connection_->dialed.lane};
 }
 
-bool Socket::is_quiet() const { return queued_bytes() + other().queued_bytes() == 0; }
+bool Socket::is_quiet() const { return queued_bytes() == 0 && !other().flow().is_half_received(); }
+bool Socket::is_retransmitting() const { return flow().timeouts_in_a_row() >= 2; }
+size_t Socket::queued_bytes() const { return flow().queued_bytes(); }
 
-bool Socket::is_retransmitting() const {
-  return process_->network().stalled_for(*this) >= kSecondRetransmission;
-}
-
-size_t Socket::queued_bytes() const {
-  return unread_bytes_ - std::min<size_t>(unread_bytes_, kKernelBufferBytes);
+// Both processes would wake for such bytes. Here they only note that the connection moves.
+void Socket::on_part_received() {
+  last_moved_ = last_heard_ = process_->now();
+  if (other().queued_bytes() > 0) other().last_moved_ = other().process().now();
 }
 
 void Socket::send(Signal signal) {
@@ -85,7 +78,7 @@ void Socket::read(Signal signal, size_t bytes) {
     case Signal::kRefusal:
       return end(Ending::kRefused);
     case Signal::kMessage:
-      return other().forget(bytes);
+      return other().flow().on_read(bytes);
     case Signal::kGoodbye:
       heard_goodbye_ = true;
       say_goodbye();
@@ -102,7 +95,6 @@ bool Socket::push(Envelope&& envelope) {
     throw Violation("links", "a message was sent on a connection that is not open");
   }
   const size_t bytes = encoded_size(envelope) + sizeof(FrameHeader);
-  unread_bytes_ += bytes;
   last_moved_ = process_->now();
   process_->charge(number() * 2 + 1, bytes);
   process_->network().send(*this, std::move(envelope), bytes);
@@ -137,6 +129,7 @@ void Socket::end(Ending ending) {
 
 void Socket::drop() {
   const bool abrupt = std::exchange(stage_, Stage::kClosed) != Stage::kClosed;
+  flow().close(process_->powered());
   if (abrupt && process_->powered() && !other().is_gone()) send(Signal::kReset);
   process_->set_deadline(*this, kNever);
   process_->count_sockets(-1);

@@ -3,26 +3,12 @@
 #include <array>
 
 #include "flow/transport.h"
-#include "sim/model.h"
+#include "sim/tcp_flow.h"
 
 namespace holdfast::sim {
 
 class Process;
 struct Connection;
-
-// What a packet carries. The first five open a connection, in this order.
-enum class Signal : uint8_t {
-  kSyn,
-  kSynAck,  // From the listener's kernel, so even if its process is paused.
-  kHello,
-  kAnswer,
-  kProof,
-  kRefusal,
-  kMessage,
-  kGoodbye,
-  kFin,
-  kReset,
-};
 
 // One process's end of a simulated connection. It takes the steps of the TCP runtime's Connection.
 class Socket final : public Stream {
@@ -36,8 +22,8 @@ class Socket final : public Stream {
   // Its process reads a packet, or finds that its deadline has passed.
   void read(Signal signal, size_t bytes);
   void on_deadline();
-  // So many of the bytes that it has sent no longer take room in its queue.
-  void forget(size_t bytes) { unread_bytes_ -= bytes; }
+  // Bytes of a message that is not yet whole have arrived.
+  void on_part_received();
 
   bool push(Envelope&& envelope) override;
   void say_goodbye() override;
@@ -53,11 +39,10 @@ class Socket final : public Stream {
   [[nodiscard]] Connection& connection() const { return *connection_; }
   [[nodiscard]] Process& process() const { return *process_; }
   [[nodiscard]] Socket& other() const;
+  [[nodiscard]] TcpFlow& flow() const;    // Of what it sends.
   [[nodiscard]] uint32_t number() const;  // No other socket has it at the same time.
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] bool is_gone() const;
-
-  Instant last_arrival{};  // Of what it has sent, which keeps that in order.
 
  private:
   void drop() override;
@@ -72,17 +57,17 @@ class Socket final : public Stream {
   Process* process_ = nullptr;
   Time last_moved_;
   Time last_heard_;
-  uint32_t unread_bytes_ = 0;  // Of those that it has sent.
   Stage stage_ = Stage::kUnaccepted;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
 };
 
 struct Connection {
-  std::array<Socket, 2> ends;  // The dialer's first.
+  std::array<Socket, 2> ends;    // The dialer's first.
+  std::array<TcpFlow, 2> flows;  // From each end.
   LinkId dialed;
   uint32_t index = 0;
-  uint32_t holders = 0;  // Link policies and packets.
+  uint32_t holders = 0;  // Link policies, packets, and segments under way.
   bool broken = false;   // It delivers nothing more, though an end may not know that yet.
 };
 

@@ -42,13 +42,18 @@ Stock::Stock(Cluster& cluster, uint64_t block_bytes, uint64_t ledger_entries, ui
       const std::string key = key_of(lot);
       const Value value =
           lot.bytes == kLedgerValueBytes ? ledger_value : Value::hollow(key, lot.bytes);
-      const Version version = make_version(kGeneration, lot.number);
-      version_sums_[range.value] += version;
-      for (const Member holder : cluster.view().range(range).holders) {
-        // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): nothing else may bypass the log.
-        const_cast<Table*>(cluster.find(holder)->peer().table(range))->store(key, version, value);
-      }
+      version_sums_[range.value] += make_version(kGeneration, lot.number);
+      store(cluster, key, lot.number, value);
     }
+  }
+}
+
+void Stock::store(Cluster& cluster, const std::string& key, uint64_t number, const Value& value) {
+  const RangeId range = cluster.layout().range_of(key);
+  for (const Member holder : cluster.view().range(range).holders) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): nothing else may bypass the log.
+    auto* table = const_cast<Table*>(cluster.find(holder)->peer().table(range));
+    table->store(key, make_version(kGeneration, number), value);
   }
 }
 

@@ -13,6 +13,8 @@ class Stock {
   static constexpr Generation kGeneration{1};  // The job must start above it.
 
   Stock(Cluster& cluster, uint64_t block_bytes, uint64_t ledger_entries, uint64_t seed);
+  // Puts one key on all its holders. `number` is above zero, and differs from key to key.
+  static void store(Cluster& cluster, const std::string& key, uint64_t number, const Value& value);
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t keys() const { return keys_; }

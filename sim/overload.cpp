@@ -1,0 +1,278 @@
+#include "sim/overload.h"
+
+#include <fmt/core.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "base/block_pool.h"
+#include "sim/flood.h"
+#include "sim/invariants.h"
+#include "sim/load.h"
+#include "sim/meter.h"
+#include "sim/stock.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr double kLightCallsPerRank = 20;  // A second.
+constexpr Span kPollInterval = 10ms;
+// Longer than any call, so that none which began before it can still turn out badly.
+constexpr Span kProofOfCalm = 3s;
+constexpr uint64_t kMostKeysPerRank = 2000;
+constexpr uint64_t kMostBytesPerRank = uint64_t{256} << 20;
+constexpr uint64_t kDeepestLoop = 4096;
+constexpr uint64_t kLeastCallsTimed = 20'000;
+constexpr Span kLongestTiming = 3s;
+
+double rounded(double figure) { return std::round(figure * 1000) / 1000; }
+double ratio(auto part, auto whole) {
+  return rounded(static_cast<double>(part) / std::max(static_cast<double>(whole), 1e-9));
+}
+
+Job job_for(const OverloadOptions& options) {
+  const uint32_t nodes_per_domain = (options.nodes + options.domains - 1) / options.domains;
+  Job job{.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
+          .copies = options.copies,
+          .settings = {.memory_budget = uint64_t{8} << 30},
+          .model = servers_on(options.link),
+          .first_generation = Stock::kGeneration.next()};
+  for (Span* cost : {&job.model.wake_cost, &job.model.packet_cost, &job.model.message_cost}) {
+    *cost = std::chrono::duration_cast<Span>(*cost * options.processor_slowdown);
+  }
+  job.model.nanoseconds_per_byte *= options.processor_slowdown;
+  return job;
+}
+
+// A job that has just been launched, and the flood that it is to be offered.
+class FloodedJob {
+ public:
+  explicit FloodedJob(const OverloadOptions& options)
+      : dice(options.seed),
+        cluster(job_for(options), dice.next()),
+        flood(cluster, senders(options), std::bind_front(&FloodedJob::call, this), dice.next()),
+        gets_(options.gets),
+        keys_(cluster.layout().size() *
+              std::min(kMostKeysPerRank, kMostBytesPerRank / options.value_bytes)),
+        zipf_(keys_, options.skew),
+        random_(dice.next()),
+        value_(options.value_bytes >= BlockPool::kLeastBlockBytes
+                   ? Value::hollow("flood", options.value_bytes)
+                   : Value::copy_of(std::string(options.value_bytes, 'x'))) {
+    for (uint64_t index = 0; gets_ && index < keys_; ++index) {
+      Stock::store(cluster, key(index), index + 1, value_);
+    }
+  }
+
+  Dice dice;
+  Cluster cluster;
+  Flood flood;
+
+ private:
+  static std::string key(uint64_t index) { return fmt::format("flood/{}", index); }
+
+  static Ranks senders(const OverloadOptions& options) {
+    const uint32_t size = options.nodes * options.ranks_per_node;
+    Ranks ranks(options.senders == 0 ? size : std::min(options.senders, size));
+    for (uint32_t index = 0; index < ranks.size(); ++index) ranks[index] = {index};
+    return ranks;
+  }
+
+  void call(Process& process, Answer answer) {
+    process.call({gets_ ? Op::kGet : Op::kPut, key(zipf_.draw(random_)), gets_ ? Value() : value_},
+                 std::move(answer));
+  }
+
+  bool gets_;
+  uint64_t keys_;
+  harness::Zipf zipf_;
+  harness::Random random_;
+  Value value_;
+};
+
+// The best goodput of a closed loop, which is made deeper for as long as that helps.
+double measure_capacity(const OverloadOptions& options) {
+  FloodedJob job(options);
+  const Tally& tally = job.flood.tally();
+  const auto goodput_over = [&](uint64_t calls) {
+    const Tally before = tally;
+    const Instant began = job.cluster.now();
+    job.cluster.agenda().run_until([&] { return tally.ended() >= before.ended() + calls; },
+                                   kLongestTiming);
+    return ratio(tally.done - before.done, seconds_of(job.cluster.now() - began));
+  };
+  double best = 0;
+  for (uint64_t depth = 1; depth <= kDeepestLoop; depth *= 4) {
+    job.flood.keep_out(depth - depth / 4);
+    const uint64_t calls = std::max(kLeastCallsTimed, 4 * (tally.offered - tally.ended()));
+    goodput_over(calls / 2);
+    const double goodput = goodput_over(calls);
+    if (goodput < 1.05 * best) return std::max(goodput, best);
+    best = goodput;
+  }
+  return best;
+}
+
+class OverloadRun {
+ public:
+  explicit OverloadRun(const OverloadOptions& options)
+      : options_(options),
+        capacity_(options.load > 0 ? measure_capacity(options) : 0),
+        job_(options),
+        cluster_(job_.cluster),
+        injector_(cluster_, history_, job_.dice.next()),
+        clients_(cluster_, history_, Load::workload_for(cluster_.layout()), job_.dice.next()),
+        light_(cluster_, clients_, job_.dice.next()),
+        survey_(cluster_) {
+    if (options.trace) trace_.emplace(cluster_, *options.trace, std::cout);
+  }
+
+  Report run() {
+    report_["job"] = {{"ranks", cluster_.layout().size()},
+                      {"nodes", cluster_.layout().node_count()},
+                      {"copies", cluster_.layout().copies()}};
+    try {
+      light_.set_rate(kLightCallsPerRank * cluster_.layout().size());
+      cluster_.agenda().run_for(span_of(options_.warm_up));
+      light_.take_experience();
+      cluster_.network().counts() = {};
+      offer();
+      const bool calm = await_calm();
+      report_costs();
+      check_history(history_);
+      if (!calm) throw Violation("calm", fmt::format("not after {} s", options_.patience));
+    } catch (const Violation& violation) {
+      report_["violation"] = violation.what();
+    }
+    report_["ok"] = !report_.contains("violation");
+    return report_;
+  }
+
+ private:
+  // Returns how long the faults last.
+  Span schedule_faults() {
+    Span length{};
+    for (const harness::Fault& fault : options_.faults) {
+      cluster_.agenda().after(fault.at, [this, fault] {
+        const Ranks victims = injector_.ranks_of(harness::choose(
+            fault.victims, cluster_.layout(), cluster_.view().council(), {}, job_.dice.next()));
+        for (const Rank rank : victims) light_.excuse(rank);
+        injector_.apply(fault.kind, victims, fault.length);
+      });
+      length = std::max<Span>(length, fault.at + fault.length);
+    }
+    if (options_.link_slowdown == 1) return length;
+    cluster_.agenda().after(span_of(options_.slow_from), [this] {
+      injector_.slow_links(injector_.all_but({}), options_.link_slowdown,
+                           span_of(options_.slow_seconds));
+    });
+    return std::max(length, span_of(options_.slow_from + options_.slow_seconds));
+  }
+
+  // Runs until the last call has its answer. If the load is within capacity, the overload is over
+  // as soon as the faults are.
+  void offer() {
+    const Instant began = cluster_.now();
+    over_at_ = began + schedule_faults();
+    const double rate = options_.load > 0 ? options_.load * capacity_ : options_.rate;
+    Report& report = report_["flood"];
+    rate > 0 ? pour(rate, report) : job_.flood.burst(options_.burst);
+    job_.flood.stop();
+    cluster_.agenda().run_until([this] { return job_.flood.is_drained(); }, 1h);
+    if (options_.load == 0 || options_.load >= 1) over_at_ = std::max(over_at_, cluster_.now());
+
+    const Tally& tally = job_.flood.tally();
+    const double seconds = seconds_of(cluster_.now() - began);
+    if (rate == 0) report["goodput"] = ratio(tally.done, seconds);
+    report.update({{"seconds", rounded(seconds)},
+                   {"offered", tally.offered},
+                   {"skipped", tally.skipped},
+                   {"done", tally.done},
+                   {"unavailable", tally.unavailable},
+                   {"unknown", tally.unknown},
+                   {"full", tally.full},
+                   {"unknown_share", ratio(tally.unknown, tally.offered)}});
+  }
+
+  // Goodput is that of the second half, by when the queues have filled.
+  void pour(double rate, Report& report) {
+    constexpr int kParts = 10;
+    const double part = options_.seconds / kParts;
+    std::vector<int64_t> goodputs;
+    double late = 0;
+    job_.flood.pour(rate);
+    for (int index = 0; index < kParts; ++index) {
+      const uint64_t before = job_.flood.tally().done;
+      cluster_.agenda().run_for(span_of(part));
+      const double goodput = ratio(job_.flood.tally().done - before, part);
+      goodputs.push_back(std::llround(goodput));
+      if (index >= kParts / 2) late += 2 * goodput / kParts;
+    }
+    if (capacity_ > 0) report["capacity"] = capacity_;
+    report["offered_a_second"] = rounded(rate);
+    report["goodput"] = rounded(late);
+    if (capacity_ > 0) report["goodput_share"] = ratio(late, capacity_);
+    report["goodput_by_tenths"] = goodputs;
+  }
+
+  // Calm: every light call succeeds promptly, and no healthy rank is suspended.
+  bool await_calm() {
+    const auto is_healthy = [this](Rank rank) { return !light_.is_excused(rank); };
+    Instant troubled = over_at_;
+    while (cluster_.now() < troubled + kProofOfCalm) {
+      if (troubled > over_at_ + span_of(options_.patience)) return false;
+      cluster_.agenda().run_for(kPollInterval);
+      troubled = std::max(troubled, light_.last_troubled_call());
+      if (std::ranges::any_of(cluster_.view().suspended(), is_healthy)) {
+        troubled = std::max(troubled, cluster_.now());
+      }
+    }
+    report_["calm_after_s"] = rounded(seconds_of(troubled - over_at_));
+    return true;
+  }
+
+  void report_costs() {
+    report_["light_calls"] = report_of(light_.take_experience());
+    uint64_t suspensions = 0;
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      if (!light_.is_excused(rank)) suspensions += survey_.suspensions()[rank.value];
+    }
+    report_["suspensions_of_healthy_ranks"] = suspensions;
+    report_["views"] = cluster_.view().epoch().value;
+
+    const NetworkCounts& counts = cluster_.network().counts();
+    const Tally& tally = job_.flood.tally();
+    const uint64_t transfers = options_.gets ? 1 : cluster_.layout().copies();
+    Report& network = report_["network"] = {
+        {"bytes", counts.bytes},
+        {"bytes_over_offered", ratio(counts.bytes, tally.offered * options_.value_bytes)}};
+    if (tally.done > 0) {
+      network["bytes_over_needed"] =
+          ratio(counts.bytes, tally.done * transfers * options_.value_bytes);
+    }
+    network.update({{"packets", counts.packets},
+                    {"packets_dropped", counts.packets_dropped},
+                    {"timeouts", counts.timeouts},
+                    {"stalled_connections", counts.stalled_connections},
+                    {"dials", counts.dials}});
+  }
+
+  OverloadOptions options_;
+  double capacity_;
+  FloodedJob job_;
+  Cluster& cluster_;
+  harness::History history_;
+  Injector injector_;
+  Clients clients_;
+  Load light_;
+  Survey survey_;
+  std::optional<Trace> trace_;
+  Report report_;
+  Instant over_at_{};
+};
+
+}  // namespace
+
+Report run_overload(const OverloadOptions& options) { return OverloadRun(options).run(); }
+
+}  // namespace holdfast::sim
