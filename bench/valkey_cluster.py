@@ -1,18 +1,18 @@
-"""A throwaway Valkey (or Redis 7) cluster on loopback, with no disk and two replicas a shard."""
+"""A throwaway Valkey (or Redis 7) cluster, with no disk and two replicas a shard."""
 
 import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 REPLICAS = 2
 SLOTS = 16384
+LOOPBACK = "127.0.0.1"
 SETTINGS = {
-    "bind": "127.0.0.1",
     "cluster-enabled": "yes",
     # The servers tell each other about slots twice in this time. join() restores the default.
     "cluster-node-timeout": "2000",
@@ -28,18 +28,27 @@ SETTINGS = {
 
 
 @dataclass(frozen=True)
+class Place:
+    """Where one server runs. It asks for no password, so the host must be on a private network."""
+
+    host: str = LOOPBACK
+    wrapper: Sequence[str] = ()  # Starts the server there.
+
+
+@dataclass(frozen=True)
 class Cluster:
+    hosts: list[str]
     ports: list[int]  # The primaries', in the order of their slots.
     processes: list[int]
 
     def empty(self) -> None:
-        for port in self.ports:
-            ask(port, "FLUSHALL SYNC", f"WAIT {REPLICAS} 0")
+        for address in zip(self.hosts, self.ports):
+            ask(address, "FLUSHALL SYNC", f"WAIT {REPLICAS} 0")
 
 
-def ask(port: int, *commands: str) -> str:
+def ask(address: tuple[str, int], *commands: str) -> str:
     """Returns the replies as the server sent them."""
-    with socket.create_connection(("127.0.0.1", port), timeout=60) as link:
+    with socket.create_connection(address, timeout=60) as link:
         link.sendall("".join(f"{command}\r\n" for command in (*commands, "QUIT")).encode())
         return link.makefile().read()
 
@@ -60,63 +69,73 @@ def reserve_port(stack: ExitStack) -> int:
     """Bound but not listening: only a server that also sets SO_REUSEADDR can take it."""
     holder = stack.enter_context(socket.socket())
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    holder.bind(("127.0.0.1", 0))
+    holder.bind((LOOPBACK, 0))
     return int(holder.getsockname()[1])
 
 
-def join(ports: list[int], buses: list[int], shards: int) -> None:
-    for shard, port in enumerate(ports[:shards]):
+def join(addresses: list[tuple[str, int]], buses: list[int], shards: int) -> None:
+    for shard, address in enumerate(addresses[:shards]):
         first, end = (-(-index * SLOTS // shards) for index in (shard, shard + 1))
         ask(
-            port,
+            address,
             f"CLUSTER SET-CONFIG-EPOCH {shard + 1}",
             f"CLUSTER ADDSLOTSRANGE {first} {end - 1}",
         )
     meetings = [
-        f"CLUSTER MEET 127.0.0.1 {port} {bus}" for port, bus in zip(ports, buses, strict=True)
+        f"CLUSTER MEET {host} {port} {bus}"
+        for (host, port), bus in zip(addresses, buses, strict=True)
     ]
-    for index, port in enumerate(ports):
-        ask(port, *meetings[:index])
-    names = [ask(port, "CLUSTER MYID").split()[1] for port in ports[:shards]]
-    waiting = {port: names[index % shards] for index, port in enumerate(ports[shards:])}
+    for index, address in enumerate(addresses):
+        ask(address, *meetings[:index])
+    names = [ask(address, "CLUSTER MYID").split()[1] for address in addresses[:shards]]
+    waiting = {address: names[index % shards] for index, address in enumerate(addresses[shards:])}
 
     def follow() -> bool:
-        for port, name in list(waiting.items()):
-            if ask(port, f"CLUSTER REPLICATE {name}").startswith("+OK"):
-                del waiting[port]
+        for address, name in list(waiting.items()):
+            if ask(address, f"CLUSTER REPLICATE {name}").startswith("+OK"):
+                del waiting[address]
         return not waiting
 
-    def in_step(port: int) -> bool:
-        state = ask(port, "CLUSTER INFO", "INFO replication")
+    def in_step(address: tuple[str, int]) -> bool:
+        state = ask(address, "CLUSTER INFO", "INFO replication")
         return "cluster_state:ok" in state and state.count("state=online") == REPLICAS
 
     wait_until("the replicas to meet their primaries", follow)
-    wait_until("the cluster to form", lambda: all(map(in_step, ports[:shards])))
-    for port in ports:
-        ask(port, "CONFIG SET cluster-node-timeout 15000")
+    wait_until("the cluster to form", lambda: all(map(in_step, addresses[:shards])))
+    for address in addresses:
+        ask(address, "CONFIG SET cluster-node-timeout 15000")
 
 
 @contextmanager
-def start_cluster(server: str, shards: int, io_threads: int) -> Iterator[Cluster]:
+def start_cluster(
+    server: str, shards: int, io_threads: int, places: Sequence[Place] = ()
+) -> Iterator[Cluster]:
+    """`places` has the primaries', then their first replicas', and then their second's."""
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         count = shards * (1 + REPLICAS)
         ports = [reserve_port(stack) for _ in range(count)]
         buses = [reserve_port(stack) for _ in range(count)]
+        places = places or [Place()] * count
+        addresses = [(place.host, port) for place, port in zip(places, ports, strict=True)]
         processes = []
         for index, (port, bus) in enumerate(zip(ports, buses, strict=True)):
             (root / str(port)).mkdir()
             settings = SETTINGS | {
+                "bind": places[index].host,
+                "protected-mode": "yes" if places[index].host == LOOPBACK else "no",
                 "port": str(port),
                 "cluster-port": str(bus),
                 "dir": str(root / str(port)),
                 "io-threads": str(io_threads if index < shards else 1),
             }
             options = [word for name, value in settings.items() for word in (f"--{name}", value)]
-            process = subprocess.Popen([server, *options], stdout=subprocess.DEVNULL)
+            process = subprocess.Popen(
+                [*places[index].wrapper, server, *options], stdout=subprocess.DEVNULL
+            )
             stack.enter_context(process)
             stack.callback(process.kill)
             processes.append(process.pid)
-        wait_until("the servers to start", lambda: all("PONG" in ask(p, "PING") for p in ports))
-        join(ports, buses, shards)
-        yield Cluster(ports[:shards], processes)
+        wait_until("the servers to start", lambda: all("PONG" in ask(a, "PING") for a in addresses))
+        join(addresses, buses, shards)
+        yield Cluster([host for host, _ in addresses[:shards]], ports[:shards], processes)

@@ -18,8 +18,8 @@ constexpr std::string_view kLineEnd = "\r\n";
 
 }  // namespace
 
-ValkeyConnection::ValkeyConnection(uint16_t port, uint32_t replicas)
-    : descriptor_(connect_loopback(port)), replicas_(replicas), inbox_(kLargeBytes) {}
+ValkeyConnection::ValkeyConnection(const sockaddr_in& server, uint32_t replicas)
+    : descriptor_(connect_to(server)), replicas_(replicas), inbox_(kLargeBytes) {}
 
 void ValkeyConnection::get(uint32_t slot, std::string_view key) {
   text() += fmt::format(FMT_COMPILE("*2\r\n$3\r\nGET\r\n${}\r\n{}\r\n"), key.size(), key);

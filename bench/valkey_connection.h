@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -12,7 +14,7 @@ namespace holdfast::bench {
 // One pipelined connection to one shard. It never blocks, and throws if the server goes away.
 class ValkeyConnection {
  public:
-  ValkeyConnection(uint16_t port, uint32_t replicas);
+  ValkeyConnection(const sockaddr_in& server, uint32_t replicas);
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   void get(uint32_t slot, std::string_view key);

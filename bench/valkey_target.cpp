@@ -41,7 +41,10 @@ class ValkeyTarget : public Target {
         put_offset_(options.split ? shards_ : 0),
         poller_(checked(epoll_create1(0), "epoll_create1")) {
     for (size_t index = 0; index < shards_ + put_offset_; ++index) {
-      connections_.emplace_back(options.ports[index % shards_], options.replicas);
+      const size_t shard = index % shards_;
+      sockaddr_in server = loopback_address(options.ports[shard]);
+      if (!options.hosts.empty()) server.sin_addr.s_addr = inet_addr(options.hosts[shard].c_str());
+      connections_.emplace_back(server, options.replicas);
       watch(EPOLL_CTL_ADD, index, EPOLLIN);
     }
     states_.resize(connections_.size());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "harness/bench/target.h"
@@ -9,8 +10,9 @@
 namespace holdfast::bench {
 
 struct ValkeyOptions {
-  // The primaries' loopback ports. Of n, number i serves the slots s with s * n / 16384 == i.
+  // The primaries' ports. Of n, number i serves the slots s with s * n / 16384 == i.
   std::vector<uint16_t> ports;
+  std::vector<std::string> hosts;  // Their IPv4 addresses, or none for loopback.
   // A put is answered once this many replicas have it.
   uint32_t replicas = 2;
   // WAIT holds up its connection. This gives gets their own, at the price of smaller batches.
