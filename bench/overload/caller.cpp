@@ -90,7 +90,8 @@ class Caller {
 
   [[nodiscard]] std::unique_ptr<Target> target_for(const Json& order) const {
     if (!order.contains("valkey")) return make_queue_target(store_);
-    return connect_valkey({.ports = order["valkey"].at("ports")});
+    const Json& cluster = order["valkey"];
+    return connect_valkey({.ports = cluster.at("ports"), .hosts = cluster.at("hosts")});
   }
 
   // Counts how often each rank goes down.

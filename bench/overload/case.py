@@ -38,6 +38,7 @@ class Case:
     size: int = 16_000
     times: float = 0.0
     capacity: float = 0.0
+    backlog: float = 0.0
     count: int = 0
     seconds: float = 0.0
     fault: str = "kill"
@@ -49,7 +50,15 @@ class Case:
     def __str__(self) -> str:
         usual = Case(self.scenario)
         changed = [f.name for f in fields(self) if getattr(self, f.name) != getattr(usual, f.name)]
-        return " ".join([self.scenario, *(f"{name}={getattr(self, name)}" for name in changed)])
+        settings = (f"{name}={_text_of(getattr(self, name))}" for name in changed)
+        return " ".join([self.scenario, *settings])
+
+
+def _text_of(value: str | float) -> str:
+    if isinstance(value, str):
+        return value
+    unit = next((u for u in ("MiB", "MB") if value and value % UNITS[u] == 0), "")
+    return f"{value / UNITS[unit]:.10g}{unit}"
 
 
 def _value_of(name: str, text: str) -> Any:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import os
 import queue
+import signal
 import subprocess
 import sys
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 
 from . import report
 from .case import Case, parse
-from .scenarios import SCENARIOS, run
+from .scenarios import SCENARIOS, check, run
 from .stage import RunFailed, Setup
 from .targets import misses, worst_of
 from .trial import Figures
@@ -78,8 +79,11 @@ def arguments() -> argparse.Namespace:
 
 def main() -> int:
     options = arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the runs clean up.
     try:
         cases = cases_in(" ".join(options.case))
+        for case in cases:
+            check(case)
     except ValueError as error:
         sys.exit(f"bench/overload: {error}")
     if options.list:

@@ -28,12 +28,12 @@ class Links:
         self._queue_bytes = self._rate * case.queue / 1000
         self._by_packets = case.link.endswith("pps")
         wiring = stage.do("wire", nodes=case.nodes if self._rate else 0)
-        self._private = "refused" not in wiring
-        if self._rate and not self._private:
+        self.private = "refused" not in wiring
+        if self._rate and not self.private:
             raise NoNamespaces(wiring["refused"])
         nodes = wiring.get("nodes", [])
         self.addresses: list[str] = [node["address"] for node in nodes]
-        self._namespaces: list[str] = [node["namespace"] for node in nodes]
+        self.namespaces: list[str] = [node["namespace"] for node in nodes]
         # A limit on packets must see them one by one.
         segments = " gso_max_segs 1" if self._by_packets else ""
         self._on_each_device("ip", "link set dev {} mtu 1500" + segments)
@@ -59,21 +59,21 @@ class Links:
 
     def sent_bytes(self) -> int | None:
         """Whole frames: with headers, acknowledgements and resends. Links must be shaped."""
-        if not self._private:
+        if not self.private:
             return None
-        if self._namespaces and not self._by_packets:
+        if self.namespaces and not self._by_packets:
             # Only the queue counts a header for each frame of a large piece.
             shown = (
-                _run(n, "tc", "-s", "-j", "qdisc", "show", "dev", "eth0") for n in self._namespaces
+                _run(n, "tc", "-s", "-j", "qdisc", "show", "dev", "eth0") for n in self.namespaces
             )
             return sum(int(json.loads(text)[0]["bytes"]) for text in shown)
         rows = (line.split() for line in self._stage.devices.read_text().splitlines()[2:])
         return sum(int(row[1]) for row in rows)
 
     def _on_each_device(self, tool: str, command: str) -> None:
-        if not self._namespaces:
+        if not self.namespaces:
             return
-        ports = "".join(command.format(f"port{n}") + "\n" for n in range(len(self._namespaces)))
+        ports = "".join(command.format(f"port{n}") + "\n" for n in range(len(self.namespaces)))
         _run(self._stage.namespace, tool, "-batch", "-", text=ports)
-        for namespace in self._namespaces:
+        for namespace in self.namespaces:
             _run(namespace, tool, *command.format("eth0").split())

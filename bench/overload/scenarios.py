@@ -15,7 +15,6 @@ from .stage import RunFailed, Setup
 from .trial import MIB, MOST_CALLS, Figures, Trial, sleep_until, soon
 
 VICTIM = 0  # The node that fails.
-SMALL_BUDGET = 64 * MIB
 
 
 def _overload(trial: Trial) -> Figures:
@@ -71,6 +70,9 @@ def batches(job: Job) -> Figures:
     depth, capacity = trial.best_depth(timed)
     count = job.case.count or max(round(capacity * seconds / len(trial.callers)), 1)
     well_sized = count * len(trial.callers) / capacity
+    outcomes, took = trial.batches(depth, count, well_sized)
+    if outcomes.ok == count * len(trial.callers):
+        well_sized = took  # It was faster than the short trial of that size suggested.
     compare = trial.count_bytes()
     outcomes, took = trial.batches(count, count, 2 * well_sized)
     return trial.figures(
@@ -88,8 +90,6 @@ def batches(job: Job) -> Figures:
 
 
 def half_speed(job: Job) -> Figures:
-    if job.case.link == "loopback":
-        raise RunFailed("loopback has no speed to halve")
     trial, slow = Trial(job), job.case.seconds or 10
     capacity, before, after = trial.capacity(), 0.5, 3.5
     rate, seconds, start = capacity * job.case.times, before + slow + after, soon()
@@ -175,8 +175,6 @@ def restore(job: Job) -> Figures:
 
 def _survivors(trial: Trial) -> Trial:
     """Leaves out the callers of the node that is to fail."""
-    if trial.case.callers != "ranks":
-        raise RunFailed("this scenario's callers are ranks")
     trial.callers = [c for c in trial.callers if c.rank not in trial.job.ranks_of(VICTIM)]
     return trial
 
@@ -255,9 +253,13 @@ def _few_keys(case: Case) -> int:
     return max(MIB // 4 // case.size, 1)
 
 
+def _guest_calls(case: Case) -> int:
+    return case.count or min(16 * case.memory // case.size, 16_000)
+
+
 def flood(job: Job) -> Figures:
     trial = Trial(job, keys=_few_keys(job.case))
-    depth = job.case.count or min(max(2 * SMALL_BUDGET // job.case.size, 1), MOST_CALLS)
+    depth = job.case.count or min(max(2 * job.case.memory // job.case.size, 1), MOST_CALLS)
     outcomes = trial.load(depth=depth, seconds=job.case.seconds or 4)()
     calm = trial.time_until_calm(outcomes.ended)
     return _memory_figures(trial, outcomes, full=outcomes.endings["full"], calm=calm)
@@ -266,13 +268,29 @@ def flood(job: Job) -> Figures:
 def stopped_guest(job: Job) -> Figures:
     """Guests ask for far more than the budget, and are stopped before they can read it."""
     trial = Trial(job, keys=_few_keys(job.case))
-    count, start = job.case.count or min(16 * SMALL_BUDGET // job.case.size, 16_000), soon()
+    count, start = _guest_calls(job.case), soon()
     trial.load(start=start, count=count, depth=count, seconds=1)
     sleep_until(start + 0.02)
     for guest in trial.callers:
         os.kill(guest.pid, signal.SIGSTOP)
     outcomes = trial.probe(job.case.seconds or 4)()
     return _memory_figures(trial, outcomes, errors=outcomes.errors)
+
+
+def slow_guest(job: Job) -> Figures:
+    """Guests keep far more than the budget in flight, but run only a tenth of the time."""
+    trial, seconds = Trial(job, keys=_few_keys(job.case)), job.case.seconds or 4
+    depth, end = _guest_calls(job.case), soon() + seconds
+    load, probes = trial.load(depth=depth, seconds=seconds), trial.probe(seconds)
+    while time.monotonic() < end:
+        for number, lasting in ((signal.SIGSTOP, 0.18), (signal.SIGCONT, 0.02)):
+            for guest in trial.callers:
+                os.kill(guest.pid, number)
+            time.sleep(lasting)
+    outcomes = probes()
+    # A stopped process cannot keep to a deadline, so of the guests' calls only the values count.
+    figures = _memory_figures(trial, outcomes, errors=outcomes.errors)
+    return figures | {"wrong": load().endings["wrong"]}
 
 
 def fragments(job: Job) -> Figures:
@@ -299,8 +317,29 @@ SCENARIOS: dict[str, tuple[Callable[[Job], Figures], str]] = {
     "waits": (waits, "nodes=3"),
     "flood": (flood, "size=30000 memory=64MiB"),
     "stopped": (stopped_guest, "size=1MB memory=64MiB callers=guests op=get"),
+    "slow": (slow_guest, "size=1MB memory=64MiB callers=guests op=get"),
     "fragments": (fragments, "nodes=4 memory=256MiB"),
 }
+
+
+def check(case: Case) -> None:
+    """Raises ValueError for settings that the scenario cannot honour."""
+    needs = {
+        "Valkey runs only open, burst and halfspeed, from C": case.store == "holdfast"
+        or (case.scenario in ("open", "burst", "halfspeed") and case.language == "c"),
+        "Python runs only burst and batches": case.language == "c"
+        or case.scenario in ("burst", "batches"),
+        "loopback has no speed to halve": case.scenario != "halfspeed" or case.link != "loopback",
+        "its callers are ranks": case.scenario not in ("rejoin", "failure", "restore")
+        or case.callers == "ranks",
+        "its callers are guests": case.scenario not in ("stopped", "slow")
+        or case.callers == "guests",
+        "values have 1 byte to 64 MiB": 1 <= case.size <= 64 * MIB,
+        "a job has at least 3 nodes with ranks": case.nodes >= 3 and case.ranks >= 1,
+    }
+    for need, met in needs.items():
+        if not met:
+            raise ValueError(f"{case}: {need}")
 
 
 def run(case: Case, setup: Setup) -> Figures:

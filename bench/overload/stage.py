@@ -30,8 +30,9 @@ class Setup:
 
 class Stage:
     def __init__(self, setup: Setup, cores: list[int]) -> None:
+        self.on_its_cores = ["taskset", "-c", ",".join(map(str, cores))]
         self._process = subprocess.Popen(
-            ["taskset", "-c", ",".join(map(str, cores)), setup.build / "bin/overload_stage"],
+            [*self.on_its_cores, setup.build / "bin/overload_stage"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,

@@ -29,6 +29,7 @@ def bounds_for(case: Case) -> dict[str, float]:
         "waits": {"errors": 0, "calm": 1},
         "flood": memory | {"full": 0},
         "stopped": memory | {"errors": 0},
+        "slow": memory | {"errors": 0},
         "fragments": memory,
     }
     return {"wrong": 0, "suspensions": 0, "longest": 2} | own.get(case.scenario, {})

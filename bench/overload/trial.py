@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from . import valkey
 from .job import Caller, Job
 from .outcomes import TICK, Outcomes
 from .stage import RunFailed
@@ -16,7 +17,7 @@ MIB = 2**20
 MOST_CALLS = 2**17  # In a queue or a batch.
 KEY_BYTES = 10
 DATA_BYTES = 256 * MIB  # In the values of all callers, unless that leaves one with under two.
-FLIGHT_BYTES = 8 * 2**30  # In the calls of all callers. An open loop sheds what would pass it.
+FLIGHT_BYTES = 6 * 2**30  # In the calls of all callers. An open loop sheds what would pass it.
 HOT_SHARE = 0.9
 # A job is calm once small puts have all been prompt for QUIET seconds. The search ends after
 # CALM_SEARCH seconds, so a figure near that means "not yet".
@@ -37,11 +38,16 @@ class Trial:
         self._seen: list[Outcomes] = []
         self._extra: dict[str, Any] = {}
         case, nodes = job.case, range(job.case.nodes)
-        job.launch()
-        ranks = list(job.ranks.values())
-        self.callers = ranks if case.callers == "ranks" else job.add("guest", nodes, case.language)
-        python_ranks = case.language == "python" and case.callers == "ranks"
-        self._probers = job.add("guest", nodes) if python_ranks else ranks
+        if case.store == "valkey":
+            self._extra["valkey"] = valkey.launch(job)
+            self.callers = self._probers = job.add("valkey", [*nodes] * case.ranks)
+        else:
+            job.launch()
+            self.callers = self._probers = list(job.ranks.values())
+            if case.callers == "guests":
+                self.callers = job.add("guest", nodes, case.language)
+            elif case.language == "python":
+                self._probers = job.add("guest", nodes)
         self.name_keys(self._probers, "probe", 64, 8)
         self._name_data(keys)
         if not case.puts:
@@ -72,7 +78,9 @@ class Trial:
         """Puts every key once, gently."""
         count, size = count or self.keys, size or self.case.size
         depth = min(max(MIB // size, 1), 256)
-        stored = self.ask("batches", keys=keys, puts=True, count=count, depth=depth, seconds=60)()
+        verb = "load" if self.case.store == "valkey" else "batches"
+        order = {"keys": keys, "puts": True, "start": soon(), "seconds": 60} | self._extra
+        stored = self.ask(verb, self.callers, count=count, depth=depth, **order)()
         if stored.ok < count * len(self.callers):
             raise RunFailed(f"the keys could not be stored: {dict(stored.endings)}")
 
@@ -93,9 +101,13 @@ class Trial:
         return self.ask("load", callers, **(usual | self._extra | load))
 
     def open_loop(self, rate: float, callers: Sequence[Caller] = (), **load: Any) -> Pending:
-        count = len(callers or self.callers)
-        depth = min(MOST_CALLS, max(FLIGHT_BYTES // count // self.case.size, 1))
-        return self.load(callers, rate=rate / count, depth=depth, **load)
+        case, count = self.case, len(callers or self.callers)
+        depth = float(MOST_CALLS)
+        if case.puts or case.store == "valkey":  # Valkey keeps every answer that is not yet read.
+            depth = min(depth, FLIGHT_BYTES / count / case.size)
+        if case.backlog and case.times:
+            depth = min(depth, case.backlog * rate / case.times / count)
+        return self.load(callers, rate=rate / count, depth=max(int(depth), 1), **load)
 
     def batches(self, depth: int, count: int, seconds: float) -> tuple[Outcomes, float]:
         """Also returns how long they took."""
@@ -179,7 +191,7 @@ class Trial:
             "p99": main.p99 or None,
             "longest": max(outcomes.longest for outcomes in self._seen),
             "wrong": sum(outcomes.endings["wrong"] for outcomes in self._seen),
-            "suspensions": self.job.false_suspensions(),
+            "suspensions": self.job.false_suspensions() if self.job.ranks else None,
             "peak_mib": max((c.memory() / MIB for c in self.job.ranks.values()), default=None),
         }
         return {name: value for name, value in (more | figures).items() if value is not None}
