@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "harness/checker/key_order.h"
 #include "harness/checker/timeliness.h"

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tools/launcher/job.h"
-#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {

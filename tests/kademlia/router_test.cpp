@@ -4,7 +4,6 @@
 #include <rapidcheck/gtest.h>
 
 #include <cmath>
-#include <set>
 
 #include "jobs.h"
 #include "mesh.h"

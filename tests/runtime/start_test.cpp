@@ -1,12 +1,8 @@
-#include <sys/stat.h>
-
 #include <barrier>
 #include <cstring>
-#include <fstream>
 
 #include "directory/directory.h"
 #include "peer/peer.h"
-#include "runtime/address.h"
 #include "runtime/socket.h"
 #include "tests/support/test_job.h"
 

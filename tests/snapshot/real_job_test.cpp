@@ -4,7 +4,6 @@
 
 #include "fake_job.h"
 #include "guest/attach.h"
-#include "rank/rank.h"
 #include "snapshot/save.h"
 #include "tools/launcher/job.h"
 #include "wire/codec.h"
