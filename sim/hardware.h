@@ -14,7 +14,10 @@ struct LinkOptions {
 
 // Current servers on such links, for the runs that measure. The processor's costs are those of
 // loopback TCP: about 16 µs for a round trip on one core, and 4 GB/s in one stream.
-inline Model servers_on(const LinkOptions& link) {
+inline Model servers_on(const LinkOptions& link, double processor_slowdown = 1) {
+  const auto slowed = [&](Span cost) {
+    return std::chrono::round<Span>(cost * processor_slowdown);
+  };
   return {.latency = 25us,
           .jitter = 10us,
           .node_bytes_per_second = link.gigabits * 1e9 / 8,
@@ -22,10 +25,10 @@ inline Model servers_on(const LinkOptions& link) {
           .queue = span_of(link.queue_ms / 1000),
           .packet_bytes = link.packet_bytes,
           .stall_limit = 2s,
-          .wake_cost = 2us,
-          .packet_cost = 3us,
-          .message_cost = 500ns,
-          .nanoseconds_per_byte = 0.25};
+          .wake_cost = slowed(2us),
+          .packet_cost = slowed(3us),
+          .message_cost = slowed(500ns),
+          .nanoseconds_per_byte = 0.25 * processor_slowdown};
 }
 
 }  // namespace holdfast::sim

@@ -8,24 +8,39 @@ namespace {
 constexpr uint64_t kKeysPerRank = 16;
 constexpr uint64_t kOneKeyCheckedIn = 16;
 constexpr Span kPrompt = 100ms;
+constexpr Span kPollInterval = 10ms;
+// Longer than any call, so that none which began before it can still turn out badly.
+constexpr Span kProofOfCalm = 3s;
 
 }  // namespace
 
-harness::WorkloadOptions Load::workload_for(const Layout& layout) {
-  return {.keys = layout.size() * kKeysPerRank, .skew = 0};
+harness::WorkloadOptions Load::workload_for(const Layout& layout, std::string prefix) {
+  return {.prefix = std::move(prefix), .keys = layout.size() * kKeysPerRank, .skew = 0};
 }
 
-Load::Load(Cluster& cluster, Clients& clients, uint64_t seed)
+Load::Load(Cluster& cluster, Clients& clients, uint64_t seed, std::string prefix)
     : cluster_(cluster),
       clients_(clients),
       dice_(seed),
-      workload_(workload_for(cluster.layout()), seed, 0),
+      workload_(workload_for(cluster.layout(), std::move(prefix)), seed, 0),
       excused_(cluster.layout().size()),
       failing_since_(cluster.layout().size(), Instant::max()) {}
 
 void Load::set_rate(double calls_per_second) {
   rate_ = calls_per_second;
   if (!scheduled_) wake();
+}
+
+std::optional<Span> Load::await_calm(Instant since, Span limit) {
+  const auto is_healthy = [this](Rank rank) { return !is_excused(rank); };
+  Instant troubled = since;
+  do {
+    cluster_.agenda().run_for(kPollInterval);
+    const bool suspended = std::ranges::any_of(cluster_.view().suspended(), is_healthy);
+    troubled = std::max(troubled, suspended ? cluster_.now() : last_troubled_);
+    if (troubled > since + limit) return std::nullopt;
+  } while (cluster_.now() < troubled + kProofOfCalm);
+  return troubled - since;
 }
 
 void Load::wake() {

@@ -21,16 +21,17 @@ struct Experience {
 // call on a fixed sample of the keys goes into the history.
 class Load final : Sleeper {
  public:
-  Load(Cluster& cluster, Clients& clients, uint64_t seed);
-  static harness::WorkloadOptions workload_for(const Layout& layout);
+  Load(Cluster& cluster, Clients& clients, uint64_t seed, std::string prefix = "key/");
+  static harness::WorkloadOptions workload_for(const Layout& layout, std::string prefix = "key/");
 
   void set_rate(double calls_per_second);
   // The rank has been struck by a fault, so its own calls no longer count.
   void excuse(Rank rank) { excused_[rank.value] = true; }
   // Since this was last called.
   Experience take_experience() { return std::exchange(experience_, {}); }
-  // When the latest call began that failed or took over 100 ms.
-  [[nodiscard]] Instant last_troubled_call() const { return last_troubled_; }
+  // Runs the job until it is calm: every call succeeds within 100 ms, and no healthy rank is
+  // suspended. Returns how long after `since` that began, or nothing if later than `limit`.
+  std::optional<Span> await_calm(Instant since, Span limit);
   [[nodiscard]] bool is_excused(Rank rank) const { return excused_[rank.value]; }
 
  private:
@@ -47,7 +48,7 @@ class Load final : Sleeper {
   std::vector<bool> excused_;
   std::vector<Instant> failing_since_;  // By range.
   Experience experience_;
-  Instant last_troubled_{};
+  Instant last_troubled_{};  // When the latest call began that failed or was slow.
 };
 
 }  // namespace holdfast::sim

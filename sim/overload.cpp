@@ -16,9 +16,6 @@ namespace holdfast::sim {
 namespace {
 
 constexpr double kLightCallsPerRank = 20;  // A second.
-constexpr Span kPollInterval = 10ms;
-// Longer than any call, so that none which began before it can still turn out badly.
-constexpr Span kProofOfCalm = 3s;
 constexpr uint64_t kMostKeysPerRank = 2000;
 constexpr uint64_t kMostBytesPerRank = uint64_t{256} << 20;
 constexpr uint64_t kDeepestLoop = 4096;
@@ -32,16 +29,11 @@ double ratio(auto part, auto whole) {
 
 Job job_for(const OverloadOptions& options) {
   const uint32_t nodes_per_domain = (options.nodes + options.domains - 1) / options.domains;
-  Job job{.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
+  return {.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
           .copies = options.copies,
           .settings = {.memory_budget = uint64_t{8} << 30},
-          .model = servers_on(options.link),
+          .model = servers_on(options.link, options.processor_slowdown),
           .first_generation = Stock::kGeneration.next()};
-  for (Span* cost : {&job.model.wake_cost, &job.model.packet_cost, &job.model.message_cost}) {
-    *cost = std::chrono::duration_cast<Span>(*cost * options.processor_slowdown);
-  }
-  job.model.nanoseconds_per_byte *= options.processor_slowdown;
-  return job;
 }
 
 // A job that has just been launched, and the flood that it is to be offered.
@@ -137,7 +129,8 @@ class OverloadRun {
       light_.take_experience();
       cluster_.network().counts() = {};
       offer();
-      const bool calm = await_calm();
+      const std::optional<Span> calm = light_.await_calm(over_at_, span_of(options_.patience));
+      if (calm) report_["calm_after_s"] = rounded(seconds_of(*calm));
       report_costs();
       check_history(history_);
       if (!calm) throw Violation("calm", fmt::format("not after {} s", options_.patience));
@@ -213,22 +206,6 @@ class OverloadRun {
     report["goodput"] = rounded(late);
     if (capacity_ > 0) report["goodput_share"] = ratio(late, capacity_);
     report["goodput_by_tenths"] = goodputs;
-  }
-
-  // Calm: every light call succeeds promptly, and no healthy rank is suspended.
-  bool await_calm() {
-    const auto is_healthy = [this](Rank rank) { return !light_.is_excused(rank); };
-    Instant troubled = over_at_;
-    while (cluster_.now() < troubled + kProofOfCalm) {
-      if (troubled > over_at_ + span_of(options_.patience)) return false;
-      cluster_.agenda().run_for(kPollInterval);
-      troubled = std::max(troubled, light_.last_troubled_call());
-      if (std::ranges::any_of(cluster_.view().suspended(), is_healthy)) {
-        troubled = std::max(troubled, cluster_.now());
-      }
-    }
-    report_["calm_after_s"] = rounded(seconds_of(troubled - over_at_));
-    return true;
   }
 
   void report_costs() {
