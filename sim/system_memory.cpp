@@ -23,6 +23,7 @@ void SystemMemory::admit(Envelope& envelope) const {
   if (auto* request = std::get_if<Request>(&message)) admit(request->value);
   if (auto* reply = std::get_if<Reply>(&message)) admit(reply->outcome.value);
   if (auto* stage = std::get_if<Stage>(&message)) admit(stage->value);
+  if (auto* piece = std::get_if<Piece>(std::get_if<TransferMessage>(&message))) admit(piece->bytes);
   if (auto* page = std::get_if<CopyPage>(&message)) {
     for (Item& item : page->items) admit(item.value);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <memory>
 #include <new>
 #include <utility>
 
@@ -13,11 +14,17 @@ namespace holdfast::core {
 
 // Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
 struct Value::Block {
+  enum class Kind : uint8_t { kOwner, kSlice, kRefused };
+
   std::atomic<uint32_t> owners;
   uint32_t checksum;
   size_t size;
-  size_t kept;  // Less than `size` in a hollow value.
+  uint32_t kept;  // Less than `size` in a hollow value.
+  Kind kind;
   char* data;
+
+  // A slice is followed by the value that owns its bytes.
+  Value* whole() { return reinterpret_cast<Value*>(this + 1); }
 
   static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
 
@@ -25,9 +32,9 @@ struct Value::Block {
     const bool apart = kept >= BlockPool::kLeastBlockBytes;
     auto* memory = static_cast<char*>(::operator new(sizeof(Block) + (apart ? 0 : kept)));
     Value value;
-    value.block_ = new (memory) Block{1, checksum, size, 0, memory + sizeof(Block)};
+    value.block_ = new (memory) Block{1, checksum, size, 0, Kind::kOwner, memory + sizeof(Block)};
     if (apart) value.block_->data = pool().allocate(kept);
-    value.block_->kept = kept;
+    value.block_->kept = static_cast<uint32_t>(kept);
     return value;
   }
 };
@@ -45,7 +52,11 @@ Value& Value::operator=(Value other) noexcept {
 
 Value::~Value() {
   if (block_ == nullptr || block_->owners.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  if (block_->kept >= BlockPool::kLeastBlockBytes) Block::pool().free(block_->data, block_->kept);
+  if (block_->kind == Block::Kind::kSlice) {
+    std::destroy_at(block_->whole());
+  } else if (block_->kept >= BlockPool::kLeastBlockBytes) {
+    Block::pool().free(block_->data, block_->kept);
+  }
   ::operator delete(block_);
 }
 
@@ -76,6 +87,24 @@ Value Value::uninitialized(size_t size, uint32_t checksum) {
   return size == 0 && checksum == 0 ? Value() : Block::make(size, size, checksum);
 }
 
+Value Value::uninitialized(size_t size, uint32_t checksum, size_t kept) {
+  return Block::make(size, kept, checksum);
+}
+
+Value Value::slice(size_t offset, size_t size) const {
+  const std::string_view part = bytes().substr(std::min(offset, bytes().size()), size);
+  Value value;
+  value.block_ =
+      new (::operator new(sizeof(Block) + sizeof(Value))) Block{1,
+                                                                0,
+                                                                size,
+                                                                static_cast<uint32_t>(part.size()),
+                                                                Block::Kind::kSlice,
+                                                                const_cast<char*>(part.data())};
+  std::construct_at(value.block_->whole(), *this);
+  return value;
+}
+
 Value Value::hollow(std::string_view head, size_t size) {
   if (size <= head.size()) return copy_of(head);
   Value value = Block::make(size, head.size(), checksum_of(head));
@@ -83,7 +112,11 @@ Value Value::hollow(std::string_view head, size_t size) {
   return value;
 }
 
-Value Value::refused(size_t size) { return hollow({}, size); }
+Value Value::refused(size_t size) {
+  Value value = hollow({}, size);
+  if (size > 0) value.block_->kind = Block::Kind::kRefused;
+  return value;
+}
 
 Value Value::or_refused(size_t size, absl::FunctionRef<Value()> make) {
   try {
@@ -105,8 +138,8 @@ std::string_view Value::bytes() const {
 size_t Value::size() const { return block_ == nullptr ? 0 : block_->size; }
 uint32_t Value::checksum() const { return block_ == nullptr ? 0 : block_->checksum; }
 bool Value::is_refused() const {
-  return block_ != nullptr && block_->kept == 0 && block_->size > 0;
+  return block_ != nullptr && block_->kind == Block::Kind::kRefused;
 }
-bool Value::intact() const { return checksum_of(bytes()) == checksum(); }
+bool Value::intact() const { return !has_checksum() || checksum_of(bytes()) == checksum(); }
 
 }  // namespace holdfast::core

@@ -27,6 +27,8 @@ class Value {
   static Value written_by(size_t size, absl::FunctionRef<void(char*)> write);
   // Room for bytes whose checksum is known. Fill writable() before sharing the value.
   static Value uninitialized(size_t size, uint32_t checksum);
+  // The same for a value that keeps only `kept` bytes; see hollow.
+  static Value uninitialized(size_t size, uint32_t checksum, size_t kept);
   // Counts as `size` bytes but keeps only `head`, which bytes() returns. It lets a model of a job
   // move terabytes. Such a value cannot be encoded.
   static Value hollow(std::string_view head, size_t size);
@@ -35,10 +37,14 @@ class Value {
   // What `make` returns, which has `size` bytes, or else a refused value.
   static Value or_refused(size_t size, absl::FunctionRef<Value()> make);
 
+  // Shares some of the bytes. It has no checksum, as that of the whole covers them.
+  [[nodiscard]] Value slice(size_t offset, size_t size) const;
+
   [[nodiscard]] std::span<char> writable();
   [[nodiscard]] std::string_view bytes() const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] uint32_t checksum() const;
+  [[nodiscard]] bool has_checksum() const { return checksum() != 0; }
   [[nodiscard]] bool intact() const;
   [[nodiscard]] bool is_refused() const;
   [[nodiscard]] bool large() const { return size() >= kLargeValueBytes; }

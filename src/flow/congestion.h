@@ -27,10 +27,9 @@ class Congestion {
   static constexpr Duration kOrdinary = milliseconds(8);
   static constexpr Duration kLargestStep = milliseconds(50);
   static constexpr Duration kMostSlack = seconds(2);
-  static constexpr Duration kHalfLife = seconds(2);  // While nothing is answered.
 
   [[nodiscard]] Duration mean_at(Time now) const {
-    return halved(mean_, now - noted_at_, kHalfLife);
+    return halved(mean_, now - noted_at_, 2 * kHalfLife);
   }
 
   Duration mean_{};

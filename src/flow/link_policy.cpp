@@ -131,7 +131,12 @@ void LinkPolicy::overflow(LinkId id, Link& link) {
 void LinkPolicy::drain(LinkId id, Link& link) {
   if (!link.waiting || link.current->is_leaving()) return;
   for (const auto queue = std::move(link.waiting); !queue->empty();) {
-    if (!link.current->push(queue->pop())) overflow(id, link);
+    Envelope envelope = queue->pop();
+    if (!SendQueue::is_awaited(envelope, now_)) {
+      count("request_expired_in_queue");
+    } else if (!link.current->push(std::move(envelope))) {
+      overflow(id, link);
+    }
   }
 }
 

@@ -24,6 +24,14 @@ class SendQueue {
     return first;
   }
 
+  // Takes the time that a request has waited here off what it has left. False if that is all.
+  static bool is_awaited(Envelope& envelope, Time now) {
+    auto* request = std::get_if<Request>(&envelope.message);
+    if (request == nullptr || request->expires == kNever) return true;
+    request->time_left = TimeLeft::until(request->expires, now);
+    return now < request->expires;
+  }
+
   [[nodiscard]] bool empty() const { return messages_.empty(); }
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] const Address& address() const { return address_; }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "base/types.h"
+#include "flow/deadlines.h"
 
 namespace holdfast::core {
 
@@ -20,6 +20,29 @@ inline constexpr Duration kWitnessWait = milliseconds(140);
 
 // A silent rank is expected back for this long: it keeps its seat, and close waits for it.
 inline constexpr Duration kExpectedBack = seconds(30);
+
+// A lost link, a refusal or a view says when to send again. This is for a loss that nothing
+// reports, so it is far above any queue that the windows allow, and still leaves time to succeed.
+inline constexpr Duration kResendBackstop = kCallDeadline / 2;
+// The ends of a transfer ask after each other once a backstop, and give it up after so many.
+inline constexpr int kSilentBackstops = 4;
+// After a refusal or a lost link, whose cause needs a moment to pass.
+inline constexpr Duration kSetbackPause = milliseconds(50);
+
+// The delay that a window aims for, each time that a flight crosses the network. The least
+// still lets a link stay busy, and the most is well below the silence that gets a rank accused.
+inline constexpr Duration kLeastQueueDelay = std::chrono::microseconds(2500);
+inline constexpr Duration kMostQueueDelay = milliseconds(50);
+// A primary gives up on a write so long before its origin does, for that to be heard in time.
+inline constexpr Duration kWayBack = 6 * kMostQueueDelay;
+// What is known of the network and of this rank's processor counts half after so long.
+inline constexpr Duration kHalfLife = seconds(1);
+
+// Whether to start what takes `needs`. Work that has hardly waited always starts, or an estimate
+// that is too gloomy would never be corrected.
+constexpr bool can_finish(Duration needs, Time began, Time deadline, Time now) {
+  return deadline == kNever || deadline - now >= std::min(needs, (deadline - began) / 8 * 7);
+}
 
 constexpr uint64_t stamp_of(Time time) {
   return static_cast<uint64_t>(time.time_since_epoch().count());

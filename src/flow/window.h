@@ -1,72 +1,109 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
-#include <cstdint>
+#include <array>
+#include <deque>
+
+#include "flow/lateness.h"
+#include "wire/message.h"
 
 namespace holdfast::core {
 
-// An origin's calls to one range, by number. Only so many are out at once, which keeps a huge batch
-// from flooding the links. The range keeps the results of all writes from the lowest one on.
+// Bounds the bytes that a rank has caused to be in flight, so that the network's queues stay short.
+// It grows while answers are prompt and shrinks while they are not, if need be to less than one
+// message a round trip.
+//
+// A smaller window aims for a longer delay. So ranks that share a queue end up with like shares,
+// and a delay that is not the rank's own doing, as on a busy processor, does not close the window.
+//
+// A flight that is overdue leaves the window, and counts against its destination alone.
 class Window {
  public:
-  // Whether the call may be sent now. If not, it is queued.
-  bool enter(uint64_t number, size_t bytes) {
-    if (!queued_.empty() || !has_room()) {
-      queued_.insert(number);
-      return false;
-    }
-    take(number, bytes);
-    return true;
-  }
+  using Ticket = uint64_t;
+  using Destination = uint64_t;
+  static constexpr Ticket kNoTicket = 0;
 
-  void leave(uint64_t number) {
-    if (queued_.erase(number) > 0) return;
-    const auto* found = std::ranges::find(out_, number, &Out::number);
-    bytes_ -= found->bytes;
-    out_.erase(found);
-  }
-
-  // The call stays out, but its value is gone.
-  void lighten(uint64_t number) {
-    auto* found = std::ranges::find(out_, number, &Out::number);
-    bytes_ -= std::exchange(found->bytes, 0);
-  }
-
-  // Lets queued calls out while there is room.
-  template <class Bytes, class Send>
-  void refill(const Bytes& bytes_of, const Send& send) {
-    while (!queued_.empty() && has_room()) {
-      const uint64_t number = queued_.extract(queued_.begin()).value();
-      take(number, bytes_of(number));
-      send(number);
-    }
-  }
-
-  // Every call with a lower number is over.
-  [[nodiscard]] uint64_t lowest() const { return out_.front().number; }
-  [[nodiscard]] bool empty() const { return out_.empty() && queued_.empty(); }
-
- private:
-  static constexpr size_t kCalls = 256;
-  static constexpr size_t kBytes = size_t{32} << 20;
-
-  struct Out {
-    uint64_t number;
-    size_t bytes;
+  // Each lane may fill the window, so that a small message never waits for a block's turn.
+  struct Cost {
+    uint64_t small = 0;
+    uint64_t bulk = 0;
   };
 
-  [[nodiscard]] bool has_room() const { return out_.size() < kCalls && bytes_ < kBytes; }
-  void take(uint64_t number, size_t bytes) {
-    out_.push_back({number, bytes});
-    bytes_ += bytes;
-  }
+  // The ranks of a node share its port, and each starts with its share of what any port can queue.
+  // A flight crosses the network `crossings` times, and each may find a queue and wait for a
+  // processor. This rank's `lateness` stands for the latter.
+  Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now);
 
-  absl::InlinedVector<Out, 2> out_;  // By rising number.
-  size_t bytes_ = 0;
-  absl::btree_set<uint64_t> queued_;
+  // Call before asking for room. Returns when the next flight becomes overdue.
+  Time review(Time now);
+  // When there is room, if no flight ends before: now or earlier, later, or kNever.
+  [[nodiscard]] Time room_at(Lane lane, uint64_t bytes);
+  // Whether a good part of a window is overdue there, and whether half a window is out there.
+  [[nodiscard]] bool is_stuck(Destination destination) const;
+  [[nodiscard]] bool has_its_share(Destination destination) const;
+
+  Ticket take(Cost cost, Destination destination, Time now);
+  // Both clear the ticket, and do nothing if it is clear. Only an answer says how long it took.
+  void on_answer(Ticket& ticket, Time now);
+  void abandon(Ticket& ticket);
+  // The silence that shrank it was a cut, and that has ended.
+  void start_afresh();
+  // So many bytes have got through by other means, which may show that the window is too small.
+  void on_carried(uint64_t bytes, Duration took, Time now);
+
+  [[nodiscard]] uint64_t size() const { return size_; }
+  [[nodiscard]] size_t flights() const { return flights_.size(); }
+  [[nodiscard]] Duration delay() const { return delay_; }  // The last round's mean.
+  [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * target_; }
+
+ private:
+  static constexpr int kOverdueTargets = 3;
+
+  struct Flight {
+    Time sent;
+    Cost cost;
+    Destination destination;
+    uint64_t window;  // Its size then.
+    bool open = true;
+  };
+  // A round ends once the flights that were out at its start have.
+  struct Round {
+    Ticket ends_before = 0;
+    uint64_t samples = 0;
+    Duration delays{};
+    uint64_t windows = 0;
+    uint64_t demand = 0;  // The most that a lane had in flight, or was asked for.
+  };
+
+  struct Out {
+    uint64_t bytes = 0;
+    uint64_t overdue_bytes = 0;  // Among those.
+  };
+
+  [[nodiscard]] Duration target_for(uint64_t size) const;
+  void forget(const Flight& flight, bool was_overdue);
+  void resize(uint64_t size);
+  void sample(const Flight& flight, Duration delay);
+  void land(Flight& flight);
+  void retire(Time now);
+
+  uint64_t initial_;
+  int crossings_;
+  const Lateness& lateness_;
+  uint64_t size_ = 0;
+  Duration target_{};
+  Duration delay_{};
+  Time needed_at_;  // When the size was last put to use.
+  Time now_;
+  std::array<uint64_t, 2> used_{};  // By lane, like the next two.
+  std::array<Time, 2> last_sent_{};
+  std::array<uint64_t, 2> last_bytes_{};
+  std::deque<Flight> flights_;  // Oldest first. The first is open.
+  Ticket first_ticket_ = 1;
+  Round round_;
+  absl::flat_hash_map<Ticket, Flight> overdue_;
+  absl::flat_hash_map<Destination, Out> out_;
 };
 
 }  // namespace holdfast::core

@@ -6,7 +6,7 @@
 
 #include "base/memory_reserve.h"
 #include "flow/congestion.h"
-#include "flow/deadlines.h"
+#include "flow/lateness.h"
 #include "membership/view/view.h"
 #include "wire/message.h"
 #include "wire/stats.h"
@@ -59,12 +59,15 @@ struct Context {
   mutable Stats stats;
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
+  Lateness lateness;
   bool stranded = false;  // A recovery has abandoned this rank's view.
 
   // Whether this process is out of the job for good, so that all its calls end kClosed.
   [[nodiscard]] bool replaced() const { return stranded || !view->is_current(self); }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
+  [[nodiscard]] Duration backstop() const { return kResendBackstop + slack(); }
+  [[nodiscard]] uint32_t ranks_per_node() const { return layout().size() / layout().node_count(); }
 
   // Drops a message for a replaced incarnation, whose address is gone from the view.
   void send(Member to, Message&& message) const {

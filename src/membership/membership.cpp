@@ -24,6 +24,7 @@ class Membership::Roles {
   Roles(Context& context, Router& router, std::function<void(const ViewNews&)> on_view)
       : context_(context),
         congestion_(context.congestion),
+        lateness_(context.lateness),
         tell_owner_(std::move(on_view)),
         broadcast_(context, context.view, context.stranded, router,
                    [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
@@ -184,7 +185,7 @@ class Membership::Roles {
   // that time proves nothing, so the roles drop what they concluded from it.
   void notice_own_pause() {
     if (due_ == kNever || context_.now <= due_) return;
-    if (!timeouts_.note_lateness(context_.now - due_)) return;
+    if (!timeouts_.was_absent(context_.now - due_)) return;
     context_.count("listened_afresh");
     heartbeats_.on_own_pause();
     suspicions_.on_own_pause();
@@ -196,7 +197,6 @@ class Membership::Roles {
 
   Time tick() {
     if (!changed_ && context_.now < due_) return due_;
-    notice_own_pause();
     // Deciding a view gives every role more to do.
     do {
       changed_ = false;
@@ -232,6 +232,7 @@ class Membership::Roles {
 
   const Context& context_;
   Congestion& congestion_;
+  Lateness& lateness_;
   std::function<void(const ViewNews&)> tell_owner_;
   ViewBroadcast broadcast_;
   Acceptor acceptor_;
@@ -320,6 +321,13 @@ void Membership::complain(Member follower) {
 
 void Membership::inform(Member peer, Epoch its_epoch) {
   roles_->broadcast_.inform(peer, its_epoch);
+}
+
+// In this order, as the detector asks whether this is later than what it has allowed for.
+void Membership::on_wake(Time due) {
+  const Time now = roles_->context_.now;
+  roles_->notice_own_pause();
+  if (now >= due) roles_->lateness_.note(now - due, now);
 }
 
 Time Membership::tick() { return roles_->tick(); }

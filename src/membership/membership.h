@@ -33,6 +33,8 @@ class Membership {
   void inform(Member peer, Epoch its_epoch);
 
   // Does what is due, and returns when to call again. Cheap when nothing is due.
+  // Call before each tick, with the time at which the rank was due to run.
+  void on_wake(Time due);
   Time tick();
 
  private:

@@ -7,7 +7,6 @@ namespace {
 
 // More than this could not be done within one deadline, and expiring it would hold up the rank.
 constexpr size_t kMaxPending = size_t{1} << 17;
-constexpr size_t kMaxPendingBytes = size_t{2} << 30;
 // So many calls fit in the reserve, or in what is left of it. More need memory to spare.
 constexpr size_t kPendingOnReserve = 4096;
 constexpr size_t kPendingIfCritical = 256;
@@ -18,13 +17,11 @@ constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
   if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument, began);
-  if (context_.replaced()) {
-    return context_.host.complete(id, {Status::kClosed});
-  }
+  if (context_.replaced()) return context_.host.complete(id, {Status::kClosed});
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (pending_.size() >= kMaxPending || pending_bytes_ + call.value.size() > kMaxPendingBytes) {
+  if (sent_.size() + unsent_.size() >= kMaxPending) {
     return context_.host.complete(id, {Status::kUnavailable});
   }
   if (lacks_memory_for(call)) {
@@ -32,28 +29,35 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     const bool stores = is_write(op) && (op == Op::kAdd || call.value.size() > 0);
     return context_.host.complete(id, {stores ? Status::kFull : Status::kUnavailable});
   }
-  pending_bytes_ += call.value.size();
   if (is_user_call(op)) ++(is_write(op) ? context_.stats.writes : context_.stats.reads);
 
-  call.timeout = std::clamp(call.timeout, {}, kLongestTimeout);
-  Duration limit = context_.settings.call_deadline;
-  if (op == Op::kWait) {
-    if (call.timeout <= kPromisedBound) call.timeout = std::min(call.timeout, kLongestShortWait);
-    limit = std::max(limit, call.timeout);
-  } else if (call.timeout > Duration{}) {
-    limit = std::min(limit, call.timeout);
-  }
   const RangeId range =
       names_key(op) || call.author ? context_.layout().range_of(call.key) : RangeId{call.target};
-  const Time deadline = began + limit;
+  const Time deadline = began + time_allowed(call);
+  Pending pending{id, std::move(call), range, began, deadline, deadline};
+  if (op == Op::kWait) pending.queued_until = began + context_.settings.call_deadline;
   const uint64_t number = draw_number();
-  Pending& pending =
-      pending_.emplace(number, Pending{id, std::move(call), range, began, deadline}).first->second;
-  if (op == Op::kWait) waits_.emplace(id, number);
-  due_at_ = std::min(due_at_, give_up_at(pending));
-  pending.queued =
-      takes_window(op) && !windows_[queue_of(pending)].enter(number, pending.call.value.size());
-  if (!pending.queued && context_.now < give_up_at(pending)) send(number, pending);
+  std::optional<CallGate::Permit> permit;
+  if (goes_to_rank(op)) {
+    permit.emplace();  // These must work while the job is overloaded, to say so.
+  } else if (context_.now < give_up_at(pending)) {
+    permit = gate_.request(demand_of(number, pending));
+  } else {
+    gate_.enqueue(demand_of(number, pending));
+  }
+  if (permit) return start(number, std::move(pending), *permit);
+  if (op == Op::kWait) waits_[id] = number;
+  unsent_.emplace(number, std::move(pending));
+}
+
+Duration Origin::time_allowed(Call& call) const {
+  const Duration usual = context_.settings.call_deadline;
+  call.timeout = std::clamp(call.timeout, {}, kLongestTimeout);
+  if (call.op == Op::kWait && call.timeout <= kPromisedBound) {
+    call.timeout = std::min(call.timeout, kLongestShortWait);
+  }
+  if (call.op == Op::kWait || call.op == Op::kRestore) return std::max(usual, call.timeout);
+  return call.timeout > Duration{} ? std::min(usual, call.timeout) : usual;
 }
 
 void Origin::cancel(CallId id) {
@@ -64,19 +68,59 @@ void Origin::cancel(CallId id) {
 bool Origin::lacks_memory_for(const Call& call) const {
   if (call.value.is_refused()) return true;
   const SpareMemory spare = context_.host.spare_memory();
-  if (spare.critical) return call.value.size() > 0 || pending_.size() >= kPendingIfCritical;
-  // The map doubles, and needs both tables while it does.
-  return pending_.size() >= kPendingOnReserve &&
-         spare.bytes < 4 * sizeof(Pending) * pending_.size();
+  const size_t pending = sent_.size() + unsent_.size();
+  if (spare.critical) return call.value.size() > 0 || pending >= kPendingIfCritical;
+  // A map doubles, and needs both tables while it does.
+  return pending >= kPendingOnReserve && spare.bytes < 4 * sizeof(Pending) * pending;
+}
+
+CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
+  const Call& call = pending.call;
+  const bool writes = is_write(call.op);
+  return {.number = number,
+          .began = pending.began,
+          .deadline = pending.queued_until,
+          .range = pending.range,
+          .key_bytes = static_cast<uint32_t>(call.key.size()),
+          .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
+          .is_write = writes,
+          .must_try = call.op == Op::kWait || call.op == Op::kSettle};
+}
+
+Origin::Pending& Origin::find(uint64_t number) {
+  const auto found = sent_.find(number);
+  return found != sent_.end() ? found->second : unsent_.at(number);
+}
+
+Time Origin::deadline_of(uint64_t number) const {
+  const auto found = sent_.find(number);
+  return found == sent_.end() ? Time::min() : found->second.deadline;
+}
+
+void Origin::on_admitted(uint64_t number, CallGate::Permit permit) {
+  if (auto first = unsent_.extract(number)) {
+    return start(draw_number(), std::move(first.mapped()), permit);
+  }
+  context_.count("call_sent_again");
+  Pending& pending = sent_.at(number);
+  pending.permit = permit;
+  send(number, pending);
+}
+
+void Origin::start(uint64_t number, Pending&& pending, CallGate::Permit permit) {
+  Pending& sent = sent_.emplace(number, std::move(pending)).first->second;
+  if (is_write(sent.call.op)) open_writes_.emplace(sent.range, number);
+  if (sent.call.op == Op::kWait) waits_[sent.id] = number;
+  sent.permit = permit;
+  due_at_ = std::min(due_at_, give_up_at(sent));
+  send(number, sent);
 }
 
 void Origin::send(uint64_t number, Pending& pending) {
   const View& view = *context_.view;
   const Call& call = pending.call;
+  pending.state = State::kOut;
   pending.retry_at = kNever;
-  pending.streaming = false;
-  if (!pending.sent || pending.cause != Cause::kSilence) pending.timed_from = context_.now;
-  pending.cause = Cause::kSilence;
   if (goes_to_rank(call.op)) {
     pending.target = Rank{call.target};
   } else {
@@ -86,23 +130,30 @@ void Origin::send(uint64_t number, Pending& pending) {
     pending.target = primary->rank;
   }
 
-  Request request{.path = {context_.self, number},
-                  .target = pending.target,
-                  .range = pending.range,
-                  .generation = pending.generation,
-                  .op = call.op,
-                  .key = call.key,
-                  .value = call.value,
-                  .argument = call.argument,
-                  .released = is_write(call.op) ? windows_[queue_of(pending)].lowest() : 0,
-                  .hold = pending.heard_not_yet != Time::min()};
+  Request request{
+      .path = {.origin = context_.self, .number = number, .credit = pending.permit.credit},
+      .target = pending.target,
+      .range = pending.range,
+      .generation = pending.generation,
+      .op = call.op,
+      .key = call.key,
+      .value = call.value,
+      .argument = call.argument,
+      .hold = pending.is_held_wait()};
+  if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
+  if (is_write(call.op)) {
+    request.released = open_writes_.lower_bound({pending.range, 0})->second;
+    if (request.expires != kNever) {
+      request.expires -= std::min(kWayBack, (request.expires - context_.now) / 2);
+    }
+  }
+  request.time_left = TimeLeft::until(request.expires, context_.now);
   if (call.author) {
     request.guest = call.author->id;
     request.released = call.author->released;
   }
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
-  retry_by(pending, context_.now + patience(pending));
-  pending.sent = true;
+  retry_by(pending, context_.now + backstop(pending));
 
   const bool is_own = pending.target == context_.self.rank;
   pending.first_hop = is_own || (call.value.large() && pending.detours == 0)
@@ -110,34 +161,65 @@ void Origin::send(uint64_t number, Pending& pending) {
                           : router_.next_hop(pending.target, pending.detours);
   if (is_own) {
     own.push_back(std::move(request));
+  } else if (call.value.large()) {
+    const Time expires = request.expires;
+    blocks_.send(view.member(pending.first_hop), std::move(request), pending.permit.credit,
+                 expires);
   } else {
     context_.send(pending.first_hop, std::move(request));
   }
 }
 
-void Origin::on(Reply&& reply) {
-  const auto found = pending_.find(reply.path.number);
-  if (found == pending_.end()) return;
+void Origin::on_offered(uint64_t number) {
+  const auto found = sent_.find(number);
+  if (found == sent_.end() || found->second.state == State::kQueued) return;
   Pending& pending = found->second;
-  if (reply.verdict != Verdict::kRefused) note_answer(found->first, pending, reply);
-  if (reply.verdict == Verdict::kRefused) {
-    // The reply's epoch fetches the view that this rank lacks.
-    note_refusal(pending);
-  } else if (reply.verdict == Verdict::kStreaming) {
-    pending.streaming = true;
-    pending.retry_at = kNever;
-    retry_by(pending, context_.now + context_.settings.call_deadline);
-  } else if (pending.call.op == Op::kWait && reply.outcome.status == Status::kTimeout) {
-    renew_wait(found->first, pending);
-  } else if (is_user_call(pending.call.op) && reply.outcome.value.size() > 0 &&
-             context_.host.spare_memory().critical) {
-    // The caller may keep its values for ever, and the reserve is for what cannot be refused.
-    finish(found->first, {Status::kUnavailable});
-  } else {
-    finish(found->first, std::move(reply.outcome));
-  }
+  gate_.on_heard(pending.permit);
+  pending.state = State::kStreaming;
+  pending.retry_at = kNever;
+  retry_by(pending, context_.now + context_.settings.call_deadline);
 }
 
+void Origin::on(Reply&& reply) {
+  const uint64_t number = reply.path.number;
+  const auto found = sent_.find(number);
+  if (found == sent_.end()) return;
+  Pending& pending = found->second;
+  const Op op = pending.call.op;
+  Outcome& outcome = reply.outcome;
+  // The reply's epoch fetches any view that this rank lacks.
+  if (reply.verdict == Verdict::kRefused) return note_setback(pending);
+  if (reply.verdict == Verdict::kStreaming) {
+    // A value within the credit follows at once, and still counts.
+    if (outcome.number <= pending.permit.credit && pending.state == State::kOut) {
+      pending.state = State::kStreaming;
+      return;
+    }
+    return on_offered(number);
+  }
+  if (reply.verdict == Verdict::kOversize) {
+    if (pending.state == State::kQueued) return;
+    pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);
+    gate_.on_read(pending.permit, pending.answer_bytes);
+    return queue_again(number, pending);
+  }
+
+  if (is_write(op)) {
+    gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
+  } else if (!pending.is_held_wait()) {
+    gate_.on_read(pending.permit, outcome.value.size());
+  }
+  if (op == Op::kWait && outcome.status == Status::kTimeout) return renew_wait(number, pending);
+  // The primary has given up on the write, for good.
+  if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
+  // The caller may keep its values for ever, and the reserve is for what cannot be refused.
+  if (is_user_call(op) && outcome.value.size() > 0 && context_.host.spare_memory().critical) {
+    outcome = {Status::kUnavailable};
+  }
+  finish(number, std::move(outcome));
+}
+
+// A held wait takes no room in the window. Each is renewed by its own answer, a second apart.
 void Origin::renew_wait(uint64_t number, Pending& pending) {
   // Two attempts may both be answered. Renewing each would double the wait's cost for good.
   const bool is_echo = pending.heard_not_yet > context_.now - kWaitHold / 2;
@@ -145,37 +227,26 @@ void Origin::renew_wait(uint64_t number, Pending& pending) {
   if (context_.now >= pending.deadline) return finish(number, {Status::kTimeout});
   due_at_ = std::min(due_at_, pending.deadline);
   if (is_echo) return;
+  if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   pending.heard_not_yet = context_.now;
+  pending.permit = {};
   send(number, pending);
 }
 
 void Origin::finish(uint64_t number, Outcome&& outcome) {
-  const auto found = pending_.find(number);
-  const Op op = found->second.call.op;
-  const Queue queue = queue_of(found->second);
-  if (op == Op::kWait) waits_.erase(found->second.id);
-  if (op != Op::kSettle || found->second.call.author) {
-    report(found->second, std::move(outcome));
+  auto node = sent_.extract(number);
+  const bool was_sent = !node.empty();
+  if (!was_sent) node = unsent_.extract(number);
+  Pending& pending = node.mapped();
+  if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
+  gate_.abandon(pending.permit);
+  if (was_sent && is_write(pending.call.op)) open_writes_.erase({pending.range, number});
+  if (pending.call.op == Op::kWait) waits_.erase(pending.id);
+  if (!pending.is_own_settle()) {
+    report(pending, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {
     tickets_.resolve(number, outcome);
   }
-  pending_bytes_ -= found->second.call.value.size();
-  pending_.erase(found);
-  budget_.withdraw(number);
-  if (!takes_window(op)) return;
-  windows_[queue].leave(number);
-  refill(queue);
-}
-
-void Origin::refill(Queue queue) {
-  const auto window = windows_.find(queue);
-  if (window->second.empty()) return windows_.erase(window);
-  window->second.refill([&](uint64_t number) { return pending_.at(number).call.value.size(); },
-                        [&](uint64_t number) {
-                          Pending& pending = pending_.at(number);
-                          pending.queued = false;
-                          send(number, pending);
-                        });
 }
 
 void Origin::report(const Pending& pending, Outcome&& outcome) {

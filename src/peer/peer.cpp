@@ -5,6 +5,7 @@
 #include "peer/origin.h"
 #include "peer/relay.h"
 #include "replication/ranges.h"
+#include "transfer/block_receiver.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -16,16 +17,18 @@ constexpr Duration kParkedLife = std::chrono::seconds(1);
 
 }  // namespace
 
-class Peer::Parts final : private RouterHost {
+class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
  public:
   Parts(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed)
       : context{self, settings, host, std::move(view), now, std::minstd_rand(seed)},
         router(context.layout(), self.rank, settings.link_budget, *this),
         membership(context, router, [this](const ViewNews& news) { on_view(news); }),
-        replier(context),
-        ranges(context, membership, replier, context.congestion),
-        origin_(context, router),
-        relay_(context, router, replier, origin_) {}
+        sender(context),
+        receiver(context, sender, *this),
+        replier(context, sender),
+        ranges(context, membership, replier, sender, context.congestion),
+        origin_(context, router, sender),
+        relay_(context, router, replier, sender, origin_) {}
 
   void submit(CallId id, Call&& call, Time began) {
     switch (call.op) {
@@ -49,25 +52,31 @@ class Peer::Parts final : private RouterHost {
   void receive(Member from, Envelope&& envelope) {
     if (!is_rank(from.rank)) return;
     membership.on_heard(from, envelope.epoch);
+    if (auto* request = std::get_if<Request>(&envelope.message)) {
+      request->expires = request->time_left.from(context.now);
+    }
     dispatch(from, std::move(envelope));
   }
 
   void link_lost(Member peer, LinkLoss loss) {
     if (context.view->is_current(peer)) router.on_link_lost(peer.rank);
     membership.on_link_lost(peer, loss);
+    sender.on_link_lost(peer);
+    receiver.on_link_lost(peer);
     ranges.on_link_lost(peer);
+    relay_.on_link_lost(peer);
     replier.on_link_lost(peer);
     origin_.on_link_lost(peer);
   }
 
   Time flush() {
-    if (context.now > due_) origin_.note_lateness(context.now - due_);
+    membership.on_wake(due_);
     Time next = kNever;
     do {
       deliver_own();
       view_changed_ = false;
-      next = std::min({router.tick(), relay_.tick(), origin_.tick(),
-                       context.stranded ? kNever : ranges.flush(), replier.tick()});
+      next = std::min({router.tick(), receiver.tick(), relay_.tick(), origin_.tick(),
+                       context.stranded ? kNever : ranges.flush(), replier.tick(), sender.tick()});
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
@@ -87,7 +96,8 @@ class Peer::Parts final : private RouterHost {
   Context context;
   Router router;
   Membership membership;
-
+  BlockSender sender;
+  BlockReceiver receiver;
   Replier replier;
   Ranges ranges;
 
@@ -109,7 +119,9 @@ class Peer::Parts final : private RouterHost {
 
   void on_view(const ViewNews& news) {
     view_changed_ = true;
+    sender.on_view(news);
     ranges.on_view(news);
+    receiver.on_view(news);
     origin_.on_view(news);
     relay_.on_view(news);
     for (Parked& parked : std::exchange(parked_, {})) {
@@ -155,6 +167,51 @@ class Peer::Parts final : private RouterHost {
     if (is_rank(reply.path.origin.rank)) relay_.on(std::move(reply));
   }
 
+  void handle(Member from, Epoch epoch, TransferMessage&& message) {
+    if (from.incarnation > context.view->state(from.rank).incarnation) {
+      park(from, epoch, std::move(message));
+    } else if (auto* offer = std::get_if<Offer>(&message)) {
+      if (auto* request = std::get_if<Request>(&offer->carrier)) {
+        request->expires = request->time_left.from(context.now);
+      } else if (const auto* reply = std::get_if<Reply>(&offer->carrier)) {
+        origin_.on_offered(reply->path.number);
+      }
+      receiver.on(from, epoch, std::move(*offer));
+    } else if (const auto* pull = std::get_if<Pull>(&message)) {
+      sender.on(from, *pull);
+    } else if (const auto* piece = std::get_if<Piece>(&message)) {
+      receiver.on(from, *piece);
+    } else if (const auto* ready = std::get_if<Ready>(&message)) {
+      receiver.on(from, *ready);
+    } else {
+      sender.on(from, std::get<Release>(message));
+    }
+  }
+
+  [[nodiscard]] Time wanted_until(const Carrier& carrier) const override {
+    const auto* reply = std::get_if<Reply>(&carrier);
+    if (reply == nullptr) return ranges.wants(carrier) ? kNever : Time::min();
+    if (!reply->onward.empty() || relay_.awaits(reply->path)) return kNever;
+    return origin_.deadline_of(reply->path.number);
+  }
+
+  void on_arrival(Member from, Epoch epoch, Carrier&& carrier,
+                  BlockReceiver::Arrival arrival) override {
+    using enum BlockReceiver::Arrival;
+    auto* request = std::get_if<Request>(&carrier);
+    auto* reply = std::get_if<Reply>(&carrier);
+    if (arrival != kWhole && reply == nullptr && epoch.era == context.view->epoch().era) {
+      arrival == kBegun ? ranges.on_filling(carrier) : ranges.on_missed(carrier, arrival == kLost);
+    }
+    if (arrival == kBegun || (arrival != kWhole && request == nullptr && reply == nullptr)) return;
+    if (arrival == kLost && request != nullptr) {
+      return replier.pass_back({std::move(request->path), Verdict::kRefused});
+    }
+    if (arrival == kTooLate && request != nullptr) request->cancel();
+    if (arrival == kLost) reply->verdict = Verdict::kRefused;
+    std::visit([&](auto& message) { dispatch(from, {epoch, std::move(message)}); }, carrier);
+  }
+
   void handle(Member from, Epoch epoch, Request&& request) {
     const Member origin = request.path.origin;
     if (!is_rank(request.target) || !is_rank(Rank{request.range.value}) || !is_rank(origin.rank)) {
@@ -168,7 +225,7 @@ class Peer::Parts final : private RouterHost {
     } else if (is_target) {
       serve(std::move(request));
     } else {
-      relay_.forward(std::move(request), epoch);
+      relay_.forward(std::move(request));
     }
   }
 
@@ -198,7 +255,10 @@ class Peer::Parts final : private RouterHost {
       park(from, epoch, std::move(message));
     } else if (message.term.generation == current) {
       const std::optional<Member> primary = context.view->primary(message.term.range);
-      if (primary != from && primary != context.self) return context.count("false_primary_refused");
+      // A write has only one value, so it does not matter who passes that on.
+      if (!std::is_same_v<RangeMessage, Stage> && primary != from && primary != context.self) {
+        return context.count("false_primary_refused");
+      }
       ranges.on(from, std::move(message));
     } else {
       context.count("old_generation_refused");
@@ -249,6 +309,9 @@ void Peer::submit(CallId id, Call&& call, Duration waited) {
 }
 void Peer::cancel(CallId id) { parts_->cancel(id); }
 void Peer::receive(Member from, Envelope&& envelope) { parts_->receive(from, std::move(envelope)); }
+Value Peer::room_for(Member from, const Piece& piece) const {
+  return parts_->receiver.room_for(from, piece);
+}
 void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss); }
 Time Peer::flush() { return parts_->flush(); }
 

@@ -27,6 +27,8 @@ class Peer {
   // Ends a pending kWait with kCancelled. It does nothing for any other call.
   void cancel(CallId id);
   void receive(Member from, Envelope&& envelope);
+  // Where a piece's bytes belong, so that they can be received in place; else no bytes.
+  [[nodiscard]] Value room_for(Member from, const Piece& piece) const;
   void link_lost(Member peer, LinkLoss loss);
   // Sends what has been batched and runs due timers. Returns when to flush again at the latest.
   Time flush();

@@ -5,14 +5,10 @@
 namespace holdfast::core {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr size_t kMaxHops = 40;
 constexpr size_t kMaxGroups = size_t{1} << 16;
 constexpr size_t kMaxSharers = size_t{1} << 16;
-constexpr size_t kMaxEarly = 256;
-constexpr Duration kUpstreamOverdue = milliseconds(300);
-constexpr Duration kSweepInterval = milliseconds(100);
+constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
 
 auto question(const Request& request) {
   return std::tie(request.op, request.generation, request.target, request.argument, request.hold,
@@ -20,43 +16,72 @@ auto question(const Request& request) {
 }
 
 uint64_t share_of(const Request& request) {
-  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   uint64_t hash = position_of(request.key) * kOdd + request.argument;
   hash = hash * kOdd + request.generation.value;
   return (hash * kOdd + (request.op == Op::kWait ? 2 : 0) + (request.hold ? 4 : 0)) | 1;
 }
 
+// Shares are odd.
+uint64_t key_of(const ReturnPath& path) {
+  return path.share != 0 ? path.share : (path.number * kOdd + path.origin.rank.value) * 2;
+}
+
 }  // namespace
+
+void Relay::refuse(ReturnPath path) {
+  context_.count("hop_refused");
+  replier_.pass_back({std::move(path), Verdict::kRefused});
+}
 
 Rank Relay::send_on(Request request) {
   const Rank next = request.value.large() ? request.target : router_.next_hop(request.target);
-  if (request.path.hops.size() < kMaxHops) context_.send(next, std::move(request));
+  request.time_left = TimeLeft::until(request.expires, context_.now);
+  if (request.value.large()) {
+    const auto [credit, expires] = std::pair(request.path.credit, request.expires);
+    blocks_.send(context_.view->member(next), std::move(request), credit, expires);
+  } else {
+    context_.send(next, std::move(request));
+  }
   return next;
 }
 
-void Relay::forward(Request&& request, Epoch epoch) {
-  // Its origin tries another hop.
-  if (request.value.is_refused()) return replier_.pass_back({request.path, Verdict::kRefused});
-  if (epoch > context_.view->epoch() && early_.size() < kMaxEarly && !request.value.large()) {
-    const Rank next_hop = router_.next_hop(request.target);
-    if (next_hop != request.target) early_.push_back({request, epoch, next_hop});
+void Relay::forward(Request&& request) {
+  if (request.value.is_refused() || request.path.hops.size() >= kMaxHops)
+    return refuse(request.path);
+  if (groups_.size() >= kMaxGroups || context_.host.spare_memory().critical) {
+    // Passing it on costs less than refusing it. If it is lost, the origin has its backstop.
+    request.path.hops.push_back(context_.self.rank);
+    send_on(std::move(request));
+    return;
   }
-  if ((request.op == Op::kGet || request.op == Op::kWait) && groups_.size() < kMaxGroups &&
-      !context_.host.spare_memory().critical) {
-    if (request.path.share == 0) request.path.share = share_of(request);
-    const auto [found, is_new] = groups_.try_emplace(request.path.share);
-    Group& group = found->second;
-    if (is_new || question(group.upstream) == question(request)) {
-      if (group.waiting.size() < kMaxSharers) group.waiting.push_back(std::move(request.path));
-      if (is_new) {
-        group.upstream = std::move(request);
-        send_next(group);
-      }
-      return;
-    }
+  const bool is_read = request.op == Op::kGet || request.op == Op::kWait;
+  if (is_read && request.path.share == 0) request.path.share = share_of(request);
+  const auto [found, is_new] = groups_.try_emplace(key_of(request.path));
+  Group& group = found->second;
+  if (!is_read) {
+    request.path.hops.push_back(context_.self.rank);
+    group.upstream = std::move(request);
+    send_upstream(group);
+  } else if (is_new) {
+    group.waiting.push_back(std::move(request.path));
+    group.upstream = std::move(request);
+    send_next(group);
+  } else if (question(group.upstream) != question(request)) {
+    request.path.hops.push_back(context_.self.rank);
+    send_on(std::move(request));
+  } else if (group.waiting.size() < kMaxSharers) {
+    group.waiting.push_back(std::move(request.path));
+    group.upstream.expires = std::max(group.upstream.expires, request.expires);
+  } else {
+    refuse(request.path);
   }
-  request.path.hops.push_back(context_.self.rank);
-  send_on(std::move(request));
+}
+
+void Relay::send_upstream(Group& group) {
+  group.overdue_at =
+      context_.now + kResendBackstop + (group.upstream.hold ? 2 * kWaitHold : Duration{});
+  sweep_at_ = std::min(sweep_at_, group.overdue_at);
+  group.next_hop = send_on(group.upstream);
 }
 
 // Sends one request for all who wait. Their own arrival is then behind it.
@@ -71,10 +96,7 @@ void Relay::send_next(Group& group) {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
   }
-  group.overdue_at =
-      context_.now + kUpstreamOverdue + (group.upstream.hold ? 2 * kWaitHold : Duration{});
-  sweep_at_ = std::min(sweep_at_, group.overdue_at);
-  group.next_hop = send_on(group.upstream);
+  send_upstream(group);
 }
 
 // An answer that this rank had no memory for fails only its own call. The others ask again.
@@ -91,7 +113,7 @@ void Relay::on(Reply&& reply) {
   const bool is_lost = reply.outcome.value.is_refused();
   if (is_lost) lose(reply);
   if (!reply.onward.empty()) replier_.spread(std::exchange(reply.onward, {}), reply.outcome);
-  const auto found = reply.path.share == 0 ? groups_.end() : groups_.find(reply.path.share);
+  const auto found = groups_.empty() ? groups_.end() : groups_.find(key_of(reply.path));
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
     Group& group = found->second;
@@ -102,7 +124,7 @@ void Relay::on(Reply&& reply) {
       } else if (reply.verdict == Verdict::kAnswered) {
         replier_.answer(path, reply.outcome);
       } else {
-        replier_.pass_back({path, reply.verdict});
+        replier_.pass_back({path, reply.verdict, {.number = reply.outcome.number}});
       }
     }
     if (is_merged && reply.verdict == Verdict::kStreaming) {
@@ -110,12 +132,7 @@ void Relay::on(Reply&& reply) {
       group.next_hop.reset();
       return;
     }
-    group.sharers.clear();
-    if (group.waiting.empty()) {
-      groups_.erase(found);
-    } else {
-      send_next(group);
-    }
+    move_on(found->first);
     if (is_merged) return;
   }
   if (reply.path.origin == context_.self && reply.path.hops.empty()) {
@@ -125,47 +142,65 @@ void Relay::on(Reply&& reply) {
   }
 }
 
-// Gives up on upstream requests. Their sharers' origins try again by themselves, but those who
-// came later should not have to.
-void Relay::send_again(absl::FunctionRef<bool(const Group&)> affected) {
-  std::vector<uint64_t> shares;
-  for (const auto& [share, group] : groups_) {
-    if (affected(group)) shares.push_back(share);
-  }
-  std::ranges::sort(shares);
-  for (const uint64_t share : shares) {
-    Group& group = groups_.at(share);
-    group.sharers.clear();
-    if (group.waiting.empty()) {
-      groups_.erase(share);
-    } else {
-      send_next(group);
-    }
-  }
+bool Relay::awaits(const ReturnPath& path) const {
+  const auto found = groups_.find(key_of(path));
+  return found != groups_.end() && found->second.upstream.path.origin == path.origin &&
+         found->second.upstream.path.number == path.number;
 }
 
+// The upstream request is over.
+void Relay::move_on(uint64_t key) {
+  const auto found = groups_.find(key);
+  found->second.sharers.clear();
+  found->second.waiting.empty() ? groups_.erase(found) : send_next(found->second);
+}
+
+std::vector<uint64_t> Relay::keys_where(absl::FunctionRef<bool(const Group&)> holds) const {
+  std::vector<uint64_t> keys;
+  for (const auto& [key, group] : groups_) {
+    if (holds(group)) keys.push_back(key);
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+// If the target is down, the view wakes the origins too.
 void Relay::on_view(const ViewNews& news) {
-  if (!news.down.empty()) {
-    send_again([&](const Group& group) {
-      return group.next_hop != group.upstream.target ||
-             !context_.view->is_up(group.upstream.target);
-    });
-  }
-  for (Early& early : std::exchange(early_, {})) {
-    if (!context_.view->is_up(early.next_hop)) {
+  if (news.down.empty()) return;
+  const auto is_down = [&](Rank rank) { return std::ranges::count(news.down, rank) > 0; };
+  for (const uint64_t key : keys_where(
+           [&](const Group& group) { return !group.next_hop || is_down(*group.next_hop); })) {
+    Group& group = groups_.at(key);
+    if (is_down(group.upstream.target)) {
+      move_on(key);
+    } else {
       context_.count("request_rerouted");
-      forward(std::move(early.request), early.epoch);
-    } else if (early.epoch > context_.view->epoch()) {
-      early_.push_back(std::move(early));
+      send_upstream(group);
     }
   }
 }
 
+void Relay::on_link_lost(Member peer) {
+  for (const uint64_t key :
+       keys_where([&](const Group& group) { return group.next_hop == peer.rank; })) {
+    auto node = groups_.extract(key);
+    Group& group = node.mapped();
+    if (group.sharers.empty()) {
+      group.upstream.path.hops.pop_back();
+      refuse(std::move(group.upstream.path));
+    }
+    for (ReturnPath& path : group.sharers) refuse(std::move(path));
+    for (ReturnPath& path : group.waiting) refuse(std::move(path));
+  }
+}
+
+// The origins of an overdue request try again by themselves. Those who came later need not.
 Time Relay::tick() {
   if (groups_.empty()) return sweep_at_ = kNever;
   if (context_.now >= sweep_at_) {
-    send_again([&](const Group& group) { return context_.now >= group.overdue_at; });
-    sweep_at_ = context_.now + kSweepInterval;
+    const auto is_overdue = [&](const Group& group) { return context_.now >= group.overdue_at; };
+    for (const uint64_t key : keys_where(is_overdue)) move_on(key);
+    sweep_at_ = context_.now + kResendBackstop / 8;
   }
   return sweep_at_;
 }

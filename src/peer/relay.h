@@ -11,22 +11,26 @@
 namespace holdfast::core {
 
 // A hop. It passes requests towards their targets and replies back, and merges reads of one key so
-// that a hot key's primary hears from each neighbour once a round trip.
+// that a hot key's primary hears from each neighbour once a round trip. The origin cannot see what
+// becomes of the next link or the next hop, so each request is kept until its reply has passed.
 class Relay {
  public:
-  Relay(const Context& context, const Router& router, Replier& replier, Origin& origin)
-      : context_(context), router_(router), replier_(replier), origin_(origin) {}
+  Relay(const Context& context, const Router& router, Replier& replier, BlockSender& blocks,
+        Origin& origin)
+      : context_(context), router_(router), replier_(replier), blocks_(blocks), origin_(origin) {}
 
-  // `epoch` is that of the sender's view.
-  void forward(Request&& request, Epoch epoch);
+  void forward(Request&& request);
   // Any reply that reaches this rank, its own included.
   void on(Reply&& reply);
+  // Whether this is the answer to reads that were merged here.
+  [[nodiscard]] bool awaits(const ReturnPath& path) const;
   void on_view(const ViewNews& news);
+  void on_link_lost(Member peer);
   Time tick();
 
  private:
-  // The reads of one key. One request is upstream, and later arrivals wait for the next: its
-  // answer may be older than a write that was acknowledged before they began.
+  // One request that is upstream. Reads of its key that arrive later wait for the next: its answer
+  // may be older than a write that was acknowledged before they began.
   struct Group {
     Request upstream;
     // Empty while a large answer is on its way, which any rank may be the one to bring.
@@ -35,26 +39,22 @@ class Relay {
     std::vector<ReturnPath> sharers;  // Empty if the upstream request is somebody else's own.
     std::vector<ReturnPath> waiting;
   };
+  using Groups = absl::flat_hash_map<uint64_t, Group>;
 
-  // A request from a view that this rank lacks. That view may suspend the hop that it went to, and
-  // its origin, which has seen the view already, would then wait for a timer.
-  struct Early {
-    Request request;
-    Epoch epoch;
-    Rank next_hop;
-  };
-
-  Rank send_on(Request request);
+  void refuse(ReturnPath path);
   void lose(Reply& reply);
+  Rank send_on(Request request);
+  void send_upstream(Group& group);
   void send_next(Group& group);
-  void send_again(absl::FunctionRef<bool(const Group&)> affected);
+  void move_on(uint64_t key);
+  [[nodiscard]] std::vector<uint64_t> keys_where(absl::FunctionRef<bool(const Group&)> holds) const;
 
   const Context& context_;
   const Router& router_;
   Replier& replier_;
+  BlockSender& blocks_;
   Origin& origin_;
-  absl::flat_hash_map<uint64_t, Group> groups_;
-  std::vector<Early> early_;
+  Groups groups_;
   Time sweep_at_ = kNever;
 };
 

@@ -124,6 +124,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   void receive(Member from, Envelope&& envelope) override {
     if (!stopping_) peer_->receive(from, std::move(envelope));
   }
+  [[nodiscard]] Value room_for(Member from, const Piece& piece) const override {
+    return peer_->room_for(from, piece);
+  }
   void link_lost(Member other, LinkLoss loss) override {
     if (!stopping_) peer_->link_lost(other, loss);
   }

@@ -5,7 +5,6 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kStartAgain = std::chrono::milliseconds(100);
 constexpr size_t kPageRows = 4096;
 constexpr size_t kPacedPageBytes = size_t{256} << 10;
 constexpr size_t kUrgentPageBytes = size_t{8} << 20;
@@ -35,13 +34,27 @@ Copy::Copy(const Services& services, const Replica& replica, Term term, Member l
 void Copy::start() {
   services_.context.send(learner_, CopyStart{term_, number_, replica_.committed(),
                                              replica_.memory_bytes(), replica_.records.image()});
-  start_again_at_ = services_.context.now + kStartAgain;
+  start_again_at_ = services_.context.now + services_.context.backstop();
+}
+
+Copy::~Copy() { services_.repair.pages.abandon(page_); }
+
+void Copy::on_link_lost() {
+  services_.repair.pages.abandon(page_);
+  if (start_again_at_ != kNever) {
+    start_again_at_ = std::min(start_again_at_, services_.context.now + kSetbackPause);
+  }
 }
 
 void Copy::on(CopyAsk&& ask) {
   const Context& context = services_.context;
   start_again_at_ = kNever;
   context.stats.repair_bytes_received += repair_bytes(ask);
+  if (ask.step == CopyStep::kDone || ask.from != reached_)
+    services_.repair.pages.on_answer(page_, context.now);
+  if (ask.rest > Duration{})
+    pacer_.hold_until(
+        std::max(pacer_.free_at(), context.now + std::min<Duration>(ask.rest, kTimeAboveFloor)));
   if (!std::exchange(asked_, true) && replica_.table.data_bytes() > kPacedPageBytes) {
     // A learner that holds most of the range already is sent little.
     const Duration window = ask.manifest.empty() ? stagger() : kLeastStagger;
@@ -84,7 +97,18 @@ Time Copy::tick(Pipeline& pipeline) {
   const Time free_at = std::max(pacer_.free_at(), services_.repair.out.free_at());
   if (paced && context.now < free_at) return free_at;
 
-  CopyPage page = page_for(*ask_, paced ? kPacedPageBytes : kUrgentPageBytes);
+  // Those that cannot serve have a lane of the window to themselves.
+  Window& window = services_.repair.pages;
+  window.abandon(page_);
+  const Time overdue_at = window.review(context.now);
+  const size_t limit = std::clamp<size_t>(window.size() / 2, kLargeValueBytes,
+                                          paced ? kPacedPageBytes : kUrgentPageBytes);
+  if (const Time room_at = window.room_at(paced ? Lane::kBulk : Lane::kSmall, limit);
+      room_at > context.now) {
+    return std::min(room_at, overdue_at);
+  }
+
+  CopyPage page = page_for(*ask_, limit);
   ask_.reset();
   if (page.to.empty() && make_version(term_.generation, replica_.committed()) > began_at_) {
     last_round_ = pipeline.want_round();
@@ -95,7 +119,12 @@ Time Copy::tick(Pipeline& pipeline) {
     pacer_.spend(context.now, bytes, rate());
     services_.repair.out.spend(context.now, bytes, context.settings.repair_rate);
   }
-  context.send(learner_, std::move(page));
+  // The learner paces a value that is only offered, and takes its time to ask again.
+  if (!services_.blocks.send(learner_, std::move(page), limit, kNever)) {
+    const uint64_t cost = std::max<uint64_t>(bytes, 1);
+    page_ = window.take(paced ? Window::Cost{.bulk = cost} : Window::Cost{cost},
+                        learner_.rank.value, context.now);
+  }
   return kNever;
 }
 

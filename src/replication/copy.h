@@ -6,11 +6,15 @@
 
 namespace holdfast::core {
 
-// The sending end of one copy: answers a learner's manifests with what differs, at a set pace.
+// The sending end of one copy: answers a learner's manifests with what differs, at a set pace
+// or as fast as the network carries it, whichever is less.
 class Copy {
  public:
   Copy(const Services& services, const Replica& replica, Term term, Member learner,
        uint32_t number);
+  Copy(const Copy&) = delete;
+  Copy& operator=(const Copy&) = delete;
+  ~Copy();
 
   [[nodiscard]] Member learner() const { return learner_; }
   [[nodiscard]] uint32_t number() const { return number_; }
@@ -19,6 +23,7 @@ class Copy {
   [[nodiscard]] uint64_t last_round() const { return last_round_; }
 
   void on(CopyAsk&& ask);
+  void on_link_lost();
   Time tick(Pipeline& pipeline);
 
  private:
@@ -41,6 +46,7 @@ class Copy {
   bool asked_ = false;
   bool done_ = false;
   Pacer pacer_;
+  Window::Ticket page_ = Window::kNoTicket;
 };
 
 }  // namespace holdfast::core

@@ -8,6 +8,15 @@ constexpr Duration kStagedLife = std::chrono::seconds(10);
 
 }  // namespace
 
+void pass_on(const Services& services, Stage stage) {
+  if (stage.onward.empty() || stage.onward.front().rank.value >= services.context.layout().size())
+    return;
+  const Member next = stage.onward.front();
+  const Time deadline = stage.time_left.from(services.context.now);
+  stage.onward.erase(stage.onward.begin());
+  services.blocks.send(next, std::move(stage), 0, deadline);
+}
+
 Follower::Follower(const Services& services, Replica& replica, Term term, Member primary)
     : services_(services),
       replica_(replica),
@@ -67,15 +76,25 @@ Lack Follower::take(Append& append) {
   return Lack::kNothing;
 }
 
+// If the write was settled while its value was on the way, no entry will come to claim it.
+bool Follower::wants(const Stage& stage) const {
+  return !staged_.contains(stage.id) && replica_.records.find(stage.id) == nullptr &&
+         !replica_.records.is_stale(stage.id);
+}
+
+void Follower::on_too_late(const Stage& stage) {
+  const StageResult result = wants(stage) ? StageResult::kTooLate : StageResult::kKept;
+  services_.context.send(primary_, Staged{term_, stage.id, result});
+}
+
 void Follower::on(Stage&& stage) {
   if (stage.value.is_refused()) {
     services_.context.count("stage_refused");
     if (can_give_up()) return learner_->give_up();
-    return services_.context.send(primary_, Staged{term_, stage.id, /*refused=*/true});
+    return services_.context.send(primary_, Staged{term_, stage.id, StageResult::kNoMemory});
   }
   lacks_value_ = false;
-  // If the write was settled while its value was on the way, no entry will come to claim it.
-  if (replica_.records.find(stage.id) == nullptr && !replica_.records.is_stale(stage.id)) {
+  if (wants(stage)) {
     const Time expires = services_.context.now + kStagedLife;
     staged_[stage.id] = {std::move(stage.value), expires};
     next_expiry_ = std::min(next_expiry_, expires);

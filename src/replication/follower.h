@@ -8,6 +8,9 @@
 
 namespace holdfast::core {
 
+// Sends a staged value to the first of the followers that are to get it from this rank.
+void pass_on(const Services& services, Stage stage);
+
 // The receiving end of a range's log for one generation, at a holder or a learner.
 class Follower {
  public:
@@ -18,6 +21,8 @@ class Follower {
 
   void on(Append&& append);
   void on(Stage&& stage);
+  [[nodiscard]] bool wants(const Stage& stage) const;
+  void on_too_late(const Stage& stage);
   Time tick();
 
   [[nodiscard]] Learner* learner() { return learner_ ? &*learner_ : nullptr; }

@@ -3,14 +3,10 @@
 namespace holdfast::core {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr size_t kManifestRows = 2048;
 constexpr size_t kManifestKeyBytes = size_t{256} << 10;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
 constexpr size_t kManifestCoversBytes = size_t{64} << 20;
-constexpr Duration kReportAgain = milliseconds(250);
-constexpr Duration kAskAfterLinkLoss = milliseconds(100);
 
 uint64_t manifest_bytes(const std::vector<Fingerprint>& fingerprints) {
   uint64_t bytes = 0;
@@ -109,6 +105,7 @@ void Learner::on(CopyPage&& page) {
   const uint64_t bytes = repair_bytes(page);
   context.stats.repair_bytes_received += bytes;
   ask_at_ = context.now;
+  ask_.rest = {};
   if (page.to.empty()) {
     ask_ = {ask_.term, ask_.copy, CopyStep::kDone};
     written_.clear();
@@ -116,7 +113,7 @@ void Learner::on(CopyPage&& page) {
   }
   if (context.view->serves(ask_.term.range)) {
     services_.repair.in.spend(context.now, bytes, context.settings.repair_rate);
-    ask_at_ = services_.repair.in.free_at();
+    ask_.rest = services_.repair.in.free_at() - context.now;
   }
   prepare_ask(std::move(page.to));
   give_up_if_over();
@@ -135,8 +132,10 @@ void Learner::on_commit(const Entry& entry) {
 }
 
 void Learner::on_link_lost(Member peer) {
-  if (peer == primary_) ask_at_ = std::min(ask_at_, services_.context.now + kAskAfterLinkLoss);
+  if (peer == primary_) on_page_lost();
 }
+
+void Learner::on_page_lost() { ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause); }
 
 Time Learner::tick() {
   const Context& context = services_.context;
@@ -144,7 +143,7 @@ Time Learner::tick() {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
     ask_at_ =
-        context.now + (ask_.step == CopyStep::kPage ? wait_before_repeat(asks_++) : kReportAgain);
+        context.now + ask_.rest + wait_before_repeat(ask_.step == CopyStep::kPage ? asks_++ : 0);
   }
   return ask_at_;
 }

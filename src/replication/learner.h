@@ -21,6 +21,7 @@ class Learner {
   void on(CopyPage&& page);
   void on_commit(const Entry& entry);
   void on_link_lost(Member peer);
+  void on_page_lost();
   Time tick();
 
   // Both do nothing once the copy is done, as the rank may then be listed at any time.

@@ -137,7 +137,7 @@ void Pipeline::restage(Link& link) {
     const Entry& entry = replica_.at(sequence);
     if (entry.effect != Effect::kStoreStaged) continue;
     context.count("value_restaged");
-    context.send(link.member, Stage{term_, entry.id, entry.value});
+    services_.blocks.send(link.member, Stage{term_, entry.id, entry.value}, 0, kNever);
   }
 }
 

@@ -4,6 +4,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
+constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr size_t kMaxUnconfirmedIfCritical = 1024;
 
 size_t queued_bytes_of(const Request& request) {
@@ -19,7 +20,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       serves_(services.context.view->serves(term.range)),
       pipeline_(services, replica, term),
       writes_(services, replica, pipeline_, term.generation),
-      staging_(services.context, pipeline_, term),
+      staging_(services, pipeline_, term),
       reads_(services, replica.table),
       repair_(services, replica, pipeline_, term, awaited),
       leases_end_(leases_end) {}
@@ -30,21 +31,35 @@ void Primary::on(Request&& request) {
     // can have served before then, however long this rank was paused and whatever its clock says.
     return await_round(unconfirmed_, pipeline_.want_read_round(), std::move(request));
   }
-  if (!writes_.admit(request)) return;
+  const WriteId id = request.write_id();
+  if (!writes_.admit(request)) return staging_.on_missed(id);
   if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
   if (!request.value.large() && (writes_.is_backed_up() || !backlog_.empty())) {
     add_to_backlog(std::move(request));
   } else if (request.value.large() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
-    staging_.add(std::move(request));
+    staging_.add(std::move(request), /*is_whole=*/true);
   } else {
+    if (request.value.large()) staging_.on_missed(id);
     order(std::move(request));
   }
 }
 
+void Primary::on_filling(Request&& request) {
+  if (is_write(request.op) && !pipeline_.links().empty() && writes_.is_new(request) &&
+      !writes_.lacks_memory_for(request) && !writes_.would_conflict(request)) {
+    staging_.add(std::move(request), /*is_whole=*/false);
+  }
+}
+
+void Primary::shed(Request&& request) {
+  services_.context.count("request_shed");
+  services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
+}
+
 void Primary::add_to_backlog(Request&& request) {
-  if (backlog_bytes_ > kMaxWaitingBytes || backlog_.size() >= queue_limit()) {
-    return services_.context.count("write_shed");
+  if (backlog_bytes_ > kMaxBacklogBytes || backlog_.size() >= queue_limit()) {
+    return shed(std::move(request));
   }
   backlog_bytes_ += queued_bytes_of(request);
   backlog_.push_back(std::move(request));
@@ -62,22 +77,21 @@ void Primary::order(Request&& request) {
 }
 
 void Primary::await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request) {
-  if (queue.size() >= queue_limit()) {
-    services_.context.count("request_shed");
-    return;
-  }
+  if (queue.size() >= queue_limit()) return shed(std::move(request));
   queue.push_back({round, std::move(request)});
 }
 
 void Primary::on(Member from, const Appended& appended) { pipeline_.on(from, appended); }
 
 void Primary::on(Member from, const Staged& staged) {
-  if (!staging_.on(from, staged) && !staged.refused) pipeline_.on_value_restaged(from);
+  if (!staging_.on(from, staged) && staged.result == StageResult::kKept)
+    pipeline_.on_value_restaged(from);
 }
 
 void Primary::on_link_lost(Member peer) {
   pipeline_.on_link_lost(peer);
   staging_.on_link_lost(peer);
+  repair_.on_link_lost(peer);
 }
 
 void Primary::advance() {
@@ -90,13 +104,15 @@ void Primary::advance() {
   for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
     Request& request = backlog_.front();
     backlog_bytes_ -= queued_bytes_of(request);
+    if (services_.context.now >= request.expires) request.cancel();
     if (writes_.admit(request)) order(std::move(request));
   }
   // An earlier primary may have acknowledged any part of the inherited tail.
   if (replica_.committed() < pipeline_.inherited()) return;
   for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
        !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
-    reads_.answer(std::move(unconfirmed_.front().request));
+    Request& request = unconfirmed_.front().request;
+    if (services_.context.now < request.expires) reads_.answer(std::move(request));
   }
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
        short_of_room_.pop_front()) {

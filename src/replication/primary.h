@@ -22,6 +22,9 @@ class Primary {
   [[nodiscard]] const Repair& repair() const { return repair_; }
 
   void on(Request&& request);  // Only if serves().
+  // A write whose value has begun to arrive, and one whose value will not arrive whole.
+  void on_filling(Request&& request);
+  void on_missed(const Request& request) { staging_.on_missed(request.write_id()); }
   void on(Member from, const Appended& appended);
   void on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
@@ -35,6 +38,7 @@ class Primary {
 
   void order(Request&& request);
   void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
+  void shed(Request&& request);
   void add_to_backlog(Request&& request);
   [[nodiscard]] size_t queue_limit() const;
   void advance();

@@ -100,6 +100,11 @@ void Range::on(Member /*from*/, CopyPage&& page) {
   if (learner() != nullptr) learner()->on(std::move(page));
 }
 
+void Range::on_missed(const Stage* stage, bool is_lost) {
+  if (stage == nullptr && learner() != nullptr) learner()->on_page_lost();
+  if (stage != nullptr && follower_ && !is_lost) follower_->on_too_late(*stage);
+}
+
 void Range::on_link_lost(Member peer) {
   if (primary_) primary_->on_link_lost(peer);
   if (learner() != nullptr) learner()->on_link_lost(peer);

@@ -23,6 +23,11 @@ class Range {
   void on(Member from, CopyStop&& stop);
   void on(Member from, CopyAsk&& ask);
   void on(Member from, CopyPage&& page);
+  [[nodiscard]] bool wants(const Stage& stage) const {
+    return follower_ && follower_->wants(stage);
+  }
+  // An offered value has not arrived: that of `stage`, or if it is null, that of a page.
+  void on_missed(const Stage* stage, bool is_lost);
   void on_link_lost(Member peer);
   Time flush();
 

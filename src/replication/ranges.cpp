@@ -3,15 +3,25 @@
 namespace holdfast::core {
 namespace {
 
-// Copying adds load, and load breeds false suspicion.
-constexpr Duration kHoldAfterMassSuspicion = std::chrono::seconds(2);
+Term term_of(const Carrier& carrier) {
+  if (const auto* request = std::get_if<Request>(&carrier))
+    return {request->range, request->generation};
+  const auto* stage = std::get_if<Stage>(&carrier);
+  return stage != nullptr ? stage->term : std::get<CopyPage>(carrier).term;
+}
 
 }  // namespace
 
 Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
-               Congestion& congestion)
-    : services_{context,    membership, replier,
-                congestion, repair_,    [this] { return memory_bytes(); }} {
+               BlockSender& blocks, Congestion& congestion)
+    : repair_{Window(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now)},
+      services_{context,
+                membership,
+                replier,
+                blocks,
+                congestion,
+                repair_,
+                [this] { return memory_bytes(); }} {
   add_listed();
 }
 
@@ -33,10 +43,6 @@ Range* Ranges::find(RangeId id) const {
 }
 
 void Ranges::on_view(const ViewNews& news) {
-  const Context& context = services_.context;
-  if (!news.down.empty() && context.view->mass_suspicion()) {
-    services_.copying_held_until = context.now + kHoldAfterMassSuspicion;
-  }
   for (const auto& range : ranges_) range->on_view();
   if (news.reset) add_listed();
 }
@@ -55,6 +61,52 @@ void Ranges::on(Request&& request) {
                              services_.context.host.snapshot(request.range, request.key));
   } else {
     primary->on(std::move(request));
+  }
+}
+
+Range* Ranges::find_current(Term term) const {
+  Range* range = find(term.range);
+  const bool is_current =
+      range != nullptr && services_.context.view->range(term.range).generation == term.generation;
+  return is_current ? range : nullptr;
+}
+
+bool Ranges::wants(const Carrier& carrier) const {
+  const Term term = term_of(carrier);
+  const View& view = *services_.context.view;
+  if (term.range.value >= view.layout().size()) return false;
+  const Range* range = find(term.range);
+  if (const auto* request = std::get_if<Request>(&carrier)) {
+    // The cancellation that takes its place is answered with the write's result.
+    return range == nullptr || request->target != services_.context.self.rank ||
+           range->replica().records.find(request->write_id()) == nullptr;
+  }
+  const Generation current = view.range(term.range).generation;
+  if (term.generation != current) return term.generation > current;
+  const auto* stage = std::get_if<Stage>(&carrier);
+  return range != nullptr && (stage == nullptr || range->wants(*stage));
+}
+
+void Ranges::on_filling(Carrier& carrier) {
+  Range* range = find_current(term_of(carrier));
+  if (range == nullptr) return;
+  if (auto* stage = std::get_if<Stage>(&carrier)) {
+    pass_on(services_, *stage);
+  } else if (auto* request = std::get_if<Request>(&carrier)) {
+    Primary* primary = range->primary();
+    if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank) {
+      primary->on_filling(std::move(*request));
+    }
+  }
+}
+
+void Ranges::on_missed(const Carrier& carrier, bool is_lost) {
+  const Term term = term_of(carrier);
+  if (const auto* request = std::get_if<Request>(&carrier)) {
+    const Range* range = find(term.range);
+    if (range != nullptr && range->primary() != nullptr) range->primary()->on_missed(*request);
+  } else if (Range* range = find_current(term)) {
+    range->on_missed(std::get_if<Stage>(&carrier), is_lost);
   }
 }
 

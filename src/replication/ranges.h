@@ -11,7 +11,8 @@ namespace holdfast::core {
 // All the ranges that one rank keeps.
 class Ranges {
  public:
-  Ranges(const Context& context, Membership& membership, Replier& replier, Congestion& congestion);
+  Ranges(const Context& context, Membership& membership, Replier& replier, BlockSender& blocks,
+         Congestion& congestion);
 
   void on_view(const ViewNews& news);
   void on(Request&& request);
@@ -24,6 +25,10 @@ class Ranges {
     }
     if (range != nullptr) range->on(from, std::move(message));
   }
+  // For an offered Request, Stage or CopyPage, as in BlockReceiver.
+  [[nodiscard]] bool wants(const Carrier& carrier) const;
+  void on_filling(Carrier& carrier);
+  void on_missed(const Carrier& carrier, bool is_lost);
   void on_link_lost(Member peer);
   Time flush();
 
@@ -33,6 +38,7 @@ class Ranges {
 
  private:
   [[nodiscard]] Range* find(RangeId id) const;
+  [[nodiscard]] Range* find_current(Term term) const;
   Range& add(RangeId id);
   void add_listed();
 

@@ -118,12 +118,6 @@ void Repair::plan() {
   if (!meets_floor) thin_if_no_room();
   for (const Member member : next_list_) {
     if (is_listed(member) || contains(learners, member)) continue;
-    if (context.now < services_.copying_held_until) {
-      context.count("copy_held_back");
-      plan_at_ = std::min(plan_at_, services_.copying_held_until);
-      next_list_.clear();
-      return;
-    }
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
     copies_.emplace_back(services_, replica_, term_, member, ++copies_begun_);
     pipeline_.add_learner(member, copies_begun_);
@@ -166,6 +160,12 @@ void Repair::on(Member from, CopyAsk&& ask) {
   } else if (!copy->done()) {
     full_[from.rank] = context.now + kSkipFullRank;
     plan_at_ = context.now;
+  }
+}
+
+void Repair::on_link_lost(Member peer) {
+  for (Copy& copy : copies_) {
+    if (copy.learner() == peer) copy.on_link_lost();
   }
 }
 

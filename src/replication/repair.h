@@ -21,6 +21,7 @@ class Repair {
 
   void on_view() { plan_at_ = services_.context.now; }
   void on(Member from, CopyAsk&& ask);
+  void on_link_lost(Member peer);
   Time tick();
 
   [[nodiscard]] size_t learners() const { return copies_.size(); }

@@ -34,17 +34,23 @@ class Replica {
     return tail_[sequence - committed_ - 1];
   }
   [[nodiscard]] const std::deque<Entry>& tail() const { return tail_; }
-  [[nodiscard]] size_t tail_bytes() const { return tail_bytes_; }
-  [[nodiscard]] size_t memory_bytes() const { return table.memory_bytes() + tail_bytes_; }
+  // What the range will take once its tail is committed, at most. Overwrites that are under way
+  // must not make a store seem full.
+  [[nodiscard]] size_t memory_bytes() const { return table.memory_bytes() + tail_growth_; }
 
   void append(Entry&& entry) {
-    tail_bytes_ += bytes_of(entry);
+    entry.growth = stores(entry.effect) ? entry.key.size() + entry.value.size() : 0;
+    if (entry.growth >= kWorthALookupBytes && entry.effect != Effect::kStoreAll) {
+      const std::optional<Row> row = table.find(entry.key);
+      if (row) entry.growth -= std::min<size_t>(entry.growth, entry.key.size() + row->value_size());
+    }
+    tail_growth_ += entry.growth;
     tail_.push_back(std::move(entry));
   }
 
   void truncate_after(Sequence sequence) {
     while (!tail_.empty() && last() > sequence) {
-      tail_bytes_ -= bytes_of(tail_.back());
+      tail_growth_ -= tail_.back().growth;
       tail_.pop_back();
     }
   }
@@ -59,7 +65,7 @@ class Replica {
     }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
     records.add(entry);
-    tail_bytes_ -= bytes_of(entry);
+    tail_growth_ -= entry.growth;
     tail_.pop_front();
     ++committed_;
   }
@@ -72,9 +78,11 @@ class Replica {
   }
 
  private:
+  static constexpr size_t kWorthALookupBytes = 1024;
+
   Sequence committed_ = 0;
   std::deque<Entry> tail_;
-  size_t tail_bytes_ = 0;
+  size_t tail_growth_ = 0;
 };
 
 }  // namespace holdfast::core

@@ -5,8 +5,6 @@
 namespace holdfast::core {
 namespace {
 
-// An answer this large may queue for longer than its origin waits before it asks again.
-constexpr size_t kAnnouncedBytes = size_t{1} << 20;
 // Demand for one value above this rate is more than a port should be asked to carry.
 constexpr size_t kBytesPerMicrosecond = 2000;
 constexpr int64_t kBranches = 3;
@@ -19,13 +17,18 @@ Duration sending_time(const Value& value) { return Duration(value.size() / kByte
 }  // namespace
 
 void Replier::answer(ReturnPath path, Outcome outcome) {
-  if (!outcome.value.large() || (path.origin == context_.self && path.hops.empty())) {
+  const bool is_own = path.origin == context_.self && path.hops.empty();
+  const auto size = static_cast<int64_t>(outcome.value.size());
+  if (!is_own && !outcome.value.large() && path.credit != 0 && size > path.credit) {
+    context_.count("answer_oversize");
+    return pass_back({std::move(path), Verdict::kOversize, {.number = size}});
+  }
+  if (is_own || !outcome.value.large()) {
     return pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
   }
   // Hops never carry large values, but must learn that the read which they forwarded is over.
-  if (!path.hops.empty() || outcome.value.size() >= kAnnouncedBytes) {
-    pass_back({path, Verdict::kStreaming});
-  }
+  const bool has_hops = !path.hops.empty();
+  if (has_hops) pass_back({path, Verdict::kStreaming, {.number = size}});
   path.hops.clear();
 
   const Time now = context_.now;
@@ -40,6 +43,8 @@ void Replier::answer(ReturnPath path, Outcome outcome) {
   } else if (transfer->waiting.empty() && transfer->busy_until < now + kBranches * one_send) {
     transfer->busy_until = std::max(transfer->busy_until, now) + one_send;
   } else if (transfer->waiting.size() < kMaxWaiting) {
+    // It will come through other ranks, whose failure the origin must look out for.
+    if (!has_hops) pass_back({path, Verdict::kStreaming, {.number = size}});
     transfer->outcome = std::move(outcome);
     transfer->waiting.push_back(std::move(path));
     return;
@@ -91,8 +96,11 @@ void Replier::pass_back(Reply&& reply) {
     if (hop.value < context_.layout().size()) context_.send(hop, std::move(reply));
   } else if (const Member origin = reply.path.origin; origin == context_.self) {
     own.push_back(std::move(reply));
+  } else if (reply.outcome.value.large()) {
+    remember(origin, reply);
+    const uint32_t credit = reply.path.credit;
+    blocks_.send(origin, std::move(reply), credit, context_.now + context_.settings.call_deadline);
   } else {
-    if (reply.outcome.value.large()) remember(origin, reply);
     context_.send(origin, std::move(reply));
   }
 }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "membership/context.h"
+#include "transfer/block_sender.h"
 
 namespace holdfast::core {
 
@@ -11,7 +11,7 @@ namespace holdfast::core {
 // that many ranks want at once goes down a tree of those ranks, so that no one port carries it all.
 class Replier {
  public:
-  explicit Replier(const Context& context) : context_(context) {}
+  Replier(const Context& context, BlockSender& blocks) : context_(context), blocks_(blocks) {}
 
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
@@ -45,6 +45,7 @@ class Replier {
   void remember(Member through, const Reply& reply);
 
   const Context& context_;
+  BlockSender& blocks_;
   std::deque<Sent> sent_;  // Oldest first.
   std::vector<Transfer> transfers_;
 };

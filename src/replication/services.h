@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "flow/timing.h"
+#include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "membership/membership.h"
 #include "replication/replier.h"
@@ -27,13 +27,14 @@ class Pacer {
 // When to repeat a request for many bytes. The first answer may only be queued, so each repeat
 // waits twice as long, or a slow link would fill up with copies.
 constexpr Duration wait_before_repeat(uint32_t repeats) {
-  return doubled(seconds(2), repeats, seconds(16));
+  return doubled(2 * kResendBackstop, repeats, 16 * kResendBackstop);
 }
 
 class Learner;
 
 // What a rank's copies, of all its ranges, take turns at.
 struct RepairShare {
+  Window pages;  // Those that this rank has sent, until their learners ask for the next.
   Pacer out;
   Pacer in;
   std::vector<const Learner*> learners;
@@ -44,10 +45,10 @@ struct Services {
   const Context& context;
   Membership& membership;
   Replier& replier;
+  BlockSender& blocks;
   Congestion& congestion;
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
-  Time copying_held_until = Time::min();
   size_t ranges_kept = 0;
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }

@@ -1,93 +1,123 @@
 #include "replication/staging.h"
 
+#include "replication/follower.h"
+
 namespace holdfast::core {
 namespace {
 
-using std::chrono::milliseconds;
+// Each origin's credit may be modest, and a hot range still get far too much from them all.
+constexpr size_t kMostBytesOnCredit = size_t{16} << 20;
 
-constexpr size_t kMaxOutBytes = size_t{16} << 20;
-constexpr size_t kMaxOutValues = 32;
-constexpr Duration kQueuedLife = milliseconds(1400);
-constexpr Duration kOutLife = milliseconds(5000);
-constexpr Duration kSendAfterLinkLoss = milliseconds(50);
+bool contains(const Members& members, Member member) {
+  return std::ranges::find(members, member) != members.end();
+}
 
 }  // namespace
 
-void Staging::add(Request&& request) {
-  const size_t limit = std::max(kMaxValueBytes, context_.settings.memory_budget / 2);
-  if (queued_bytes_ > limit) return context_.count("write_shed");
-  queued_bytes_ += request.value.size();
-  queued_.push_back({std::move(request), context_.now + kQueuedLife});
+void Staging::add(Request&& request, bool is_whole) {
+  const auto [entry, is_new] = pending_.try_emplace(request.write_id());
+  Pending& pending = entry->second;
+  if (is_new) {
+    pending.credit = bytes_ < kMostBytesOnCredit ? request.path.credit : 0;
+    bytes_ += request.value.size();
+  } else if (pending.has_failed || (pending.is_whole && !is_whole)) {
+    return;
+  }
+  pending.request = std::move(request);
+  pending.is_whole = is_whole;
 }
 
-void Staging::begin(Pending&& pending) {
-  const WriteId id = pending.request.write_id();
-  if (out_.contains(id)) return;
-  for (const auto& link : pipeline_.links()) pending.awaited.push_back(link.member);
-  pending.send_at = context_.now;
-  pending.expires = context_.now + kOutLife;
-  out_bytes_ += pending.request.value.size();
-  out_.emplace(id, std::move(pending));
+void Staging::erase(absl::btree_map<WriteId, Pending>::iterator& entry) {
+  bytes_ -= entry->second.request.value.size();
+  entry = pending_.erase(entry);
+}
+
+void Staging::on_missed(WriteId id) {
+  auto entry = pending_.find(id);
+  if (entry != pending_.end() && !entry->second.is_whole) erase(entry);
 }
 
 bool Staging::on(Member from, const Staged& staged) {
-  const auto found = out_.find(staged.id);
-  if (found == out_.end()) return false;
-  Members& awaited = found->second.awaited;
-  awaited.erase(std::remove(awaited.begin(), awaited.end(), from), awaited.end());
-  if (staged.refused) {
-    Value& value = found->second.request.value;
-    value = Value::refused(value.size());
-    awaited.clear();
+  const auto found = pending_.find(staged.id);
+  if (found == pending_.end()) return false;
+  Pending& pending = found->second;
+  Request& request = pending.request;
+  if (staged.result == StageResult::kKept) {
+    if (!contains(pending.kept_by, from)) pending.kept_by.push_back(from);
+  } else if (!std::exchange(pending.has_failed, true)) {
+    request.value = Value::refused(request.value.size());
+    if (staged.result == StageResult::kTooLate) request.expires = services_.context.now;
   }
   return true;
 }
 
 void Staging::on_link_lost(Member peer) {
-  for (auto& [id, pending] : out_) {
-    if (std::ranges::count(pending.awaited, peer) == 0) continue;
-    pending.send_at = std::min(pending.send_at, context_.now + kSendAfterLinkLoss);
+  for (auto& [id, pending] : pending_) {
+    if (!contains(pending.sent_to, peer) || contains(pending.kept_by, peer)) continue;
+    pending.send_again_at = std::min(pending.send_again_at, services_.context.now + kSetbackPause);
   }
 }
 
 std::vector<Request> Staging::take_ready() {
   std::vector<Request> ready;
-  for (auto next = out_.begin(); next != out_.end();) {
-    Pending& pending = next->second;
-    const bool complete = std::ranges::none_of(
-        pending.awaited, [&](Member member) { return pipeline_.find(member) != nullptr; });
-    if (!complete && context_.now < pending.expires) {
-      ++next;
+  for (auto entry = pending_.begin(); entry != pending_.end();) {
+    Pending& pending = entry->second;
+    const bool is_everywhere =
+        pending.is_whole && std::ranges::all_of(pipeline_.links(), [&](const Pipeline::Link& link) {
+          return contains(pending.kept_by, link.member);
+        });
+    const bool is_late = !is_everywhere && services_.context.now >= pending.request.expires;
+    if (!is_everywhere && !is_late && !pending.has_failed) {
+      ++entry;
       continue;
     }
-    out_bytes_ -= pending.request.value.size();
-    if (complete) ready.push_back(std::move(pending.request));
-    next = out_.erase(next);
+    ready.push_back(pending.request);
+    if (is_late) ready.back().cancel();
+    erase(entry);
   }
   return ready;
 }
 
-Time Staging::tick() {
-  for (; !queued_.empty(); queued_.pop_front()) {
-    const bool expired = context_.now >= queued_.front().expires;
-    if (!expired && (out_bytes_ >= kMaxOutBytes || out_.size() >= kMaxOutValues)) break;
-    queued_bytes_ -= queued_.front().request.value.size();
-    if (expired) {
-      context_.count("write_shed");
-    } else {
-      begin(std::move(queued_.front()));
+// A learner would drop a value that overtook its CopyStart, so it gets none until it has answered.
+void Staging::send(Pending& pending) {
+  const Context& context = services_.context;
+  const Request& request = pending.request;
+  Stage stage{term_, request.write_id()};
+  for (const Pipeline::Link& link : pipeline_.links()) {
+    if ((link.copy == 0 || link.round > 0) && !contains(pending.sent_to, link.member)) {
+      stage.onward.push_back(link.member);
+      pending.sent_to.push_back(link.member);
     }
   }
-
-  Time next = queued_.empty() ? kNever : queued_.front().expires;
-  for (auto& [id, pending] : out_) {
-    if (context_.now >= pending.send_at) {
-      for (const Member member : pending.awaited) {
-        context_.send(member, Stage{term_, id, pending.request.value});
-      }
-      pending.send_at = kNever;  // Only a lost link loses a Stage.
+  if (stage.onward.empty()) return;
+  stage.value = request.value;
+  stage.time_left = TimeLeft::until(request.expires, context.now);
+  pending.send_again_at = std::min(pending.send_again_at, context.now + context.backstop());
+  const bool is_chained = !pending.is_whole || request.value.size() > pending.credit;
+  std::vector<Member> chain;
+  for (const Member follower : std::exchange(stage.onward, {})) {
+    // The origin still has the value, and its port is busy with the first link of the chain.
+    if (is_chained && follower != request.path.origin) {
+      chain.push_back(follower);
+    } else {
+      services_.blocks.send(follower, Stage(stage), pending.credit, request.expires);
     }
-    next = std::min({next, pending.send_at, pending.expires});
+  }
+  stage.onward = std::move(chain);
+  pass_on(services_, std::move(stage));
+}
+
+// Sending again only repeats the offer, which costs nothing where the value is arriving already.
+Time Staging::tick() {
+  Time next = kNever;
+  for (auto& [id, pending] : pending_) {
+    if (services_.context.now >= pending.send_again_at) {
+      pending.sent_to = pending.kept_by;
+      pending.send_again_at = kNever;
+      pending.credit = 0;
+    }
+    send(pending);
+    next = std::min({next, pending.send_again_at, pending.request.expires});
   }
   return next;
 }

@@ -55,12 +55,16 @@ bool Writes::admit(Request& request) {
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
   } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
     context.count("write_stale");
-  } else if (replica_.tail_bytes() > kMaxWaitingBytes) {
-    context.count("write_shed");
   } else {
     return true;
   }
   return false;
+}
+
+bool Writes::is_new(const Request& request) const {
+  const WriteId id = request.write_id();
+  return replica_.records.find(id) == nullptr && !by_id_.contains(id) &&
+         !replica_.records.is_stale(id);
 }
 
 KeyState Writes::state_of(const Request& request) const {

@@ -11,9 +11,6 @@
 
 namespace holdfast::core {
 
-// Past this, writes are dropped until the followers catch up. Their origins try again.
-inline constexpr size_t kMaxWaitingBytes = size_t{256} << 20;
-
 // Orders a primary's writes, each exactly once, and answers them when they commit. Every result
 // goes through the log, so a conflict never rests on a write that might be lost.
 class Writes {
@@ -22,6 +19,8 @@ class Writes {
 
   // Whether the write is new. If not, it is answered now, or when it commits, or never.
   bool admit(Request& request);
+  // The same question, with nothing answered.
+  [[nodiscard]] bool is_new(const Request& request) const;
   [[nodiscard]] bool would_conflict(const Request& request) const;
   // Whether the system leaves this rank too little to keep the write's value even for a round.
   [[nodiscard]] bool lacks_memory_for(const Request& request) const;

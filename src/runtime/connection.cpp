@@ -113,10 +113,21 @@ size_t Connection::read_some() {
   // A short read has drained the socket, and the next byte brings a new edge.
   readable_ = hung_up_ || bytes == buffer.size();
   last_moved_ = last_heard_ = reactor_.now();
-  if (!reader_.received(buffer.first(bytes), [&](Packet&& got) { deliver(std::move(got)); })) {
+  if (!reader_.received(
+          buffer.first(bytes), [&](Packet&& got) { deliver(std::move(got)); },
+          [&](Packet& got, Value& attachment) { place(got, attachment); })) {
     end(Ending::kBroken);
   }
   return bytes;
+}
+
+void Connection::place(Packet& packet, Value& attachment) const {
+  auto* envelope = std::get_if<Envelope>(&packet);
+  auto* piece = std::get_if<Piece>(
+      envelope != nullptr ? std::get_if<TransferMessage>(&envelope->message) : nullptr);
+  if (piece == nullptr || !on.room_for) return;
+  const Value room = on.room_for(*piece);
+  if (room.bytes().size() == attachment.size()) piece->bytes = attachment = room;
 }
 
 void Connection::deliver(Packet&& packet) {

@@ -31,6 +31,7 @@ class Connection final : public Watcher, public Stream {
     std::function<void()> opened;
     std::function<void(Packet&&)> packet;
     std::function<void(Ending)> ended;
+    std::function<Value(const Piece&)> room_for;  // As in Peer.
   };
 
   static ConnectionPtr dial(Reactor& reactor, const Identity& identity, Purpose purpose, Member to,
@@ -38,7 +39,7 @@ class Connection final : public Watcher, public Stream {
   // `identity` must outlive the handshake.
   static ConnectionPtr accept(Reactor& reactor, const Identity& identity, Descriptor socket);
 
-  // `opened` may replace the other two.
+  // `opened` may replace the others.
   Handlers on;
 
   // Queues a packet, even before the connection is open. False if it is too large for a frame.
@@ -101,6 +102,7 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] bool is_bulk() const { return purpose_ != Purpose::kSmallLane; }
   size_t read_some();
   size_t write_some();
+  void place(Packet& packet, Value& attachment) const;
   void deliver(Packet&& packet);
   void plan_send();
   void plan_work();

@@ -54,6 +54,9 @@ void Links::attend(LinkId link, Connection& connection) {
       receiver_.receive(from, std::move(*envelope));
     }
   };
+  connection.on.room_for = [this, from = link.peer](const Piece& piece) {
+    return receiver_.room_for(from, piece);
+  };
   connection.on.ended = [this, link, &connection](Ending ending) {
     step([&] { policy_.on_ended(link, connection, ending); });
   };

@@ -10,11 +10,12 @@ namespace holdfast::core {
 // Drives a rank's LinkPolicy with TCP connections and the reactor's clock.
 class Links : Transport {
  public:
-  // Neither is called from within send().
+  // None is called from within send().
   class Receiver {
    public:
     virtual ~Receiver() = default;
     virtual void receive(Member from, Envelope&& envelope) = 0;
+    [[nodiscard]] virtual Value room_for(Member from, const Piece& piece) const = 0;
     virtual void link_lost(Member peer, LinkLoss loss) = 0;
   };
 

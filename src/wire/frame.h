@@ -76,16 +76,17 @@ class FrameSplitter {
   ~FrameSplitter();
 
   std::span<char> next_buffer(std::span<char> scratch);
-  bool received(std::string_view bytes, absl::FunctionRef<bool(Decoder&)> decode,
-                absl::FunctionRef<void()> deliver);
+  // It may replace the attachments that the decoder has listed.
+  using Decode = absl::FunctionRef<bool(Decoder&, std::vector<Value>& attachments)>;
+  bool received(std::string_view bytes, Decode decode, absl::FunctionRef<void()> deliver);
   [[nodiscard]] bool mid_frame() const { return !leftover_.empty() || filling_ != nullptr; }
 
  private:
   struct Filling;
 
-  bool take_body(std::string_view& bytes, absl::FunctionRef<bool(Decoder&)> decode);
+  bool take_body(std::string_view& bytes, Decode decode);
   bool take_attachment(std::string_view& bytes);
-  bool open(std::string_view frame, absl::FunctionRef<bool(Decoder&)> decode);
+  bool open(std::string_view frame, Decode decode);
 
   size_t max_frame_bytes_;
   std::string leftover_;  // The start of a frame whose header or body is incomplete.
@@ -111,9 +112,20 @@ class FrameReader {
   // fails a checksum. `deliver` must not destroy this reader or overwrite the bytes. A large value
   // that there is no memory for is read past, and delivered as a refused one.
   [[nodiscard]] bool received(std::span<const char> bytes, absl::FunctionRef<void(T&&)> deliver) {
+    return received(bytes, deliver, [](T&, Value&) {});
+  }
+
+  // `place` sees an item with one large value before that is filled. It may put other room of the
+  // same size in both.
+  [[nodiscard]] bool received(std::span<const char> bytes, absl::FunctionRef<void(T&&)> deliver,
+                              absl::FunctionRef<void(T&, Value&)> place) {
     return splitter_.received(
         {bytes.data(), bytes.size()},
-        [&](Decoder& decoder) { return decoder.read_all(item_.emplace()); },
+        [&](Decoder& decoder, std::vector<Value>& attachments) {
+          if (!decoder.read_all(item_.emplace())) return false;
+          if (attachments.size() == 1) place(*item_, attachments.front());
+          return true;
+        },
         [&] {
           deliver(std::move(*item_));
           item_.reset();

@@ -47,7 +47,7 @@ std::span<char> FrameSplitter::next_buffer(std::span<char> scratch) {
   return room.first(std::min(room.size(), kCacheStepBytes));
 }
 
-bool FrameSplitter::received(std::string_view bytes, absl::FunctionRef<bool(Decoder&)> decode,
+bool FrameSplitter::received(std::string_view bytes, Decode decode,
                              absl::FunctionRef<void()> deliver) {
   while (!broken_ && !bytes.empty()) {
     broken_ = !(filling_ ? take_attachment(bytes) : take_body(bytes, decode));
@@ -56,7 +56,7 @@ bool FrameSplitter::received(std::string_view bytes, absl::FunctionRef<bool(Deco
   return !broken_;
 }
 
-bool FrameSplitter::take_body(std::string_view& bytes, absl::FunctionRef<bool(Decoder&)> decode) {
+bool FrameSplitter::take_body(std::string_view& bytes, Decode decode) {
   if (leftover_.empty() && known_length(bytes) <= bytes.size()) {
     return open(take(bytes, known_length(bytes)), decode);
   }
@@ -68,14 +68,14 @@ bool FrameSplitter::take_body(std::string_view& bytes, absl::FunctionRef<bool(De
   return open(frame, decode);
 }
 
-bool FrameSplitter::open(std::string_view frame, absl::FunctionRef<bool(Decoder&)> decode) {
+bool FrameSplitter::open(std::string_view frame, Decode decode) {
   const std::string_view body = frame.substr(sizeof(FrameHeader));
   if (body.size() > max_frame_bytes_ || checksum_of(body) != header_of(frame).body_checksum) {
     return false;
   }
   std::vector<Value> attachments;
   Decoder decoder(body, attachments, max_frame_bytes_ - body.size());
-  if (!decode(decoder)) return false;
+  if (!decode(decoder, attachments)) return false;
   if (attachments.empty()) return true;
   filling_ = std::make_unique<Filling>();
   filling_->values = std::move(attachments);
@@ -89,13 +89,13 @@ bool FrameSplitter::take_attachment(std::string_view& bytes) {
   if (!filling.skips()) {
     char* const room = filling.room().data();
     if (taken.data() != room) std::memcpy(room, taken.data(), taken.size());
-    filling.hash.add(taken);
+    if (value.has_checksum()) filling.hash.add(taken);
   }
   filling.filled += taken.size();
   if (filling.filled < value.size()) return true;
 
   const auto checksum = static_cast<uint32_t>(filling.hash.result());
-  if (!filling.skips() && checksum != value.checksum()) return false;
+  if (!filling.skips() && value.has_checksum() && checksum != value.checksum()) return false;
   if (++filling.index == filling.values.size()) {
     filling_.reset();
   } else {

@@ -6,11 +6,12 @@
 #include "wire/replication_messages.h"
 #include "wire/request_messages.h"
 #include "wire/routing_messages.h"
+#include "wire/transfer_messages.h"
 
 namespace holdfast::core {
 
 using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
-                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage>;
+                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {
@@ -35,8 +36,9 @@ inline Lane lane_of(const Message& message) {
   if (const auto* reply = std::get_if<Reply>(&message)) {
     return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
   }
-  const bool bulk =
-      std::holds_alternative<Stage>(message) || std::holds_alternative<CopyPage>(message);
+  const bool bulk = std::holds_alternative<Stage>(message) ||
+                    std::holds_alternative<CopyPage>(message) ||
+                    std::holds_alternative<TransferMessage>(message);
   return bulk ? Lane::kBulk : Lane::kSmall;
 }
 

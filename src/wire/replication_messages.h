@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "wire/call.h"
+#include "wire/request_messages.h"
 
 namespace holdfast::core {
 
@@ -31,7 +31,8 @@ struct Entry {
   WriteResult result;
   Effect effect = Effect::kNone;
   std::string key;
-  Value value;  // Left out of an Append for kStoreStaged: it travels in a Stage.
+  Value value;        // Left out of an Append for kStoreStaged: it travels in a Stage.
+  size_t growth = 0;  // What it adds to the copy whose tail it is in. It is not sent.
   HOLDFAST_FIELDS(generation, id, released, result, effect, key, value)
 };
 
@@ -64,14 +65,18 @@ struct Stage {
   Term term;
   WriteId id;
   Value value;
-  HOLDFAST_FIELDS(term, id, value)
+  std::vector<Member> onward;  // The followers that are to get it from this one, in a chain.
+  TimeLeft time_left;
+  HOLDFAST_FIELDS(term, id, value, onward, time_left)
 };
+
+enum class StageResult : uint8_t { kKept, kNoMemory, kTooLate, kLast = kTooLate };
 
 struct Staged {
   Term term;
   WriteId id;
-  bool refused = false;  // The follower had no memory for the value.
-  HOLDFAST_FIELDS(term, id, refused)
+  StageResult result = StageResult::kKept;
+  HOLDFAST_FIELDS(term, id, result)
 };
 
 // What a range remembers of one origin's writes.
@@ -117,7 +122,8 @@ struct CopyAsk {
   std::string from;
   std::string to;
   std::vector<Fingerprint> manifest;  // In that order.
-  HOLDFAST_FIELDS(term, copy, step, from, to, manifest)
+  Duration rest{};                    // Before the page is sent, to keep to the learner's rate.
+  HOLDFAST_FIELDS(term, copy, step, from, to, manifest, rest)
 };
 
 // What differs from the manifest from the key `from` until before `to`.

@@ -9,13 +9,29 @@ namespace holdfast::core {
 // How long a primary keeps a wait before it answers "not yet", which has the origin renew it.
 inline constexpr Duration kWaitHold = std::chrono::seconds(1);
 
+// A deadline on its way to another rank, whose clock differs. Only waste depends on it, not safety.
+struct TimeLeft {
+  Duration span{};  // Zero if there is no deadline.
+  HOLDFAST_FIELDS(span)
+
+  static TimeLeft until(Time deadline, Time now) {
+    return {deadline == kNever ? Duration{} : std::max(deadline - now, Duration(1))};
+  }
+  [[nodiscard]] Time from(Time now) const {
+    return span <= Duration{} || span > std::chrono::years(100) ? kNever : now + span;
+  }
+};
+
 // Who asked, and the way back.
 struct ReturnPath {
   Member origin;
   uint64_t number = 0;                // With the origin, this names the call.
   absl::InlinedVector<Rank, 4> hops;  // Between the origin and here.
   uint64_t share = 0;                 // Names the read, where hops may merge it with others.
-  HOLDFAST_FIELDS(origin, number, hops, share)
+  // The most bytes that the origin's window has room for, in a write's value or in the answer. With
+  // 0, any small value is welcome.
+  uint32_t credit = 0;
+  HOLDFAST_FIELDS(origin, number, hops, share, credit)
 };
 
 // One attempt at a call, on its way through the buckets to `target`.
@@ -31,7 +47,16 @@ struct Request {
   uint64_t released = 0;         // The origin needs no result of its writes below this number.
   bool hold = false;             // For kWait: the answer may be kept back for kWaitHold.
   std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
-  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest)
+  TimeLeft time_left;
+  Time expires = kNever;  // By the clock of the rank that has the request. It is not sent.
+  HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
+                  time_left)
+
+  // Makes sure that a write which is too late never happens, and has that answered.
+  void cancel() {
+    op = Op::kSettle;
+    value = {};
+  }
 
   [[nodiscard]] WriteId write_id() const {
     return guest.value_or(WriteId{path.origin, path.number});
@@ -40,7 +65,8 @@ struct Request {
 
 enum class Verdict : uint8_t {
   kAnswered,
-  kRefused,    // The target does not serve the range. It says nothing of other attempts.
+  kRefused,    // This attempt is over. That says nothing of other attempts.
+  kOversize,   // The answer is small, but beyond the credit. Outcome::number is its size.
   kStreaming,  // The answer is large, and follows on a direct link.
   kLast = kStreaming,
 };

@@ -23,7 +23,8 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"kademlia", {"wire"}},
     {"flow", {"wire"}},
     {"membership", {"kademlia", "flow"}},
-    {"replication", {"membership", "storage"}},
+    {"transfer", {"membership"}},
+    {"replication", {"transfer", "storage"}},
     {"peer", {"replication"}},
     {"runtime", {"flow"}},
     {"directory", {"runtime", "membership"}},
@@ -113,8 +114,8 @@ TEST(Layers, TheProtocolIncludesNoThreadsClocksOrSockets) {
   const std::set<std::string> forbidden{"thread",  "mutex",  "atomic",   "future",
                                         "ctime",   "time.h", "unistd.h", "condition_variable",
                                         "fstream", "cstdio", "iostream", "filesystem"};
-  for (const char* folder :
-       {"src/flow", "src/kademlia", "src/membership", "src/replication", "src/peer"}) {
+  for (const char* folder : {"src/flow", "src/kademlia", "src/membership", "src/transfer",
+                             "src/replication", "src/peer"}) {
     for (const auto& [file, header, is_ours] : includes_under(folder)) {
       EXPECT_FALSE(forbidden.contains(header) || header.starts_with("sys/"))
           << file << " includes " << header;

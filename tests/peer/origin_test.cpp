@@ -46,7 +46,13 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   void cancel_all() {
     for (CallId id = 1; id <= last_call_; ++id) origin_.cancel(id);
   }
-  void run_late(Duration late) { origin_.note_lateness(late); }
+  void refuse(const Request& request) { origin_.on({request.path, Verdict::kRefused}); }
+  void reply(Reply reply) {
+    origin_.on(std::move(reply));
+    origin_.tick();
+  }
+  void run_late(Duration late) { context_.lateness.note(late, context_.now); }
+  [[nodiscard]] bool has_sent() const { return !sent_.empty(); }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
@@ -70,46 +76,37 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
                    View::launch(std::make_shared<Layout>(uniform_sites(16, 1, 1), 4),
                                 std::vector<Address>(16), {2})};
   Router router_{context_.layout(), {}, 384, *this};
-  Origin origin_{context_, router_};
+  BlockSender blocks_{context_};
+  Origin origin_{context_, router_, blocks_};
 };
 
-TEST_F(Unanswered, CallsAreRepeatedAtATrickleAndStillEndOnTime) {
-  start(Op::kPut, 1000);
-  EXPECT_EQ(take_sent().size(), 1000);
+TEST_F(Unanswered, AFloodIntoSilenceIsMostlyNeverSentAndEndsOnTime) {
+  start(Op::kPut, 100'000);
   pass(kCallDeadline);
-  EXPECT_EQ(ended(Status::kUnknown), 1000);
-  EXPECT_LE(take_sent().size(), 70);
+  EXPECT_EQ(ended(Status::kUnknown) + ended(Status::kUnavailable), 100'000);
+  EXPECT_LT(ended(Status::kUnknown), 1000);
+  EXPECT_LT(take_sent().size(), 1000);
 
+  // Only settles are left, at a trickle.
   pass(10s);
-  EXPECT_EQ(take_sent().size(), 100);
-}
-
-TEST_F(Unanswered, OnlyWaitsAreCancelledAndTheyAreNotSentAgain) {
-  start(Op::kWait, 1000);
-  start(Op::kGet, 10);
-  take_sent();
-  cancel_all();
-  cancel_all();
-  pass(10s);
-  EXPECT_EQ(ended(Status::kCancelled), 1000);
-  EXPECT_EQ(ended(Status::kUnavailable), 10);
-  EXPECT_EQ(std::ranges::count(take_sent(), Op::kWait, &Request::op), 0);
+  EXPECT_LE(take_sent().size(), 100);
 }
 
 TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
   start(Op::kPut, 1000);
   pass(10s);
   take_sent();
-  pass(100ms);
+  while (!has_sent()) pass(1ms);
 
   size_t settled = 0;
-  for (int round_trip = 0; round_trip < 11; ++round_trip) {
+  for (int round_trip = 0; round_trip < 20; ++round_trip) {
     const std::vector<Request> settles = take_sent();
     settled += settles.size();
     answer(settles);
+    pass(1ms);
   }
-  // Only the scouts of the last 1.6 s still wait for their answers.
-  EXPECT_GE(settled, 1000 - 16);
+  // Only those that were sent just before still wait for their answers.
+  EXPECT_GE(settled, ended(Status::kUnknown) - 16);
   for (int second = 0; second < 2; ++second) {
     pass(1s);
     answer(take_sent());
@@ -118,56 +115,85 @@ TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
   EXPECT_EQ(take_sent().size(), 0);
 }
 
-TEST_F(Unanswered, AFailoverDoesNotWaitForTheBudget) {
-  start(Op::kGet, 3000);
+TEST_F(Unanswered, AFailoverSendsItsCallsAgainAtOnce) {
+  start(Op::kGet, 300);
   const std::vector<Request> first = take_sent();
   const Rank failed = std::ranges::max(first, {}, &Request::target).target;
-  pass(1s);
-  take_sent();
+  std::vector<Request> others = first;
+  const size_t lost =
+      std::erase_if(others, [&](const Request& each) { return each.target == failed; });
+  answer(others);
+  pass(300ms);
+  ASSERT_EQ(take_sent().size(), 0);
 
   suspend(failed);
-  EXPECT_GE(std::ssize(take_sent()), std::ranges::count(first, failed, &Request::target));
+  EXPECT_EQ(take_sent().size(), lost);
 }
 
-TEST_F(Unanswered, CallsThatAreOnlySlowAreSoonNoLongerRepeated) {
+TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {
   size_t sent = 0;
   for (int round = 0; round < 3; ++round) {
     start(Op::kGet, 20);
     pass(700ms);
     const std::vector<Request> requests = take_sent();
-    sent = requests.size();
+    sent += requests.size();
     answer(requests);
   }
-  EXPECT_EQ(sent, 20);
+  EXPECT_EQ(sent, 60);
+  EXPECT_EQ(ended(Status::kOk), 60);
 }
 
-TEST_F(Unanswered, ARankThatIsCutOffGivesUpSoonerUntilItsCallsStopExpiring) {
-  start(Op::kGet, 100);
-  pass(kCallDeadline);
-  start(Op::kGet, 1);
-  pass(1s);
-  EXPECT_EQ(ended(Status::kUnavailable), 101);
-
-  pass(3s);
-  start(Op::kGet, 1);
-  pass(kCallDeadline - 1ms);
-  EXPECT_EQ(ended(Status::kUnavailable), 101);
+TEST_F(Unanswered, ASilentRangeHoldsBackOnlyItsOwnCalls) {
+  start(Op::kGet, 20'000);
+  std::optional<Rank> silent;
+  size_t stuck = 0;
+  for (int round_trip = 0; round_trip < 500; ++round_trip) {
+    std::vector<Request> requests = take_sent();
+    if (!silent) silent = requests.at(0).target;
+    stuck += std::erase_if(requests, [&](const Request& each) { return each.target == silent; });
+    pass(1ms);
+    answer(requests);
+  }
+  EXPECT_GT(stuck, 0);
+  EXPECT_GT(ended(Status::kOk), 20'000 / 15 * 14 - 200);
 }
 
-TEST_F(Unanswered, AFewExpiriesOrSlowAnswersShortenNoDeadline) {
-  start(Op::kGet, 3);
-  pass(kCallDeadline);
-  take_sent();
-  start(Op::kGet, 100);
-  const std::vector<Request> slow = take_sent();
-  pass(kCallDeadline - 1ms);
-  EXPECT_EQ(ended(Status::kUnavailable), 3);
-  answer({slow.begin(), slow.begin() + 50});
-  pass(1ms);
+TEST_F(Unanswered, AWriteThatWaitedIsNotReleasedByOneThatWentAhead) {
+  start(Op::kPut, 5000);
+  std::map<RangeId, uint64_t> released;
+  while (ended(Status::kOk) < 5000) {
+    const std::vector<Request> requests = take_sent();
+    ASSERT_FALSE(requests.empty());
+    for (const Request& request : requests) {
+      ASSERT_GE(request.path.number, released[request.range]);
+      released[request.range] = request.released;
+    }
+    answer(requests);
+  }
+}
 
-  start(Op::kGet, 1);
-  pass(kCallDeadline - 100ms);
-  EXPECT_EQ(ended(Status::kUnavailable), 53);
+TEST_F(Unanswered, ARefusalIsWhatHasACallSentAgain) {
+  start(Op::kPut, 1);
+  const Request first = take_sent().at(0);
+  refuse(first);
+  pass(kSetbackPause);
+  EXPECT_EQ(take_sent().at(0).write_id(), first.write_id());
+}
+
+TEST_F(Unanswered, AWriteThatItsPrimaryGaveUpOnIsUnavailable) {
+  start(Op::kPut, 1);
+  const Request request = take_sent().at(0);
+  EXPECT_EQ(request.time_left.span, kCallDeadline - kWayBack);
+  reply({request.path, Verdict::kAnswered, {Status::kCancelled}});
+  EXPECT_EQ(ended(Status::kUnavailable), 1);
+}
+
+TEST_F(Unanswered, AnAnswerBeyondItsCreditIsAskedForAgainWithEnough) {
+  start(Op::kGet, 100);
+  const Request last = take_sent().back();
+  ASSERT_LT(last.path.credit, 30'000);
+  reply({last.path, Verdict::kOversize, {.number = 30'000}});
+  EXPECT_GE(take_sent().at(0).path.credit, 30'000);
 }
 
 TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {

@@ -102,7 +102,7 @@ TEST_F(Copying, ALearnerThatIsDoneRefusesWritesLikeAHolder) {
   follower.on(Append{.term = kTerm, .round = 1, .first = 1});
   EXPECT_EQ(std::get<Appended>(sent.back()).room_kib, 0);
   follower.on(Stage{kTerm, {kOther, 1}, Value::refused(kLargeValueBytes)});
-  EXPECT_TRUE(std::get<Staged>(sent.back()).refused);
+  EXPECT_EQ(std::get<Staged>(sent.back()).result, StageResult::kNoMemory);
 }
 
 }  // namespace

@@ -22,10 +22,11 @@ class OneRank : public testing::Test, Host, RouterHost {
                                        std::vector<Address>(3))};
   Router router{context.layout(), kSelf.rank, context.settings.link_budget, *this};
   Membership membership{context, router, [](const ViewNews&) {}};
-  Replier replier{context};
-  RepairShare repair;
+  BlockSender blocks{context};
+  Replier replier{context, blocks};
+  RepairShare repair{Window(1, 2, context.lateness, {})};
   Services services{
-      context, membership, replier, context.congestion, repair, [] { return uint64_t{0}; }};
+      context, membership, replier, blocks, context.congestion, repair, [] { return uint64_t{0}; }};
   Replica replica;
 
  private:

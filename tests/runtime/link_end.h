@@ -42,6 +42,9 @@ class LinkEnd : public Links::Receiver {
   void receive(Member from, Envelope&& envelope) override {
     received[from].push_back(std::get<Request>(envelope.message).argument);
   }
+  [[nodiscard]] Value room_for(Member /*from*/, const Piece& /*piece*/) const override {
+    return {};
+  }
   void link_lost(Member /*peer*/, LinkLoss loss) override { losses.push_back(loss); }
 
   Networking net;

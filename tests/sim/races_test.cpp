@@ -139,7 +139,7 @@ TEST(Repair, CopiesWithTimeToSpareStartOverSeveralSeconds) {
     ASSERT_EQ(job.put(std::string(size_t{16} << 20, 'x')).status, Status::kOk);
     job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
     const auto killed = job.cluster.now();
-    job.until_sent(job.primary(), "CopyPage");
+    job.until_sent(job.primary(), "Offer");  // Of the page's one value.
     waits.push_back(job.cluster.now() - killed);
   }
   const auto [first, last] = std::ranges::minmax(waits);

@@ -97,8 +97,11 @@ TEST(RefusedMemory, AFollowerIsSentOnlyWhatItsReserveWouldHold) {
   }
   job.pass(50ms);
   const RangeId range = job.cluster.layout().range_of("key");
-  EXPECT_LE(job.cluster.process(job.primary()).peer().replica(range)->tail_bytes(),
-            reserve::kBytes / 16);
+  size_t tail_bytes = 0;
+  for (const Entry& entry : job.cluster.process(job.primary()).peer().replica(range)->tail()) {
+    tail_bytes += bytes_of(entry);
+  }
+  EXPECT_LE(tail_bytes, reserve::kBytes / 16);
   for (const Script::Pending& write : writes) EXPECT_EQ(job.finish(write).status, Status::kOk);
   job.check();
 }

@@ -16,14 +16,24 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "answer_without_memory",
                            "ballot_for_decided_view",
                            "ballot_outbid",
-                           "copy_held_back",
                            "copy_overtaken_by_log",
                            "copy_stopped",
                            "copy_while_too_few",
                            "cut_link_settled",
                            "handed_over",
                            "join_superseded",
+                           "answer_oversize",
+                           "block_lost",
+                           "block_offered_again",
+                           "block_source_changed",
+                           "block_too_late",
+                           "block_was_here",
+                           "call_not_started",
+                           "hop_refused",
                            "learner_full",
+                           "pieces_pulled_again",
+                           "request_expired_in_queue",
+                           "request_rerouted",
                            "listened_afresh",
                            "log_resent",
                            "lost_answer_reported",
@@ -50,12 +60,11 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
   // The link policy's.
-  for (const char* path :
-       {"all_links_renewed", "busy_link_closed", "dial_backed_off", "dial_overtaken",
-        "dial_refused", "dial_renewed", "dial_unanswered", "dial_waited_for_budget",
-        "dial_waited_for_socket", "dials_crossed", "idle_link_closed", "link_queue_full",
-        "peer_dialed_again", "redial_for_waiting_messages", "silent_link_renewed",
-        "spare_took_over", "stalled_link_given_up"}) {
+  for (const char* path : {"all_links_renewed", "busy_link_closed", "dial_backed_off",
+                           "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
+                           "dial_waited_for_budget", "dial_waited_for_socket", "dials_crossed",
+                           "idle_link_closed", "peer_dialed_again", "redial_for_waiting_messages",
+                           "silent_link_renewed", "spare_took_over", "stalled_link_given_up"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
 }

@@ -13,18 +13,8 @@ class DetectorTimeouts {
  public:
   explicit DetectorTimeouts(const Context& context) : context_(context) {}
 
-  // Takes note of a timer that ran `late`. Returns whether that is so late that what this rank
-  // has not heard proves nothing.
-  bool note_lateness(Duration late) {
-    const bool absent = late > stretch(kOverdue);
-    // A long pause says that the rank was stopped, not that it is short of processor time.
-    const Duration excess = std::min(late - kOrdinaryLateness, kMostLateness);
-    if (excess > strain()) {
-      strain_ = excess;
-      strained_at_ = context_.now;
-    }
-    return absent;
-  }
+  // Whether a timer ran so `late` that what this rank has not heard proves nothing.
+  [[nodiscard]] bool was_absent(Duration late) const { return late > stretch(kOverdue); }
 
   void on_view(const ViewNews& news) {
     false_alarms_.on_view(news);
@@ -42,19 +32,16 @@ class DetectorTimeouts {
  private:
   static constexpr Duration kOrdinaryLateness = milliseconds(15);
   static constexpr Duration kMostLateness = milliseconds(400);
-  static constexpr Duration kStrainHalfLife = seconds(1);
   static constexpr Duration kPerFalseAlarm = milliseconds(100);
   static constexpr Duration kMostLearned = milliseconds(450);
   static constexpr Duration kWaryFor = seconds(5);
 
   [[nodiscard]] Duration strain() const {
-    return halved(strain_, context_.now - strained_at_, kStrainHalfLife);
+    return std::clamp(context_.lateness.at(context_.now) - kOrdinaryLateness, {}, kMostLateness);
   }
 
   const Context& context_;
   FalseAlarms false_alarms_{context_};
-  Duration strain_{};
-  Time strained_at_;
   Time wary_until_ = Time::min();
 };
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "flow/timing.h"
+
+namespace holdfast::core {
+
+// How late this rank's timers have lately run, for want of a processor.
+class Lateness {
+ public:
+  void note(Duration late, Time now) {
+    // A longer gap says that the rank was stopped, not that it is short of processor time.
+    late = std::min(late, kResendBackstop);
+    usual_ += (std::min(late, 2 * usual_ + kLeastQueueDelay) - usual_) / 8;
+    if (late <= at(now)) return;
+    worst_ = late;
+    noted_at_ = now;
+  }
+
+  // What a wake-up costs as a rule. One bad moment hardly moves it.
+  [[nodiscard]] Duration usual() const { return usual_; }
+  // The worst, fading.
+  [[nodiscard]] Duration at(Time now) const { return halved(worst_, now - noted_at_, kHalfLife); }
+
+  // How much sooner than usual to give up on calls. An outcome may wait for a processor three times
+  // on its way to the caller, and the usual margin to the promised bound may not cover that.
+  [[nodiscard]] Duration margin(Time now) const {
+    return std::clamp(3 * at(now) - (kPromisedBound - kCallDeadline), Duration{},
+                      kCallDeadline - kPromisedBound / 2);
+  }
+
+ private:
+  Duration usual_{};
+  Duration worst_{};
+  Time noted_at_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,167 @@
+#include "flow/window.h"
+
+#include <cmath>
+
+namespace holdfast::core {
+namespace {
+
+// 10 ms of a port of 100 Mbit/s.
+constexpr uint64_t kNodeInitialBytes = uint64_t{128} << 10;
+constexpr uint64_t kLeastInitialBytes = uint64_t{4} << 10;
+constexpr uint64_t kLeastBytes = 32;
+// A window of this size or more aims for the least delay.
+constexpr double kAmpleBytes = 2 << 20;
+// A window that is not filled proves nothing, so it stays within this multiple of what is asked.
+constexpr uint64_t kHeadroom = 4;
+
+uint64_t total(Window::Cost cost) { return cost.small + cost.bulk; }
+
+}  // namespace
+
+Window::Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now)
+    : initial_(std::max(kNodeInitialBytes / ranks_per_node, kLeastInitialBytes)),
+      crossings_(crossings),
+      lateness_(lateness),
+      needed_at_(now),
+      now_(now) {
+  resize(initial_);
+}
+
+Duration Window::target_for(uint64_t size) const {
+  const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
+  const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
+  return crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
+}
+
+void Window::start_afresh() {
+  delay_ = {};
+  resize(std::max(size_, initial_));
+}
+
+void Window::resize(uint64_t size) {
+  size_ = std::max(size, kLeastBytes);
+  target_ = target_for(size_);
+}
+
+Time Window::review(Time now) {
+  now_ = now;
+  while (!flights_.empty() && now >= flights_.front().sent + overdue_after()) {
+    Flight& flight = flights_.front();
+    overdue_.emplace(first_ticket_, flight);
+    out_[flight.destination].overdue_bytes += total(flight.cost);
+    sample(flight, 2 * overdue_after());  // It has taken one already.
+    land(flight);
+    retire(now);
+  }
+  if (now - needed_at_ >= kHalfLife) {
+    const auto shift = std::min<int64_t>((now - needed_at_) / kHalfLife, 16);
+    resize(size_ > initial_ ? std::max(size_ >> shift, initial_)
+                            : std::min(size_ << shift, initial_));
+    needed_at_ = now;
+  }
+  return flights_.empty() ? kNever : flights_.front().sent + overdue_after();
+}
+
+Time Window::room_at(Lane lane, uint64_t bytes) {
+  const auto index = static_cast<size_t>(lane);
+  round_.demand = std::max(round_.demand, used_[index] + bytes);
+  if (used_[index] + bytes <= size_) return Time::min();
+  if (used_[index] > 0) return kNever;
+  // More than a window goes alone, and takes as many round trips as it is windows. Such rounds are
+  // slow, so prompt answers close the gap at once, without waiting for the window to grow.
+  const double strain = std::min(std::chrono::duration<double>(delay_) / target_, 1.0);
+  const auto gap =
+      std::chrono::duration_cast<Duration>(delay_ * last_bytes_[index] / size_ * strain * strain);
+  return last_sent_[index] + std::min(gap, kResendBackstop);
+}
+
+// A few lost flights do not close a destination.
+bool Window::is_stuck(Destination destination) const {
+  if (overdue_.empty()) return false;
+  const auto found = out_.find(destination);
+  return found != out_.end() && found->second.overdue_bytes * kHeadroom >= size_;
+}
+
+bool Window::has_its_share(Destination destination) const {
+  if (overdue_.empty() && 2 * (used_[0] + used_[1]) < size_) return false;
+  const auto found = out_.find(destination);
+  return found != out_.end() && 2 * found->second.bytes >= size_;
+}
+
+Window::Ticket Window::take(Cost cost, Destination destination, Time now) {
+  for (size_t index = 0; const uint64_t bytes : {cost.small, cost.bulk}) {
+    used_[index] += bytes;
+    if (bytes > 0) {
+      last_sent_[index] = now;
+      last_bytes_[index] = bytes;
+    }
+    ++index;
+  }
+  out_[destination].bytes += total(cost);
+  round_.demand = std::max({round_.demand, used_[0], used_[1]});
+  flights_.push_back({now, cost, destination, size_});
+  return first_ticket_ + flights_.size() - 1;
+}
+
+void Window::on_answer(Ticket& ticket, Time now) {
+  now_ = now;
+  if (ticket >= first_ticket_) {
+    const Flight& flight = flights_[ticket - first_ticket_];
+    sample(flight, std::min(now - flight.sent, 2 * overdue_after()));
+  }
+  abandon(ticket);
+}
+
+void Window::abandon(Ticket& ticket) {
+  const Ticket ended = std::exchange(ticket, kNoTicket);
+  if (ended >= first_ticket_) {
+    Flight& flight = flights_[ended - first_ticket_];
+    forget(flight, false);
+    land(flight);
+    retire(now_);
+  } else if (const auto node = overdue_.extract(ended)) {
+    forget(node.mapped(), true);
+  }
+}
+
+void Window::forget(const Flight& flight, bool was_overdue) {
+  const auto out = out_.find(flight.destination);
+  out->second.bytes -= total(flight.cost);
+  if (was_overdue) out->second.overdue_bytes -= total(flight.cost);
+  if (out->second.bytes == 0) out_.erase(out);
+}
+
+void Window::on_carried(uint64_t bytes, Duration took, Time now) {
+  const uint64_t enough = kHeadroom * bytes;
+  if (enough <= size_ || took * kHeadroom > target_for(enough)) return;
+  resize(enough);
+  needed_at_ = now;
+}
+
+void Window::sample(const Flight& flight, Duration delay) {
+  ++round_.samples;
+  round_.delays += delay;
+  round_.windows += flight.window;
+}
+
+void Window::land(Flight& flight) {
+  flight.open = false;
+  used_[0] -= flight.cost.small;
+  used_[1] -= flight.cost.bulk;
+}
+
+// The new size follows from the one that the samples saw, so news that is a round old is not acted
+// on twice. The root damps the noise of a few samples.
+void Window::retire(Time now) {
+  for (; !flights_.empty() && !flights_.front().open; flights_.pop_front()) ++first_ticket_;
+  if (first_ticket_ < round_.ends_before || round_.samples == 0) return;
+  const Round round = std::exchange(round_, {first_ticket_ + flights_.size()});
+  delay_ = std::max<Duration>(round.delays / round.samples, Duration(1));
+  const uint64_t seen = round.windows / round.samples;
+  const double ratio = std::sqrt(std::chrono::duration<double>(target_for(seen)) / delay_);
+  const auto wanted = static_cast<uint64_t>(static_cast<double>(seen) * ratio);
+  resize(std::min(wanted, std::max({size_, initial_, kHeadroom * round.demand})));
+  if (2 * kHeadroom * round.demand >= size_) needed_at_ = now;
+}
+
+}  // namespace holdfast::core

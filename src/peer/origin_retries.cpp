@@ -1,0 +1,157 @@
+// When the origin sends a call again, and when it gives up.
+#include "peer/origin.h"
+
+namespace holdfast::core {
+namespace {
+
+// A wait may queue at each hop behind one hold, and then be held itself.
+constexpr Duration kWaitOverdue = 3 * kWaitHold;
+// Each look at the timers visits every call that has been sent.
+constexpr Duration kTimerGrain = milliseconds(2);
+
+}  // namespace
+
+Duration Origin::backstop(const Pending& pending) const {
+  if (pending.is_held_wait()) return kWaitOverdue;
+  // A large value may really take so long, and its receiver watches over it.
+  if (pending.call.value.large()) return std::max(pending.deadline - context_.now, kResendBackstop);
+  return doubled(context_.backstop(), pending.detours, 2 * context_.backstop());
+}
+
+Time Origin::give_up_at(const Pending& pending) const {
+  const Op op = pending.call.op;
+  if (pending.deadline == kNever || op == Op::kWait || goes_to_rank(op)) return pending.deadline;
+  return pending.deadline - margin_;
+}
+
+void Origin::retry_by(Pending& pending, Time time) {
+  pending.retry_at = std::min(pending.retry_at, time);
+  due_at_ = std::min(due_at_, time);
+}
+
+void Origin::note_setback(Pending& pending) {
+  if (pending.state == State::kQueued) return;
+  gate_.abandon(pending.permit);
+  retry_by(pending, context_.now + doubled(kSetbackPause, pending.detours / 2, kResendBackstop));
+}
+
+void Origin::queue_again(uint64_t number, Pending& pending) {
+  gate_.abandon(pending.permit);
+  if (pending.is_held_wait() || goes_to_rank(pending.call.op)) {
+    context_.count("call_sent_again");
+    return send(number, pending);
+  }
+  pending.state = State::kQueued;
+  pending.retry_at = kNever;
+  pending.queued_until = std::min(pending.deadline, context_.now + context_.settings.call_deadline);
+  CallGate::Demand demand = demand_of(number, pending);
+  demand.must_try = true;  // A write that is left alone ends as unknown.
+  gate_.enqueue(demand);
+}
+
+void Origin::on_view(const ViewNews& news) {
+  const View& view = *context_.view;
+  if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.on_readmitted();
+  std::vector<uint64_t> woken;
+  for (auto& [number, pending] : sent_) {
+    if (context_.replaced()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    if (pending.state == State::kQueued) continue;
+    const bool moved = !goes_to_rank(pending.call.op) &&
+                       view.range(pending.range).generation != pending.generation;
+    if (moved || std::ranges::count(news.down, pending.first_hop) > 0 ||
+        (pending.state == State::kStreaming && !news.down.empty())) {
+      woken.push_back(number);
+    }
+  }
+  if (context_.replaced()) return;
+  std::ranges::sort(woken);
+  for (const uint64_t number : woken) {
+    Pending& pending = sent_.at(number);
+    pending.detours = 0;
+    queue_again(number, pending);
+  }
+}
+
+void Origin::on_link_lost(Member peer) {
+  std::vector<uint64_t> lost;
+  for (const auto& [number, pending] : sent_) {
+    if (pending.retry_at == kNever) continue;
+    if (pending.first_hop == peer.rank || pending.target == peer.rank) lost.push_back(number);
+  }
+  std::ranges::sort(lost);
+  for (const uint64_t number : lost) note_setback(sent_.at(number));
+}
+
+Time Origin::tick() {
+  const Time now = context_.now;
+  const Duration margin = context_.lateness.margin(now);
+  if (sent_.empty()) due_at_ = kNever;
+  if (std::exchange(margin_, margin) < margin || now >= due_at_) run_due();
+  const Time admit_at = gate_.tick(context_.replaced() ? kNever : now + margin, *this);
+  return std::min({due_at_, admit_at, tickets_.tick(margin)});
+}
+
+// One tick ends all that is overdue, however much: a caller at its backstop takes only one more
+// turn, and a write that it gave up on by itself would have no ticket.
+void Origin::run_due() {
+  const Time now = context_.now;
+  std::vector<uint64_t> due;
+  due_at_ = kNever;
+  for (const auto& [number, pending] : sent_) {
+    const Time time = std::min(give_up_at(pending), pending.retry_at);
+    if (time <= now) {
+      due.push_back(number);
+    } else if (time != kNever) {
+      due_at_ = std::min(due_at_, std::max(time, now + kTimerGrain));
+    }
+  }
+  std::ranges::sort(due);
+  for (const uint64_t number : due) {
+    Pending& pending = sent_.at(number);
+    if (now >= give_up_at(pending)) {
+      expire(number, pending);
+      continue;
+    }
+    due_at_ = std::min(due_at_, give_up_at(pending));
+    if (pending.target != context_.self.rank) ++pending.detours;
+    queue_again(number, pending);
+  }
+}
+
+void Origin::on_too_late(uint64_t number) {
+  context_.count("call_not_started");
+  finish(number, {Status::kUnavailable});
+}
+
+void Origin::on_waited_out(uint64_t number) {
+  Pending& pending = find(number);
+  if (context_.replaced() || context_.now + margin_ >= pending.deadline)
+    return expire(number, pending);
+  // A wait or a settle, which has longer than other calls, takes a new place in the line.
+  pending.queued_until =
+      std::min(pending.deadline, context_.now + margin_ + context_.settings.call_deadline);
+  CallGate::Demand demand = demand_of(number, pending);
+  demand.must_try = true;
+  gate_.enqueue(demand);
+}
+
+void Origin::expire(uint64_t number, Pending& pending) {
+  const bool replaced = context_.replaced();
+  if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
+  if (!is_write(pending.call.op) || !sent_.contains(number)) {
+    // "Timeout" claims that the key is not newer, which takes recent word from its range.
+    const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
+    const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
+    return finish(number, {replaced ? Status::kClosed : status});
+  }
+  if (pending.permit.pulled_bytes > 0) gate_.on_written(pending.permit, /*in_time=*/false);
+  if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.
+  report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
+  if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
+  pending.call = {Op::kSettle};
+  if (replaced) return finish(number, {Status::kUnknown});
+  pending.deadline = kNever;
+  queue_again(number, pending);
+}
+
+}  // namespace holdfast::core

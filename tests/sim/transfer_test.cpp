@@ -1,0 +1,112 @@
+// Large values that move piece by piece.
+#include <gtest/gtest.h>
+
+#include "tests/sim/script.h"
+
+namespace holdfast::sim {
+namespace {
+
+std::string block_of(size_t bytes) {
+  std::string block(bytes, 0);
+  for (size_t index = 0; index < bytes; ++index) block[index] = static_cast<char>(index * 7 / 1021);
+  return block;
+}
+
+Job slow_job(double gigabits) {
+  Job job = Script::job(9, 4);
+  job.model.node_bytes_per_second = gigabits * 1e9 / 8;
+  return job;
+}
+
+// An origin that is itself a holder must not have to send it twice.
+TEST(Transfer, ABlockTakesAboutOneTransferFromAnyOrigin) {
+  const std::string block = block_of(size_t{16} << 20);
+  for (size_t origin = 0; origin <= 4; ++origin) {
+    Script job(slow_job(1));
+    const Instant began = job.cluster.now();
+    const Rank rank = origin < 4 ? job.holder(origin) : job.client();
+    ASSERT_EQ(job.finish(job.start(rank, Op::kPut, block)).status, Status::kOk);
+    EXPECT_LT(job.cluster.now() - began, 210ms) << origin;  // One transfer takes 140 ms.
+    EXPECT_TRUE(job.get(job.client()) == block);
+    job.check();
+  }
+}
+
+TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
+  Script job(slow_job(0.05));
+  ASSERT_EQ(job.put("old").status, Status::kOk);
+  EXPECT_EQ(job.put(block_of(size_t{16} << 20)).status, Status::kUnavailable);
+  job.pass(500ms);
+  const Instant quiet_since = job.cluster.network().last_bulk_arrival();
+  EXPECT_EQ(job.get(job.client()), "old");
+  job.pass(5s);
+  EXPECT_EQ(job.cluster.network().last_bulk_arrival(), quiet_since);
+  job.check();
+}
+
+TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {
+  const std::string block = block_of(size_t{16} << 20);
+  for (size_t link = 0; link < 4; ++link) {
+    Script job(slow_job(1));
+    const Instant began = job.cluster.now();
+    const Script::Pending put = job.start(job.client(), Op::kPut, block);
+    job.pass(100ms);
+    job.cluster.network().break_connection(
+        job.cluster.process(link == 0 ? job.client() : job.holder(link - 1)),
+        job.cluster.process(job.holder(link)), Lane::kBulk);
+    ASSERT_EQ(job.finish(put).status, Status::kOk);
+    EXPECT_GT(job.count("pieces_pulled_again"), 0) << link;
+    EXPECT_LT(job.cluster.now() - began, 220ms) << link;
+    EXPECT_TRUE(job.get(job.client()) == block);
+    job.check();
+  }
+}
+
+TEST(Transfer, APutOutlivesTheLossOfAnyHolderInMidChain) {
+  const std::string block = block_of(size_t{16} << 20);
+  for (size_t lost = 0; lost < 4; ++lost) {
+    Script job(slow_job(1));
+    const Script::Pending put = job.start(job.client(), Op::kPut, block);
+    job.pass(70ms);
+    job.faults.apply(FaultKind::kPowerLoss, {job.holder(lost)}, kForGood);
+    ASSERT_EQ(job.finish(put).status, Status::kOk) << lost;
+    EXPECT_TRUE(job.get(job.client()) == block);
+    job.check();
+  }
+}
+
+TEST(Transfer, APutDoesNotFailForALearnerThatHasJustBeenAdded) {
+  const std::string block = block_of(size_t{1} << 20);
+  for (int delay = 0; delay < 40; ++delay) {
+    Script job(slow_job(1));
+    job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+    job.pass(delay * 100us);
+    EXPECT_EQ(job.put(block).status, Status::kOk) << delay;
+    EXPECT_EQ(job.count("value_restaged"), 0) << delay;
+    job.check();
+  }
+}
+
+// Copies once waited for two seconds after each suspension, while many ranks were suspended.
+TEST(Transfer, RanksThatKeepPausingDoNotDelayTheCopyThatARangeAwaits) {
+  Script job(Script::job(40, 3));
+  job.put("x");
+  Ranks flappers;
+  for (size_t place = 8; place < 36; ++place) {
+    const Rank rank = job.outsider(place);
+    if (std::ranges::count(job.view().council(), rank, &Member::rank) == 0)
+      flappers.push_back(rank);
+  }
+  for (size_t index = 0; index < 7; ++index) {
+    job.pass(1500ms);
+    job.faults.apply(FaultKind::kPause, {flappers.at(index)}, 7s);
+  }
+  job.faults.apply(FaultKind::kPowerLoss, {job.holder(2)}, kForGood);
+  job.until([&] { return !job.serves(); });
+  ASSERT_TRUE(job.view().mass_suspicion());
+  job.pass(500ms);
+  EXPECT_TRUE(job.serves());
+}
+
+}  // namespace
+}  // namespace holdfast::sim
