@@ -18,14 +18,15 @@ def bounds_for(case: Case) -> dict[str, float]:
         return {"wrong": 0}
     memory = {"over_budget_mib": MEMORY_CONSTANT_MIB}
     own: dict[str, dict[str, float]] = {
-        "open": {"share": 0.8, "unknown": 0.01},
-        "skew": {"share": 0.8, "unknown": 0.01},
+        "open": {"share": 0.8, "unknown": 0.01, "calm": 1},
+        "skew": {"share": 0.8, "unknown": 0.01, "calm": 1},
         "burst": {"calm": 1} | ({"bytes_ratio": 1.1} if case.size >= JUDGED_BYTES_FROM else {}),
-        "batches": {"slowdown": 1.25, "left": 0},
+        "batches": {"slowdown": 1.25, "left": 0, "calm": 1},
         "halfspeed": {"calm": 2},
         "light": {"errors": 0} | ({"p99": 0.05} if case.link == "1g" and not case.spinners else {}),
         "big": {"errors": 0},
         "rejoin": {"errors": 0},
+        "failure": {"stall": 2, "calm": 2},
         "waits": {"errors": 0, "calm": 1},
         "flood": memory | {"full": 0},
         "stopped": memory | {"errors": 0},

@@ -153,7 +153,8 @@ class Trial:
             outcomes, goodput = measure(depth, seconds)
             rising = goodput > best[1] * 1.05
             best = max(best, (depth, goodput), key=lambda pair: pair[1])
-            if outcomes.errors or not rising:
+            # While calls are quick, a step that gains nothing may be noise and not the top.
+            if outcomes.errors or (not rising and outcomes.longest > PROMPT / 2):
                 break
             depth *= 4
         self.probe(CALM_SEARCH, quiet=0.2)()
