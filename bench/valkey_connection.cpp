@@ -18,8 +18,8 @@ constexpr std::string_view kLineEnd = "\r\n";
 
 }  // namespace
 
-ValkeyConnection::ValkeyConnection(const sockaddr_in& server, uint32_t replicas)
-    : descriptor_(connect_to(server)), replicas_(replicas), inbox_(kLargeBytes) {}
+ValkeyConnection::ValkeyConnection(const sockaddr_in& server, uint32_t replicas, bool gather)
+    : descriptor_(connect_to(server)), replicas_(replicas), gather_(gather), inbox_(kLargeBytes) {}
 
 void ValkeyConnection::get(uint32_t slot, std::string_view key) {
   text() += fmt::format(FMT_COMPILE("*2\r\n$3\r\nGET\r\n${}\r\n{}\r\n"), key.size(), key);
@@ -55,7 +55,9 @@ void ValkeyConnection::queue_puts() {
 bool ValkeyConnection::send() {
   // Valkey 9.1 never resumes a large SET that arrived in pieces behind a WAIT. It would not have
   // run it before that WAIT ended, so holding it back costs little.
-  if (!puts_.empty() && (expected_.empty() || puts_[0].value.size() < kLargeBytes)) queue_puts();
+  if (!puts_.empty() && (expected_.empty() || (!gather_ && puts_[0].value.size() < kLargeBytes))) {
+    queue_puts();
+  }
   if (outbox_.empty()) return true;
   std::array<iovec, 64> parts;
   msghdr message{.msg_iov = parts.data()};

@@ -14,7 +14,7 @@ namespace holdfast::bench {
 // One pipelined connection to one shard. It never blocks, and throws if the server goes away.
 class ValkeyConnection {
  public:
-  ValkeyConnection(const sockaddr_in& server, uint32_t replicas);
+  ValkeyConnection(const sockaddr_in& server, uint32_t replicas, bool gather);
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   void get(uint32_t slot, std::string_view key);
@@ -46,6 +46,7 @@ class ValkeyConnection {
 
   tools::Descriptor descriptor_;
   uint32_t replicas_;
+  bool gather_;
   std::vector<Put> puts_;
   std::deque<Piece> outbox_;
   size_t sent_ = 0;  // Of the first piece.

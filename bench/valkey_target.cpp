@@ -44,7 +44,7 @@ class ValkeyTarget : public Target {
       const size_t shard = index % shards_;
       sockaddr_in server = loopback_address(options.ports[shard]);
       if (!options.hosts.empty()) server.sin_addr.s_addr = inet_addr(options.hosts[shard].c_str());
-      connections_.emplace_back(server, options.replicas);
+      connections_.emplace_back(server, options.replicas, options.gather);
       watch(EPOLL_CTL_ADD, index, EPOLLIN);
     }
     states_.resize(connections_.size());

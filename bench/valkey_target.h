@@ -17,6 +17,8 @@ struct ValkeyOptions {
   uint32_t replicas = 2;
   // WAIT holds up its connection. This gives gets their own, at the price of smaller batches.
   bool split = false;
+  // Puts gather while a WAIT is under way. Else an open loop sends a WAIT for every few of them.
+  bool gather = false;
 };
 
 // A Valkey or Redis cluster client that pipelines: the calls queued for a shard go out in one

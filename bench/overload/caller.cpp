@@ -91,7 +91,8 @@ class Caller {
   [[nodiscard]] std::unique_ptr<Target> target_for(const Json& order) const {
     if (!order.contains("valkey")) return make_queue_target(store_);
     const Json& cluster = order["valkey"];
-    return connect_valkey({.ports = cluster.at("ports"), .hosts = cluster.at("hosts")});
+    return connect_valkey(
+        {.ports = cluster.at("ports"), .hosts = cluster.at("hosts"), .gather = true});
   }
 
   // Counts how often each rank goes down.

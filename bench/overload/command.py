@@ -72,7 +72,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--repeat", type=int, default=1, help="runs of each case")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; they divide the cores")
     parser.add_argument("--out", type=Path, action="append", default=[], help="a .json or .csv")
-    parser.add_argument("--log", action="store_true", help="show the jobs' events")
+    parser.add_argument(
+        "--log", action="store_true", help="show the jobs' events, and each depth tried"
+    )
     parser.add_argument("--list", action="store_true", help="only print the cases")
     return parser.parse_args()
 

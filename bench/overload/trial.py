@@ -151,10 +151,12 @@ class Trial:
         best = (depth, 0.0)
         while depth <= MOST_CALLS:
             outcomes, goodput = measure(depth, seconds)
+            if self.job.setup.log:
+                print(f"{self.case}: {goodput:.0f} calls a second at depth {depth}", flush=True)
             rising = goodput > best[1] * 1.05
             best = max(best, (depth, goodput), key=lambda pair: pair[1])
             # While calls are quick, a step that gains nothing may be noise and not the top.
-            if outcomes.errors or (not rising and outcomes.longest > PROMPT / 2):
+            if outcomes.errors or (not rising and (outcomes.p99 or outcomes.longest) > PROMPT / 2):
                 break
             depth *= 4
         self.probe(CALM_SEARCH, quiet=0.2)()
