@@ -4,12 +4,6 @@ add_executable(bench_tcp tcp_streams.cpp)
 target_link_libraries(bench_valkey PRIVATE holdfast_tools)
 target_link_libraries(bench_tcp PRIVATE holdfast_tools)
 
-find_package(benchmark QUIET)
-if(benchmark_FOUND)
-  add_executable(table_bench table_bench.cpp)
-  target_link_libraries(table_bench PRIVATE holdfast_core benchmark::benchmark)
-endif()
-
 add_executable(startup_bench startup_bench.cpp)
 target_link_libraries(startup_bench PRIVATE holdfast_tools)
 

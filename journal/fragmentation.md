@@ -10,7 +10,7 @@ outlived its neighbours kept about one page more than its size: twice over, for 
 ## Options
 
 `table_bench --benchmark_filter=refill/2100` does the same to one table of 256 MiB, with values of 2,100,
-6,500 and 20,000 bytes (the benchmark now triples the size each time). One run each; memory figures repeat well.
+6,500 and 20,000 bytes (its last version, in commit 7696880, triples the size each time, as the test does). One run each; memory figures repeat well.
 
 | Design | Resident | Of the 256 MiB, data |
 |---|---|---|

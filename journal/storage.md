@@ -1,6 +1,6 @@
 # Storage: rows, large values and frames
 
-Figures are from `bench/table_bench.cpp`, one benchmark a process, on a 32-core AMD EPYC virtual machine
+Figures are from `bench/table_bench.cpp` (last in commit 7696880), one benchmark a process, on a 32-core AMD EPYC virtual machine
 that was heavily loaded by other work. Memory figures are resident bytes and repeat well. Times are
 noisy, by up to a factor of two. A ledger row is a 13-byte key and a 128-byte value.
 
