@@ -1,12 +1,6 @@
 #include "harness/history/history_file.h"
 
-#include <fmt/format.h>
-
-#include <fstream>
-#include <mutex>
 #include <variant>
-
-#include "harness/history/entry_file.h"
 
 namespace holdfast::harness {
 namespace {
@@ -92,14 +86,6 @@ class Replay {
   Time now_;
 };
 
-void load_json_lines(const std::filesystem::path& path, History& history) try {
-  std::ifstream in(path);
-  tools::checked(in ? 0 : -1, "cannot open it");
-  read_json_lines(in, history);
-} catch (const std::exception& error) {
-  throw std::runtime_error(fmt::format("{:?}: {}", path.string(), error.what()));
-}
-
 void load_file(const std::filesystem::path& path, History& history) {
   if (path.extension() == ".jsonl") return load_json_lines(path, history);
   Replay replay(history);
@@ -116,43 +102,29 @@ Time wall_time() {
       std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()));
 }
 
-struct HistoryWriter::File {
-  explicit File(const std::filesystem::path& path) : entries(path) {}
-
-  void append(Time time, Event event) {
-    entries.append(Entry{time - std::exchange(now, time), std::move(event)});
-  }
-
-  EntryFile entries;
-  std::mutex mutex;
-  Time now;
-  uint64_t calls = 0;
-};
-
-HistoryWriter::HistoryWriter(const std::filesystem::path& file)
-    : file_(std::make_unique<File>(file)) {}
-
-HistoryWriter::~HistoryWriter() = default;
+void HistoryWriter::append(Time time, auto event) {
+  entries_.append(Entry{time - std::exchange(now_, time), std::move(event)});
+}
 
 uint64_t HistoryWriter::begin(std::string_view key, const Request& request) {
-  const std::scoped_lock lock(file_->mutex);
-  file_->append(request.begin, Began{std::string(key), request});
-  return ++file_->calls;
+  const std::scoped_lock lock(mutex_);
+  append(request.begin, Began{std::string(key), request});
+  return ++calls_;
 }
 
 void HistoryWriter::end(uint64_t call, const Response& response) {
-  const std::scoped_lock lock(file_->mutex);
-  file_->append(response.end, Ended{file_->calls - call, response});
+  const std::scoped_lock lock(mutex_);
+  append(response.end, Ended{calls_ - call, response});
 }
 
 void HistoryWriter::add(const Scan& scan) {
-  const std::scoped_lock lock(file_->mutex);
-  file_->append(scan.begin, Lasting<Scan>::of(scan));
+  const std::scoped_lock lock(mutex_);
+  append(scan.begin, Lasting<Scan>::of(scan));
 }
 
 void HistoryWriter::add(const Incident& incident) {
-  const std::scoped_lock lock(file_->mutex);
-  file_->append(incident.begin, Lasting<Incident>::of(incident));
+  const std::scoped_lock lock(mutex_);
+  append(incident.begin, Lasting<Incident>::of(incident));
 }
 
 void load(const std::filesystem::path& path, History& history) {

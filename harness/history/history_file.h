@@ -2,8 +2,9 @@
 
 #include <filesystem>
 #include <iosfwd>
-#include <memory>
+#include <mutex>
 
+#include "harness/history/entry_file.h"
 #include "harness/history/history.h"
 
 namespace holdfast::harness {
@@ -15,8 +16,7 @@ Time wall_time();
 // method returns, so killing the writer loses none. Thread-safe. Throws std::system_error.
 class HistoryWriter {
  public:
-  explicit HistoryWriter(const std::filesystem::path& file);
-  ~HistoryWriter();
+  explicit HistoryWriter(const std::filesystem::path& file) : entries_(file) {}
 
   // Call this before making the call. Returns the number to give to end().
   uint64_t begin(std::string_view key, const Request& request);
@@ -25,8 +25,12 @@ class HistoryWriter {
   void add(const Incident& incident);
 
  private:
-  struct File;
-  std::unique_ptr<File> file_;
+  void append(Time time, auto event);
+
+  EntryFile entries_;
+  std::mutex mutex_;
+  Time now_;
+  uint64_t calls_ = 0;
 };
 
 inline constexpr std::string_view kHistoryExtension = ".history";
@@ -39,6 +43,6 @@ void save(const History& history, const std::filesystem::path& file);
 
 // One JSON object a line, for other checkers. load() reads it back from a *.jsonl file.
 void write_json_lines(const History& history, std::ostream& out);
-void read_json_lines(std::istream& in, History& history);
+void load_json_lines(const std::filesystem::path& file, History& history);
 
 }  // namespace holdfast::harness

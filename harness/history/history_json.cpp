@@ -1,8 +1,7 @@
 #include <fmt/format.h>
 
-#include <istream>
+#include <fstream>
 #include <nlohmann/json.hpp>
-#include <ostream>
 
 #include "harness/history/history_file.h"
 
@@ -142,14 +141,17 @@ void write_json_lines(const History& history, std::ostream& out) {
   }
 }
 
-void read_json_lines(std::istream& in, History& history) {
+void load_json_lines(const std::filesystem::path& file, History& history) {
+  std::ifstream in(file);
+  tools::checked(in ? 0 : -1, fmt::format("cannot open {:?}", file.string()));
   size_t number = 0;
   for (std::string line; std::getline(in, line);) {
     ++number;
     try {
       if (!line.empty()) add_line(Json::parse(line), history);
     } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format("line {}: {}", number, error.what()));
+      throw std::runtime_error(
+          fmt::format("{:?}: line {}: {}", file.string(), number, error.what()));
     }
   }
 }
