@@ -1,8 +1,5 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-#include <string>
-#include <utility>
 #include <vector>
 
 #include "base/types.h"
@@ -51,11 +48,5 @@ struct Costs {
   HOLDFAST_FIELDS(last_launch, last_opening, opening_bytes, bytes_beyond_data, sockets, idle, calm,
                   struck, race, race_winners, race_losers)
 };
-
-inline constexpr std::string_view kCostsExtension = ".costs";
-
-// Rows of a report: a name and its figures.
-std::vector<std::pair<std::string, std::string>> to_rows(const Costs& costs);
-void to_json(nlohmann::ordered_json& json, const Costs& costs);
 
 }  // namespace holdfast::harness

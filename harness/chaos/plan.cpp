@@ -31,17 +31,6 @@ void require(bool condition, const std::string& rule) {
   if (!condition) throw std::invalid_argument(rule);
 }
 
-std::vector<uint32_t> find_probes(const core::Layout& layout) {
-  std::vector<uint32_t> probes(layout.size());
-  for (uint32_t number = 1, missing = layout.size(); missing > 0; ++number) {
-    uint32_t& probe = probes[layout.range_of(probe_key(number)).value];
-    if (probe != 0) continue;
-    probe = number;
-    --missing;
-  }
-  return probes;
-}
-
 }  // namespace
 
 void Plan::validate() const {
@@ -167,7 +156,6 @@ Script::Script(const Plan& plan) {
   observer = {node % plan.shape.nodes * plan.shape.ranks_per_node};
 }
 
-std::string probe_key(uint32_t number) { return fmt::format("probe/{}", number); }
 std::string burst_key(core::NodeId node) { return fmt::format("{}{}", kBurstPrefix, node.value); }
 
 }  // namespace holdfast::harness

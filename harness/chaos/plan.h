@@ -69,7 +69,6 @@ struct Script {
 
 inline constexpr std::string_view kControlPrefix = "chaos/";  // The workers' own coordination.
 inline constexpr std::string_view kBurstPrefix = "burst/";
-std::string probe_key(uint32_t number);
 std::string burst_key(core::NodeId node);
 
 }  // namespace holdfast::harness

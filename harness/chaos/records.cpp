@@ -15,6 +15,7 @@ core::Stats add_samples(const fs::path& file, bool is_first_process, Timeline& t
   bool is_first = true;
   for (Sample& sample : read_entries<Sample>(file)) {
     timeline.findings.merge(sample.findings);
+    timeline.costs.merge(sample.costs);
     if (is_first && is_first_process) {
       timeline.held_bytes += sample.stats.primary_bytes;
       before = sample.stats;
@@ -34,19 +35,12 @@ std::string stem_of(const fs::path& directory, uint32_t first_node) {
   return directory / fmt::format("from-node-{}", first_node);
 }
 
-void add_costs(const fs::path& directory, Costs& costs) {
-  for (const fs::path& file : tools::files_below(directory, {kCostsExtension})) {
-    for (const Costs& more : read_entries<Costs>(file)) costs.merge(more);
-  }
-}
-
 }  // namespace
 
 void gather(const RunFiles& files, const Script& script, std::span<const core::Rank> ranks,
             Evidence& evidence) {
   Timeline& timeline = evidence.timeline;
   load(files.directory, evidence.history);
-  add_costs(files.directory, timeline.costs);
   if (fs::exists(files.views())) timeline.views = read_entries<ViewNote>(files.views());
   for (const core::Rank rank : ranks) {
     const auto deaths = std::ranges::count_if(script.faults, [&](const PlannedFault& planned) {
@@ -74,7 +68,6 @@ void save(const Evidence& evidence, const fs::path& directory) {
   const std::string stem = stem_of(directory, evidence.timeline.nodes.front());
   save(evidence.history, stem + std::string(kHistoryExtension));
   EntryFile(stem + std::string(kTimelineExtension)).append(evidence.timeline);
-  EntryFile(stem + std::string(kCostsExtension)).append(evidence.timeline.costs);
 }
 
 std::optional<Timeline> load_timeline(std::span<const fs::path> paths) {
@@ -90,7 +83,6 @@ std::optional<Timeline> load_timeline(std::span<const fs::path> paths) {
         }
       }
     }
-    if (merged) add_costs(path, merged->costs);
   }
   return merged;
 }

@@ -67,6 +67,7 @@ void Timeline::merge(const Timeline& other) {
   lost_bytes += other.lost_bytes;
   count_events(other.events);
   append(troubles, other.troubles);
+  costs.merge(other.costs);
 }
 
 }  // namespace holdfast::harness

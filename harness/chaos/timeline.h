@@ -52,8 +52,9 @@ struct Sample {
   uint32_t index = 0;
   Tick tick;
   Findings findings;
+  Costs costs;
   core::Stats stats;
-  HOLDFAST_FIELDS(index, tick, findings, stats)
+  HOLDFAST_FIELDS(index, tick, findings, costs, stats)
 };
 
 // A view, as the observer found it.
@@ -87,12 +88,12 @@ struct Timeline {
   uint64_t lost_bytes = 0;                               // What the ranks that died held.
   std::vector<std::pair<std::string, uint64_t>> events;  // Sorted by name.
   std::vector<std::string> troubles;                     // Ranks that crashed or hung unasked.
-  Costs costs;                                           // Saved in a file of its own.
+  Costs costs;
 
   void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
   void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);
   HOLDFAST_FIELDS(plan, start, machines, nodes, drops_packets, opening, loading, ticks, views,
-                  findings, held_bytes, lost_bytes, events, troubles)
+                  findings, held_bytes, lost_bytes, events, troubles, costs)
 };
 
 inline constexpr std::string_view kTimelineExtension = ".timeline";

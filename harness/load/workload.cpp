@@ -88,6 +88,19 @@ bool is_valid_value(std::string_view bytes, std::string_view key) {
   return differences == 0 && std::memcmp(bytes.data() + offset, &word, bytes.size() - offset) == 0;
 }
 
+std::string probe_key(uint32_t number) { return fmt::format("probe/{}", number); }
+
+std::vector<uint32_t> find_probes(const core::Layout& layout) {
+  std::vector<uint32_t> probes(layout.size(), UINT32_MAX);
+  for (uint32_t number = 0, missing = layout.size(); missing > 0; ++number) {
+    uint32_t& probe = probes[layout.range_of(probe_key(number)).value];
+    if (probe != UINT32_MAX) continue;
+    probe = number;
+    --missing;
+  }
+  return probes;
+}
+
 Workload::Workload(WorkloadOptions options, uint64_t seed, uint32_t client)
     : options_(std::move(options)),
       random_(Random::mix(seed) ^ Random::mix(~uint64_t{client})),

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "kademlia/layout.h"
 #include "wire/call.h"
 
 namespace holdfast::harness {
@@ -50,6 +51,10 @@ void fill_value(std::span<char> bytes, std::string_view key, uint64_t stamp);
 core::Value make_value(std::string_view key, uint64_t stamp, size_t size);
 bool is_valid_value(std::string_view bytes, std::string_view key);
 uint64_t stamp_of(std::string_view bytes);
+
+// For each range, the number of a probe key that falls in it.
+std::vector<uint32_t> find_probes(const core::Layout& layout);
+std::string probe_key(uint32_t number);
 
 // The relative frequency of each call.
 struct Mix {

@@ -7,6 +7,8 @@
 namespace holdfast::harness {
 namespace {
 
+using Json = nlohmann::ordered_json;
+
 double megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 Duration p99(const Tick& tick) { return tick.latency(0.99); }
 
@@ -47,6 +49,58 @@ std::string copies_line(const Report& report) {
                          ? fmt::format("full {} after the last fault", to_text(*report.full_copies))
                          : fmt::format("{} ranges still short", last.short_ranges),
                      last.fewest_domains);
+}
+
+std::string usage_text(const Usage& usage) {
+  return fmt::format("{:.0f} messages/s, {:.1f} KB/s, {:.2f}% of a core",
+                     usage.per_second(usage.messages), usage.per_second(usage.bytes) / 1e3,
+                     100 * usage.core_share());
+}
+
+std::string summary_text(const UsageSummary& summary) {
+  return fmt::format("{}; the busiest {}; at most {:.2f}%", usage_text(summary.total),
+                     usage_text(summary.most_messages), 100 * summary.most_processor.core_share());
+}
+
+Json usage_json(const Usage& usage) {
+  return {{"messages_per_second", usage.per_second(usage.messages)},
+          {"bytes_per_second", usage.per_second(usage.bytes)},
+          {"core_share", usage.core_share()}};
+}
+
+Json summary_json(const UsageSummary& summary) {
+  return {{"mean", usage_json(summary.total)},
+          {"most_messages", usage_json(summary.most_messages)},
+          {"most_processor", usage_json(summary.most_processor)}};
+}
+
+Json costs_json(const Costs& costs) {
+  Json json = {{"start_up_ms", milliseconds(costs.last_opening - costs.last_launch)},
+               {"opening_bytes", costs.opening_bytes},
+               {"bytes_beyond_data", costs.bytes_beyond_data},
+               {"sockets", costs.sockets},
+               {"race_ms", milliseconds(costs.race)},
+               {"race_winners", costs.race_winners},
+               {"race_losers", costs.race_losers},
+               {"idle", summary_json(costs.idle)},
+               {"calm", summary_json(costs.calm)},
+               {"faults", Json::array()}};
+  for (const UsageSummary& summary : costs.struck) json["faults"].push_back(summary_json(summary));
+  return json;
+}
+
+void add_costs(const Costs& costs, const auto& row) {
+  row("Start-up", to_text(costs.last_opening - costs.last_launch) + " after the last launch");
+  row("Memory", fmt::format("{:.1f} MB to open, at most {:.1f} MB beyond data; {} sockets",
+                            megabytes(costs.opening_bytes), megabytes(costs.bytes_beyond_data),
+                            costs.sockets));
+  row("Race", fmt::format("{} won and {} lost, the last after {}", costs.race_winners,
+                          costs.race_losers, to_text(costs.race)));
+  row("Idle rank", summary_text(costs.idle));
+  row("Calm rank", summary_text(costs.calm));
+  for (size_t index = 0; index < costs.struck.size(); ++index) {
+    row(fmt::format("In fault {}", index + 1), summary_text(costs.struck[index]));
+  }
 }
 
 }  // namespace
@@ -92,9 +146,7 @@ std::string to_text(const Report& report) {
     row("Sample", fmt::format("one key in {} recorded; {} of the {} other writes audited",
                               plan.sample, findings.audited_writes, findings.unrecorded_writes));
   }
-  if (plan.costs) {
-    for (const auto& [name, figures] : to_rows(timeline.costs)) row(name, figures);
-  }
+  if (plan.costs) add_costs(timeline.costs, row);
   for (const std::string& trouble :
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
     row("TROUBLE", fmt::format("{:?}", trouble));
@@ -102,8 +154,7 @@ std::string to_text(const Report& report) {
   return text + "\n" + to_text(report.verdict);
 }
 
-void to_json(nlohmann::ordered_json& json, const Report& report) {
-  using Json = nlohmann::ordered_json;
+void to_json(Json& json, const Report& report) {
   const Timeline& timeline = report.timeline;
   json = report.verdict;
   json["ok"] = report.ok();
@@ -135,7 +186,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
   json["full_copies_ms"] = report.full_copies ? Json(milliseconds(*report.full_copies)) : Json();
   json["fewest_copies"] = report.fewest_copies;
   json["healthy_suspensions"] = report.healthy_suspensions;
-  if (report.plan.costs) json["costs"] = timeline.costs;
+  if (report.plan.costs) json["costs"] = costs_json(timeline.costs);
   json["events"] = Json::object();
   for (const auto& [name, count] : timeline.events) json["events"][name] = count;
   json["views"] = Json::array();

@@ -37,10 +37,10 @@ void Worker::measure_idling_and_race(uint64_t opening_bytes) {
   costs.race = result.end - (start_ - kSignal);
   costs.race_winners = result.status == core::Status::kOk ? 1 : 0;
   costs.race_losers = result.status == core::Status::kConflict ? 1 : 0;
-  costs_.append(costs);
+  costs_.merge(costs);
 }
 
-void Worker::write_costs() {
+void Worker::read_costs() {
   const core::Stats stats = own_stats(store_);
   const Usage usage = meter_.read(stats.messages_sent);
   const uint64_t held = private_bytes();
@@ -57,7 +57,7 @@ void Worker::write_costs() {
       if (end > planned.fault.at && end < planned.fault.at + kFaultWindow) struck.add(usage);
     }
   }
-  costs_.append(costs);
+  costs_.merge(costs);
 }
 
 }  // namespace holdfast::harness

@@ -77,6 +77,15 @@ void Worker::offer_load() {
   write_sample(static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick()));
 }
 
+void Worker::offer_load_and_observe() {
+  const std::jthread watcher(watch_views, std::ref(store_), start_, files_.views());
+  // A scan asks every range, which in a job that needs a sample would be a load of its own.
+  if (plan_.sample > 1) return offer_load();
+  const std::jthread scanner(keep_scanning, std::ref(store_), start_, self_, plan_.hot().prefix,
+                             std::ref(caller_.history()));
+  offer_load();
+}
+
 void Worker::offer_small_calls() {
   Schedule schedule(start_, random_);
   schedule.at_random(plan_.rate, [&](Time due) { offer(ledger_, due); });
@@ -90,7 +99,7 @@ void Worker::offer_small_calls() {
                  [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); });
   if (plan_.costs) {
     schedule.every(kCostsInterval, Duration(random_.below(kCostsInterval.count())),
-                   [&](Time) { write_costs(); });
+                   [&](Time) { read_costs(); });
   }
   schedule.follow(caller_, start_ + plan_.length());
 }
@@ -153,10 +162,9 @@ bool Worker::bursts_at(Time due) const {
 }
 
 void Worker::write_sample(uint32_t index) {
-  Sample sample{.index = index};
+  Sample sample{.index = index, .costs = std::exchange(costs_, {}), .stats = own_stats(store_)};
   caller_.take_measurements(sample);
   block_caller_.take_measurements(sample);
-  sample.stats = own_stats(store_);
   samples_.append(sample);
 }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "api/boundary.h"
 #include "harness/chaos/timeline.h"
+#include "harness/history/entry_file.h"
 #include "membership/view/view.h"
 
 namespace holdfast::harness {
@@ -55,42 +57,36 @@ ViewNote note_of(const core::View& view, const std::vector<core::Rank>& suspende
 
 core::Stats own_stats(Store& store) { return ask<core::Stats>(store, core::Op::kStats); }
 
-Observer::Observer(Store& store, const Plan& plan, core::Member self, Time start,
-                   const std::filesystem::path& views, HistoryWriter& history)
-    : store_(store), plan_(plan), self_(self), start_(start), views_(views), history_(history) {
-  watcher_ = std::jthread([this](const std::stop_token& stop) { watch_views(stop); });
-  // A scan asks every range, which in a job that needs a sample would be a load of its own.
-  if (plan.sample == 1)
-    scanner_ = std::jthread([this](const std::stop_token& stop) { scan(stop); });
-}
-
-void Observer::watch_views(const std::stop_token& stop) {
+void watch_views(const std::stop_token& stop, Store& store, Time start,
+                 const std::filesystem::path& file) {
+  EntryFile views(file);
   core::ViewPtr view;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
-    if (view && view->epoch() == own_stats(store_).epoch) continue;
-    const Duration at = wall_time() - start_;
+    if (view && view->epoch() == own_stats(store).epoch) continue;
+    const Duration at = wall_time() - start;
     const core::ViewPtr before = view;
-    view = core::View::from_image(ask<core::ViewImage>(store_, core::Op::kView),
+    view = core::View::from_image(ask<core::ViewImage>(store, core::Op::kView),
                                   before ? before->shared_layout() : nullptr);
     ViewNote note = note_of(*view, before ? before->suspended() : std::vector<core::Rank>());
     note.at = at;
-    views_.append(note);
+    views.append(note);
   }
 }
 
-void Observer::scan(const std::stop_token& stop) {
-  for (Time due = start_; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
+void keep_scanning(const std::stop_token& stop, Store& store, Time start, core::Member self,
+                   const std::string& prefix, HistoryWriter& history) {
+  for (Time due = start; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
     if (wall_time() < due) continue;
-    Scan scan{.client = self_, .prefix = plan_.hot().prefix, .begin = wall_time()};
+    Scan scan{.client = self, .prefix = prefix, .begin = wall_time()};
     due = scan.begin + kScanInterval;
     try {
-      Cursor cursor = store_.scan(scan.prefix).value();
+      Cursor cursor = store.scan(scan.prefix).value();
       for (const std::string_view key : cursor) scan.keys.emplace_back(key);
     } catch (const Error&) {
       continue;  // A scan may fail, so long as it says so.
     }
     scan.end = wall_time();
-    history_.add(scan);
+    history.add(scan);
   }
 }
 

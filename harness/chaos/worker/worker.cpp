@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "harness/chaos/worker/ledger_index.h"
-#include "harness/chaos/worker/observer.h"
 
 namespace holdfast::harness {
 namespace {
@@ -53,7 +52,6 @@ Worker::Worker(RunFiles files, Store& store, core::Incarnation incarnation)
       caller_(store, plan_, self_, files_.stem(self_)),
       block_caller_(store, plan_, self_, files_.stem(self_) + "-blocks"),
       samples_(files_.stem(self_) + std::string(kSamplesExtension)),
-      costs_(files_.stem(self_) + std::string(kCostsExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),
       hot_(plan_.hot(), plan_.seed + 2, client_),
@@ -68,13 +66,7 @@ void Worker::run(uint64_t opening_bytes) {
   }
   start_ = files_.marked(self_.rank, "start").value();
   if (plan_.costs && self_.incarnation.value == 0) measure_idling_and_race(opening_bytes);
-  {
-    std::optional<Observer> observer;
-    if (self_ == core::Member{script_.observer}) {
-      observer.emplace(store_, plan_, self_, start_, files_.views(), caller_.history());
-    }
-    offer_load();
-  }
+  self_ == core::Member{script_.observer} ? offer_load_and_observe() : offer_load();
   audit();
   write_sample(Sample::kNoTick);
   const Result closed = store_.close(kClosePatience);

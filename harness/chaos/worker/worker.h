@@ -43,6 +43,7 @@ class Worker {
 
   // In load.cpp.
   void offer_load();
+  void offer_load_and_observe();
   void offer_small_calls();
   void offer_blocks();
   void offer(Workload& workload, Time due);
@@ -53,7 +54,7 @@ class Worker {
 
   // In costs.cpp.
   void measure_idling_and_race(uint64_t opening_bytes);
-  void write_costs();
+  void read_costs();
 
   // In audit.cpp.
   void audit();
@@ -72,7 +73,7 @@ class Worker {
   // Blocks have their own thread: making and checking one would delay the small calls' answers.
   Caller block_caller_;
   EntryFile samples_;
-  EntryFile costs_;
+  Costs costs_;  // Since the last sample.
   UsageMeter meter_;
   Workload ledger_;
   Workload blocks_;
