@@ -13,21 +13,17 @@ using Action = std::function<int()>;
 
 // One subcommand of `holdfast`. Defining a Command at namespace scope registers it.
 struct Command {
-  // `declare` adds the subcommand's options and returns what to run.
-  Command(const char* name, const char* summary, const auto& declare) noexcept
-      : name(name), summary(summary), declare(declare) {
-    all().push_back(this);
-  }
-
   // `declare` binds the options to new Arguments, and `run` gets those.
   template <class Arguments>
   Command(const char* name, const char* summary, const auto& declare,
           int (*run)(const Arguments&)) noexcept
-      : Command(name, summary, [declare = +declare, run](CLI::App& app) -> Action {
+      : name(name), summary(summary), declare([declare = +declare, run](CLI::App& app) -> Action {
           auto arguments = std::make_shared<Arguments>();
           declare(app, *arguments);
           return [arguments, run] { return run(*arguments); };
-        }) {}
+        }) {
+    all().push_back(this);
+  }
 
   static std::vector<const Command*>& all() {
     static std::vector<const Command*> commands;

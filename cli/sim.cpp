@@ -27,6 +27,7 @@ struct Options {
   sim::OverloadOptions overload;
   std::vector<std::string> faults;
   bool json = false;
+  const CLI::App* overload_command = nullptr;
 };
 
 void name_the_crashing_seed(int signal) {
@@ -59,7 +60,7 @@ void print_json(const sim::SearchResult& result) {
   fmt::print("{}\n", report.dump(2));
 }
 
-int search(Options& options) {
+int search(Options options) {
   std::smatch bounds;
   if (options.seed) options.seeds = fmt::format("{0}..{0}", *options.seed);
   if (!std::regex_match(options.seeds, bounds, std::regex(R"((\d{1,18})\.\.(\d{1,18}))")) ||
@@ -100,10 +101,10 @@ void print_tree(const sim::Report& report, size_t indent) {
 }
 
 template <class Run>
-int measure(const Options& options, Run run, sim::Report (*simulate)(const Run&)) {
+int measure(const Options& options, Run run, sim::Report (*run_job)(const Run&)) {
   run.seed = options.seed.value_or(1);
   for (const std::string& fault : options.faults) run.faults.push_back(harness::parse_fault(fault));
-  const sim::Report report = simulate(run);
+  const sim::Report report = run_job(run);
   options.json ? fmt::print("{}\n", report.dump(2)) : print_tree(report, 0);
   return report["ok"] == true ? 0 : 1;
 }
@@ -196,31 +197,31 @@ void declare_scale(CLI::App& app, Options& options) {
       ->group("With --scale");
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<Options>();
-  auto* seed = app.add_option("--seed", options->seed, "Run this one seed");
-  app.add_option("--seeds", options->seeds, "Search FIRST..LAST")
+void declare(CLI::App& app, Options& options) {
+  auto* seed = app.add_option("--seed", options.seed, "Run this one seed");
+  app.add_option("--seeds", options.seeds, "Search FIRST..LAST")
       ->capture_default_str()
       ->excludes(seed);
-  app.add_option("--jobs", options->search.jobs, "Seeds to run at once")
-      ->check(CLI::Range(1, 1024));
-  app.add_option("--most-failures", options->search.most_failures, "Stop after this many")
+  app.add_option("--jobs", options.search.jobs, "Seeds to run at once")->check(CLI::Range(1, 1024));
+  app.add_option("--most-failures", options.search.most_failures, "Stop after this many")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000));
-  app.add_flag("--json", options->json, "Report as JSON");
+  app.add_flag("--json", options.json, "Report as JSON");
 
-  declare_trace(app, *options)->needs(seed);
-  declare_scale(app, *options);
-  const CLI::App* overload = declare_overload(app, *options);
-  return [options, overload] {
-    if (options->trace) options->overload.trace = options->filter;
-    if (overload->parsed()) return measure(*options, options->overload, sim::run_overload);
-    if (options->at_scale) return measure(*options, options->scale, sim::run_at_scale);
-    return options->trace ? replay(*options) : search(*options);
-  };
+  declare_trace(app, options)->needs(seed);
+  declare_scale(app, options);
+  options.overload_command = declare_overload(app, options);
 }
 
-const Command kSim("sim", "Run the protocol in a simulated job, under faults", declare);
+int simulate(const Options& options) {
+  sim::OverloadOptions overload = options.overload;
+  if (options.trace) overload.trace = options.filter;
+  if (options.overload_command->parsed()) return measure(options, overload, sim::run_overload);
+  if (options.at_scale) return measure(options, options.scale, sim::run_at_scale);
+  return options.trace ? replay(options) : search(options);
+}
+
+const Command kSim("sim", "Run the protocol in a simulated job, under faults", declare, simulate);
 
 }  // namespace
 }  // namespace holdfast::cli
