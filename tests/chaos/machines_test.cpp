@@ -5,30 +5,20 @@
 #include "tests/support/blocks.h"
 #include "tests/support/shell.h"
 #include "tests/support/test_job.h"
-#include "tools/launcher/job.h"
 
 namespace holdfast::harness {
 namespace {
 
-using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 class Machines : public testing::Test {
  protected:
-  // Runs `holdfast` on each machine, in the scratch directory. Returns the worst exit code.
+  // Runs `holdfast` on each machine, in the scratch directory. Fails if any machine's does.
   int holdfast(const std::string& arguments, uint32_t machines = 1) {
-    tools::Job job(
-        {.shape = {.nodes = machines},
-         .command = {"sh", "-c", fmt::format("cd \"$0\" && exec \"$1\" {} >output 2>&1", arguments),
-                     scratch_.path(), kHoldfast},
-         .environment = {{"HOLDFAST_RENDEZVOUS", core::free_address()},
-                         {"HOLDFAST_SECRET", scratch_.path()}}});
-    int worst = 0;
-    while (job.running() > 0) {
-      for (const tools::Exit& exit : job.reap(1s))
-        worst = std::max({worst, exit.code, exit.signal});
-    }
-    return worst;
+    return shell(fmt::format("cd {0} && HOLDFAST_RENDEZVOUS={1} HOLDFAST_SECRET={0} holdfast run "
+                             "--quiet --nodes {2} -- sh -c 'holdfast {3} >output 2>&1; exit $?'",
+                             scratch_.path().string(), core::free_address(), machines, arguments))
+        .code;
   }
 
   [[nodiscard]] std::string output() const { return tools::read_file(scratch_.path() / "output"); }
