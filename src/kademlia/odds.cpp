@@ -17,16 +17,6 @@ double choose(uint32_t from, uint32_t taken) {
   return ways;
 }
 
-// The chance that a random 5% of `nodes` takes at least `least` from a given set of `size`.
-double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least) {
-  const uint32_t dead = five_percent_of(nodes);
-  double ways = 0;
-  for (uint32_t hits = least; hits <= size; ++hits) {
-    ways += choose(dead, hits) * choose(nodes - dead, size - hits);
-  }
-  return std::min(ways / choose(nodes, size), 1.0);
-}
-
 // Takes sets as independent. That is close for disjoint sets, and errs high where they overlap.
 double chance_of_any(double each, uint32_t sets) { return 1 - std::pow(1 - each, sets); }
 
@@ -43,6 +33,15 @@ std::string counted(uint32_t count, std::string_view noun) {
 }
 
 }  // namespace
+
+double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least) {
+  const uint32_t dead = five_percent_of(nodes);
+  double ways = 0;
+  for (uint32_t hits = least; hits <= size; ++hits) {
+    ways += choose(dead, hits) * choose(nodes - dead, size - hits);
+  }
+  return std::min(ways / choose(nodes, size), 1.0);
+}
 
 uint32_t default_copies(uint32_t nodes) {
   uint32_t copies = 4;

@@ -12,6 +12,9 @@ inline constexpr uint32_t kHoldersToServe = 3;
 // 5% of `nodes`, rounded up.
 constexpr uint32_t five_percent_of(uint32_t nodes) { return (nodes + 19) / 20; }
 
+// The chance that a random 5% of `nodes` takes at least `least` from a given set of `size`.
+double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least);
+
 // The fewest copies, at least 4, for which a random 5% of nodes dying at once loses anything
 // less than one time in 1,000. It may exceed `nodes`.
 uint32_t default_copies(uint32_t nodes);

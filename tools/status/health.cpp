@@ -45,19 +45,17 @@ HealthReport assess_ranks(const Reading& now) {
           {"down_by_domain", domains}};
 }
 
-// The chance that a random `dead` of `nodes` nodes include `wanted` given ones.
-double chance_of_all(size_t wanted, double dead, double nodes) {
-  double chance = 1;
-  for (size_t i = 0; i < wanted && chance > 0; ++i) chance *= dead-- / nodes--;
-  return chance;
-}
-
 // A node with no domain counts as its own, which says nothing about the hardware that it shares.
 bool domains_known(const core::Layout& layout) {
   for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (layout.site_of(rank).domain.empty()) return false;
   }
   return !layout.on_one_host();
+}
+
+const char* verdict_on(uint32_t lost, uint32_t unavailable, uint32_t short_of_copies) {
+  if (lost > 0) return "lost";
+  return unavailable > 0 ? "unavailable" : short_of_copies > 0 ? "degraded" : "safe";
 }
 
 void assess_ranges(const Reading& now, HealthReport& health) {
@@ -101,12 +99,9 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   const uint32_t five_percent = core::five_percent_of(node_count);
   double chance = 0;
   for (const auto& set : replica_sets)
-    chance += chance_of_all(set.size(), five_percent, node_count);
+    chance += core::chance_of_hits(node_count, set.size(), set.size());
 
-  health["verdict"] = lost > 0              ? "lost"
-                      : unavailable > 0     ? "unavailable"
-                      : short_of_copies > 0 ? "degraded"
-                                            : "safe";
+  health["verdict"] = verdict_on(lost, unavailable, short_of_copies);
   health["ranges"] = {{"short_of_copies", short_of_copies},
                       {"unavailable", unavailable},
                       {"lost", lost},
