@@ -27,6 +27,20 @@ the bound of 2 s (F9), and the margin is still thin.
 These jobs are too small to press on the pace of views, and none is built to exhaust the budget of dials.
 The runs show only that those two changes broke nothing here.
 
+### After calls were admitted at their origin (1cfbcb4)
+
+All 46 scenarios kept every promise, with `--jobs 3` at a load of 20 to 60. That said little about large
+values, as the record had three gaps:
+
+- On loopback a value is across before a fault can find it half way. `Cables.shape` now gives each node a rate.
+- All values of one process had the same bytes after their label, so a piece of the wrong value would have passed. Each now
+  starts at another place in the noise. The largest value was also 15 kB short of 64 MiB.
+- "Usable again" was probed with empty values only. That hid F12.
+
+`shaped_blocks`, `refused_blocks` and `leaving_blocks` kept every promise with seeds 1 to 4. In seeds 2 to 4, 668 puts ended
+`Unavailable` and 22 were settled as never; none of them was ever read. How many had left their origin was not counted.
+`refused_blocks` tries each key once, since a later write would hide one that landed late.
+
 ### Can the wait for a later view block `recover`?
 
 Since ef05a26, a recovery waits for a later view that a live rank holds. No scenario here is built to reach that wait,
@@ -56,11 +70,11 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 8 | Five nodes in three domains, three of them outside the largest, carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
 | 9 | A restarted rank rejoins, rank 0 too; a process that it replaced does no harm | `recovers`, `linearizable` | `each_domain`, `two_of_one_rank` |
 | 10 | Versions are above 0, rise, even across an erase, a reset or a restore, and never repeat; `Conflict` carries the current one | `versions`, `linearizable` | All |
-| 11 | After `Unavailable`, `Full`, `Conflict` or `Closed`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory`, `starved_bursts` |
+| 11 | After `Unavailable`, `Full`, `Conflict` or `Closed`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory`, `starved_bursts`, `refused_blocks` |
 | 12 | `settle` tells the truth, never ends `Unavailable`, and in the end does tell | `settles`, `refusals`, `explicit` | `stale_survivors`, `partitions`, `paused_in_a_flood` |
 | 13 | A guest's ticket outlives the rank that its write went through | The same | `guest_tickets`, `paused_guests` |
 | 14 | `add`, and any write that is resent, happens once | `linearizable` | `short_pauses`, `bad_cables`, `guest_tickets` |
-| 15 | Values of up to 64 MiB, under keys of up to 1,024 bytes, come back intact | `intact` | `extremes`, `big_bursts` |
+| 15 | Values of up to 64 MiB, under keys of up to 1,024 bytes, come back intact | `intact` | `extremes`, `big_bursts`, `shaped_blocks` |
 | 16 | `wait` returns only a newer value, wakes, and survives failovers | `wakes`, `versions` | `waits_and_guests` |
 | 17 | A scan lists once each key that exists throughout; `erase_prefix` leaves none | `scans`, `linearizable` | All, `floods` |
 | 18 | Batches give a result for each key; one that is too large is refused at once | `linearizable`, `explicit` | All, `floods` |
@@ -78,6 +92,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 30 | Three nodes in two domains are enough for promise 1, given `recover --dead`, which refuses a node that answers | `saved`, `recovers` | `last_node` (all 3 pairs), `late_words` |
 | 31 | `recover --reset-lost` empties the lost ranges and no others; `status` says `safe` and `lost` truly; `locate` names the holders | `saved`, and the scenario's own | `reset_lost` |
 | 32 | If ranks were only paused or cut off, however many, everything comes back when they do | `recovers`, `audited` | `partitions`, `short_pauses`, `starved_halves` |
+| 33 | `leave` hands over, and a rank can be restarted on a spare node | `saved`, `explicit` | `leaving_blocks`, `shaped_blocks` |
 
 ### Promised, but not checked here
 
@@ -112,6 +127,9 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | Not seen since [8552e6a](overload.md#pythons-share). A flood still expires in one turn, which the guarantees state as a limit |
 | F10 | 12 | A rank's write ended `Unknown`, and its `settle` at once said `InvalidArgument`. 22a3b3f spread a flood's expiry over several ticks, so a caller could reach its backstop first and leave with no ticket | Fixed in 3947613; never released. Starvation showed it by chance. `paused_in_a_flood` showed it in 2 of 2 runs before the fix |
 | F11 | 4, 5, 32 | In the authors' [runs of 16,000 ranks](scale.md#five-runs-of-16000-ranks) on full links, a chassis came back. Run 3 had 89 calls of up to 4.06 s and a stall of 29.8 s, and its audit could not read 7,425 keys, so nothing shows that those survived | **Open.** The README states the late calls and the stall. No scenario here reproduces it |
+| F12 | 5, 32 | At 1cfbcb4, one put of 40 kB that ran out of time kept its rank from putting 8 MiB: for the 30 s tried on real processes, and for 493 s simulated. The gap between pulled writes was learned for each byte, and only a success closed it. ebc0968 passes | **Open** at 1cfbcb4. Found by reading. The first two reproductions failed, as a lost link or a view just before the deadline leaves nothing to learn from |
+| F13 | 16 | At 1cfbcb4, 7 of 8 waits of 60 s for 16 MiB at 200 Mbit/s ended `Unavailable` after 1.6 s. ebc0968 passes | **Open** at 1cfbcb4 |
+| F14 | 32 | Seven ranks that repeat a get of that value all fail for 30 s, though the link carries it in 0.7 s. ebc0968 does the same | **Open** at 1cfbcb4 |
 
 ### F9: full queues on a crowded core
 

@@ -1,4 +1,4 @@
-"""Drops packets between nodes, inside a network namespace that this process makes for itself."""
+"""Drops and slows packets, inside a network namespace that this process makes for itself."""
 
 from __future__ import annotations
 
@@ -64,3 +64,19 @@ class Cables:
 
     def mend(self) -> None:
         self._nft("flush chain ip cuts arriving")
+
+    def shape(self, nodes: int, megabits: int) -> None:
+        """Each node sends at this rate, through a queue of 20 ms that drops what does not fit."""
+        _run("ip", "link", "set", "lo", "mtu", "9000", "gso_max_size", "18000")
+        lines = ["qdisc add dev lo root handle 1: htb"]
+        for node in range(nodes):
+            port = f"1:{node + 1:x}"
+            lines += [
+                f"class add dev lo classid {port} htb rate {megabits}mbit burst 64k quantum 9000",
+                f"qdisc add dev lo parent {port} bfifo limit {megabits * 2500}",
+                f"filter add dev lo parent 1: u32 match ip src {address_of(node)} flowid {port}",
+            ]
+        _run("tc", "-batch", "-", text="\n".join(lines) + "\n")
+
+    def unshape(self) -> None:
+        _run("tc", "qdisc", "delete", "dev", "lo", "root")

@@ -18,7 +18,7 @@ RECOVERY_SECONDS = 30.0
 CLOSE_SECONDS = 45.0
 # No document gives this figure. It is for messages in flight and for the workload's own values.
 MEMORY_SLACK = 384 << 20
-UNTIMED = ("scan", "snapshot", "loaded", "erase_prefix", "close")
+UNTIMED = ("scan", "snapshot", "loaded", "erase_prefix", "close", "leave")
 Breaches = Iterator[str]
 
 

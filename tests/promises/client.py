@@ -16,6 +16,8 @@ import holdfast
 
 Fields = dict[str, Any]
 LABEL_BYTES = 24
+# A prime, so that a piece in the wrong place differs from the right one.
+NOISE_BYTES = 65521
 
 
 def name_of(value: bytes | memoryview) -> str:
@@ -52,12 +54,15 @@ class Client:
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self._ids = itertools.count(1)
         self._values = itertools.count(1)
-        self._noise = os.urandom(65521)
+        self._noise = memoryview(os.urandom(NOISE_BYTES) * 2)
 
     def value(self, size: int) -> bytes:
-        """A value that no other call writes."""
-        label = f"{self.label}.{next(self._values)}".ljust(LABEL_BYTES).encode()
-        return b"".join([label] + [self._noise] * (size >> 16) + [self._noise[: size & 0xFFFF]])
+        """A value that no other call writes, nor any part of it at the same place."""
+        number = next(self._values)
+        label = f"{self.label}.{number}".ljust(LABEL_BYTES).encode()
+        noise = self._noise[number % NOISE_BYTES :][:NOISE_BYTES]
+        repeats, rest = divmod(size, NOISE_BYTES)
+        return b"".join([label, *[noise] * repeats, noise[:rest]])
 
     def _write(self, lines: Sequence[Fields]) -> None:
         os.write(self._file, "".join(json.dumps(line) + "\n" for line in lines).encode())

@@ -77,10 +77,10 @@ class Job:
     def nodes_in(self, domain: int) -> list[int]:
         return [node for node in range(self.shape.nodes) if self.shape.domain_of(node) == domain]
 
-    def start(self, ranks: Iterable[int]) -> None:
-        """A rank below 0 is a guest."""
+    def start(self, ranks: Iterable[int], spare: int | None = None) -> None:
+        """A rank below 0 is a guest. A spare is a node beyond those of the shape."""
         for rank in ranks:
-            node = rank // self.shape.ranks_per_node
+            node = rank // self.shape.ranks_per_node if spare is None else spare
             name = f"{self.folder.name[0]}{rank}-{len(self._lives)}"
             settings = {
                 "DIR": self.folder / "meeting",

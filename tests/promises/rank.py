@@ -149,6 +149,13 @@ class Rank:
         store = self.client.store
         self.client.record([{"op": "snapshot"}], lambda: [store.snapshot(path).wait(60)])
 
+    def leave(self) -> None:
+        def run() -> list[bool]:
+            self.client.store.leave()
+            return [True]
+
+        self.client.record([{"op": "leave"}], run)
+
     def close(self) -> None:
         def run() -> list[bool]:
             self.client.store.close(50)

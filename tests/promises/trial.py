@@ -66,8 +66,8 @@ class Trial:
             self.job.tell([rank], "write", keys=mine, size=size, seconds=20)
         self.job.await_answers(self.job.alive)
 
-    def restart(self, ranks: list[int]) -> None:
-        self.job.start(ranks)
+    def restart(self, ranks: list[int], spare: int | None = None) -> None:
+        self.job.start(ranks, spare)
         self.carry_on(ranks)
 
     def carry_on(self, ranks: list[int]) -> None:

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from client import Client
+from client import LABEL_BYTES, Client
 from record import LEDGER_KEYS, MIB
 
 HOT_KEYS = 3
@@ -117,6 +117,26 @@ class Workload:
         else:
             self._buffer = self._buffer or bytearray(9 * MIB)
             self.client.get_into(key, self._buffer)
+
+    def _block_size(self, doublings: int) -> int:
+        """From 64 KiB up. Half are a power of two exactly."""
+        size = MIB // 16 << self.dice.randint(0, doublings)
+        return size - LABEL_BYTES - self.dice.choice([0, self.dice.randrange(size // 2)])
+
+    def any_block(self) -> None:
+        """Of up to 64 MiB, under so few keys that readers and writers meet."""
+        key = f"any/{self.dice.randrange(6)}"
+        if self.dice.random() < 0.5:
+            self.client.put(key, self._block_size(10))
+        else:
+            self._read_and_change(key, self._block_size(10))
+
+    def once(self) -> None:
+        """A block that is tried once, so that nothing hides it if it lands after its refusal."""
+        key = self._new_key("once")
+        if self.client.put(key, self._block_size(8))["status"] == "ok":
+            self.client.call("get", key)
+            self.client.call("erase", key)
 
     def hoard(self) -> None:
         """Only ever takes more memory."""

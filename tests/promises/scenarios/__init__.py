@@ -2,11 +2,12 @@
 
 from trial import SCENARIOS as ALL
 
-from . import absences, crashes, endings, exported, guests, limits, operators, overload
+from . import absences, blocks, crashes, endings, exported, guests, limits, operators, overload
 
 __all__ = [
     "ALL",
     "absences",
+    "blocks",
     "crashes",
     "endings",
     "exported",
