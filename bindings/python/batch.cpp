@@ -8,23 +8,6 @@
 namespace holdfast::python {
 namespace {
 
-using namespace std::chrono_literals;
-
-// The library's clock starts after the conversion, which so has to fit in what the library leaves
-// of the 2 s: a fixed margin, and 4 us for each call of a batch, of which the results need half.
-constexpr auto kConversionMargin = 200ms;
-constexpr auto kConversionPerCall = 2us;
-// What starts together expires together, in one turn that holds up every thread. So each slice has
-// a deadline of its own, and a thread that has been kept from running for this long starts no more.
-constexpr auto kLongestStall = 200ms;
-// The first is never skipped: so few are slow only for the size of their values.
-constexpr size_t kSliceCalls = 4096;
-// More goes to the library whole, which limits the time for copying and may refuse it all.
-constexpr size_t kMostSlicedBytes = size_t{256} << 20;
-
-// A clock that runs only while this thread does not.
-std::chrono::nanoseconds stalled() { return rough_now() - time_on(CLOCK_THREAD_CPUTIME_ID); }
-
 // Only a plain container is sure not to change a value as it makes the next. The time that any
 // other takes may be the user's own, as when a generator reads files.
 bool is_plain(py::handle source) {
@@ -49,16 +32,16 @@ Batch::Batch(const py::iterable& each, py::handle source) {
     calls.resize(HOLDFAST_MAX_BATCH + 1);  // The library refuses so many without reading them.
     return;
   }
-  if (size > kSliceCalls) stalled_before = stalled();
   calls.reserve(size);
   bool may_skip = plain;
   Pace pace;
   for (const py::handle call : each) {
-    const auto allowed = kConversionMargin + kConversionPerCall * std::ssize(calls);
-    if (pace.step() > allowed && may_skip && calls.size() >= kSliceCalls && calls.size() < size) {
+    if (pace.step() > HOLDFAST_LONGEST_CONVERSION && may_skip && !calls.empty() &&
+        calls.size() < size) {
       may_skip = !each.is(source) || !has_settle(source);
       if (may_skip) {
-        skipped = size - calls.size();
+        conversion.skipped = size - calls.size();
+        calls.resize(size);
         break;
       }
     }
@@ -68,34 +51,16 @@ Batch::Batch(const py::iterable& each, py::handle source) {
     calls.push_back(argument.call);
     if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.
   }
-}
-
-holdfast_result Batch::start_slices(
-    const std::function<holdfast_result(std::span<holdfast_call>)>& start) {
-  if (!stalled_before && calls.size() > kSliceCalls) stalled_before = stalled();
-  return without_gil([&] {
-    size_t bytes = 0;
-    bool whole = calls.size() > HOLDFAST_MAX_BATCH;
-    for (const holdfast_call& call : calls) {
-      bytes += call.value_size;
-      whole = whole || bytes > kMostSlicedBytes || call.op == HOLDFAST_SETTLE;
-    }
-    size_t started = whole ? calls.size() : std::min(calls.size(), kSliceCalls);
-    const holdfast_result result = start(std::span(calls).first(started));
-    if (result.status != HOLDFAST_OK) return result;
-    while (started < calls.size() && stalled() - stalled_before.value_or(0ns) < kLongestStall) {
-      const size_t count = std::min(calls.size() - started, kSliceCalls);
-      if (start(std::span(calls).subspan(started, count)).status != HOLDFAST_OK) break;
-      started += count;
-    }
-    skipped += calls.size() - started;
-    calls.resize(started);
-    return result;
-  });
+  if (plain) conversion.seconds = pace.step();
 }
 
 Batch::~Batch() {
   for (Pace pace; !arguments.empty(); pace.step()) arguments.pop_back();
+}
+
+py::object Batch::outcome(size_t index, const holdfast_result& result) const {
+  if (index >= arguments.size()) return outcome_of(HOLDFAST_GET, result);
+  return outcome_of(arguments[index].answers, arguments[index].delivered(result));
 }
 
 py::list Batch::outcomes(std::vector<holdfast_result>& results) const {
@@ -110,21 +75,9 @@ py::list Batch::outcomes(std::vector<holdfast_result>& results) const {
     // Making an exception is slow, and an outage fails many calls alike.
     const bool again = index > 0 && results[index].status == HOLDFAST_UNAVAILABLE &&
                        results[index].message == results[index - 1].message;
-    const Argument& argument = arguments[index];
-    list.append(again ? py::object(list[index - 1])
-                      : outcome_of(argument.answers, argument.delivered(results[index])));
-  }
-  if (skipped > 0) {
-    const py::object error = skipped_outcome();
-    for (size_t index = 0; index < skipped; ++index) list.append(error);
+    list.append(again ? py::object(list[index - 1]) : outcome(index, results[index]));
   }
   return list;
-}
-
-py::object skipped_outcome() {
-  return outcome_of(HOLDFAST_GET, {.status = HOLDFAST_UNAVAILABLE,
-                                   .message = "the batch ran out of time in Python, so this call "
-                                              "never started; repeat it, and use smaller batches"});
 }
 
 }  // namespace holdfast::python

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <chrono>
 #include <deque>
-#include <functional>
-#include <optional>
-#include <span>
 #include <vector>
 
 #include "arguments.h"
+#include "holdfast/binding.h"
 
 namespace holdfast::python {
 
@@ -19,22 +16,13 @@ struct Batch {
   Batch(const Batch&) = delete;
   ~Batch();
 
-  // Passes `calls` to `start` a slice at a time, without the GIL, and skips those for which no time
-  // is left. On an error none has started.
-  holdfast_result start_slices(
-      const std::function<holdfast_result(std::span<holdfast_call>)>& start);
+  // What the user gets for the result of call `index`.
+  [[nodiscard]] py::object outcome(size_t index, const holdfast_result& result) const;
+  py::list outcomes(std::vector<holdfast_result>& results) const;  // Takes them.
 
-  // Takes the results of `calls`, and adds those of the skipped calls.
-  py::list outcomes(std::vector<holdfast_result>& results) const;
-
-  std::deque<Argument> arguments;
+  std::deque<Argument> arguments;  // Of the calls that were not skipped.
   std::vector<holdfast_call> calls;
-  size_t skipped = 0;  // The last calls, for which there was no time. They never start.
-  // How long the thread had stood still before this call. Not read until it matters.
-  std::optional<std::chrono::nanoseconds> stalled_before;
+  holdfast_conversion conversion{};
 };
-
-// The Unavailable error of a skipped call.
-py::object skipped_outcome();
 
 }  // namespace holdfast::python

@@ -23,25 +23,23 @@ auto without_gil(const Body& body) {
   return result;
 }
 
-inline std::chrono::nanoseconds time_on(clockid_t clock) {
+// Right to a few milliseconds, and cheap enough to read for every call of a batch.
+inline std::chrono::nanoseconds rough_now() {
   timespec time{};
-  clock_gettime(clock, &time);
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
-
-// Right to a few milliseconds, and cheap enough to read for every call of a batch.
-inline std::chrono::nanoseconds rough_now() { return time_on(CLOCK_MONOTONIC_COARSE); }
 
 // Lets other threads run during a long loop. One whose call has ended needs the GIL to return.
 class Pace {
  public:
-  // Call it once a round. Returns how long the loop has taken so far.
-  std::chrono::nanoseconds step() {
+  // Call it once a round. Returns the seconds that the loop has taken so far.
+  double step() {
     if (rough_now() - slice_began_ >= kSlice) {
       without_gil([] { return 0; });
       slice_began_ = rough_now();
     }
-    return slice_began_ - began_;
+    return std::chrono::duration<double>(slice_began_ - began_).count();
   }
 
  private:

@@ -3,7 +3,6 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -34,43 +33,24 @@ Handle<Raw> create(void (*free)(Raw*), const Create& create) {
   return handle;
 }
 
-// A huge batch is several of the library's tasks, one for each slice.
 struct Task {
-  static Task of(Handle<holdfast_task> job) {
-    Task task{std::make_unique<Batch>()};
-    task.parts.push_back(std::move(job));
-    return task;
-  }
-
   [[nodiscard]] bool done() const {
-    const auto ended = [](const auto& part) { return holdfast_task_done(part.get()) != 0; };
-    return without_gil([&] { return std::ranges::all_of(parts, ended); });
+    return without_gil([&] { return holdfast_task_done(task.get()) != 0; });
   }
 
   [[nodiscard]] int64_t wait(py::handle timeout) const {
     const double seconds = seconds_of(timeout);
-    const auto began = rough_now();
-    double left = seconds;
-    int64_t number = 0;
-    for (const auto& part : parts) {
-      number = checked(without_gil([&] { return holdfast_task_wait(part.get(), left); })).number;
-      left = std::max(0.0, seconds - std::chrono::duration<double>(rough_now() - began).count());
-    }
-    return number;
+    return checked(without_gil([&] { return holdfast_task_wait(task.get(), seconds); })).number;
   }
 
   [[nodiscard]] py::list results() const {
     std::vector<holdfast_result> raw(batch->calls.size());
-    std::span<holdfast_result> rest(raw);
-    for (const auto& part : parts) {
-      const auto take = [&] { return holdfast_task_results(part.get(), rest.data(), rest.size()); };
-      rest = rest.subspan(checked(without_gil(take)).size);
-    }
+    checked(without_gil([&] { return holdfast_task_results(task.get(), raw.data(), raw.size()); }));
     return batch->outcomes(raw);
   }
 
-  std::unique_ptr<Batch> batch;
-  std::vector<Handle<holdfast_task>> parts{};
+  Handle<holdfast_task> task;
+  std::unique_ptr<Batch> batch = std::make_unique<Batch>();
 };
 
 struct Queue {
@@ -83,35 +63,23 @@ struct Queue {
   // Returns the first call's tag, and the one after the last's.
   std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
     const auto batch = std::make_shared<Batch>(each, each);
-    const size_t count = batch->calls.size() + batch->skipped;
-    // The library sees one slice at a time, and no skipped calls.
-    if (count <= HOLDFAST_MAX_BATCH && uncollected + count > HOLDFAST_MAX_IN_FLIGHT) {
-      raise({.status = HOLDFAST_INVALID_ARGUMENT,
-             .message = "more than 131072 calls would be in flight; collect some, or start fewer"});
-    }
-    const uint64_t first = std::exchange(next_tag, next_tag + count);
-    uncollected += count;
+    const size_t count = batch->calls.size();
+    const uint64_t first = next_tag;
+    for (holdfast_call& call : batch->calls) call.tag = next_tag++;
     // Another thread may collect before this one is back.
-    const size_t converted = batch->calls.size();
-    if (count > 0) in_flight[first] = {batch, converted};
-    uint64_t tag = first;
-    const holdfast_result result = batch->start_slices([&](std::span<holdfast_call> slice) {
-      for (holdfast_call& call : slice) call.tag = tag++;
-      return holdfast_submit(queue.get(), slice.data(), slice.size());
+    if (count > 0) in_flight[first] = {batch, count};
+    const holdfast_result result = without_gil([&] {
+      return holdfast_submit_converted(queue.get(), batch->calls.data(), count, batch->conversion);
     });
-    const size_t started = result.status == HOLDFAST_OK ? batch->calls.size() : 0;
-    if (started < converted) count_off(in_flight.find(first), converted - started);
     if (result.status != HOLDFAST_OK) {
-      uncollected -= count;
+      if (count > 0) in_flight.erase(first);
       raise(result);
     }
-    if (started < count) skipped.emplace_back(first + started, first + count);
     return {first, first + count};
   }
 
   py::list collect(py::handle timeout) {
-    double seconds = seconds_of(timeout);
-    if (!skipped.empty()) seconds = std::min(seconds, 0.0);
+    const double seconds = seconds_of(timeout);
     std::array<holdfast_result, kCollected> raw{};
     const holdfast_result result =
         without_gil([&] { return holdfast_collect(queue.get(), raw.data(), raw.size(), seconds); });
@@ -120,39 +88,20 @@ struct Queue {
     for (const holdfast_result& one : std::span(raw).first(result.size)) {
       finished.append(py::make_tuple(one.tag, finish(one)));
     }
-    if (!skipped.empty()) hand_over_skipped(finished);
     return finished;
   }
 
-  // Making an object can let another thread in, so these two settle the books first.
+  // Making an object can let another thread in, so this settles the books first.
   py::object finish(const holdfast_result& result) {
     const auto entry = std::prev(in_flight.upper_bound(result.tag));
     const std::shared_ptr<Batch> batch = entry->second.batch;
-    const Argument& argument = batch->arguments[result.tag - entry->first];
-    count_off(entry, 1);
-    --uncollected;
-    return outcome_of(argument.answers, argument.delivered(result));
-  }
-
-  void hand_over_skipped(py::list& finished) {
-    const auto [first, last] = skipped.front();
-    const uint64_t end = std::min(last, first + kCollected);
-    skipped.front().first = end;
-    if (end == last) skipped.pop_front();
-    uncollected -= end - first;
-    const py::object error = skipped_outcome();
-    for (uint64_t tag = first; tag < end; ++tag) finished.append(py::make_tuple(tag, error));
-  }
-
-  void count_off(std::map<uint64_t, Submitted>::iterator entry, size_t calls) {
-    entry->second.unfinished -= calls;
-    if (entry->second.unfinished == 0) in_flight.erase(entry);
+    const size_t index = result.tag - entry->first;
+    if (--entry->second.unfinished == 0) in_flight.erase(entry);
+    return batch->outcome(index, result);
   }
 
   Handle<holdfast_queue> queue;
-  std::map<uint64_t, Submitted> in_flight{};            // By the first call's tag.
-  std::deque<std::pair<uint64_t, uint64_t>> skipped{};  // Ranges of tags.
-  size_t uncollected = 0;
+  std::map<uint64_t, Submitted> in_flight{};  // By the first call's tag.
   uint64_t next_tag = 0;
 };
 
@@ -216,8 +165,10 @@ struct Store {
   [[nodiscard]] py::list batch(const py::iterable& each, py::handle source) const {
     const Batch batch(each, source);
     std::vector<holdfast_result> raw(batch.calls.size());
-    without_gil(
-        [&] { return holdfast_batch(store.get(), batch.calls.data(), raw.size(), raw.data()); });
+    without_gil([&] {
+      return holdfast_batch_converted(store.get(), batch.calls.data(), raw.size(), batch.conversion,
+                                      raw.data());
+    });
     const auto closed = [](const holdfast_result& one) { return one.status == HOLDFAST_CLOSED; };
     if (raw.size() > HOLDFAST_MAX_BATCH || (!raw.empty() && std::ranges::all_of(raw, closed))) {
       raise(raw.front());
@@ -226,24 +177,22 @@ struct Store {
   }
 
   [[nodiscard]] Task start(const py::iterable& each, py::handle source) const {
-    Task task{std::make_unique<Batch>(each, source)};
-    checked(task.batch->start_slices([&](std::span<holdfast_call> slice) {
-      holdfast_task* part = nullptr;
-      const holdfast_result result = holdfast_start(store.get(), slice.data(), slice.size(), &part);
-      if (part != nullptr) task.parts.emplace_back(part, holdfast_task_free);
-      return result;
-    }));
-    return task;
+    auto batch = std::make_unique<Batch>(each, source);
+    Handle<holdfast_task> task = create(holdfast_task_free, [&](holdfast_task** out) {
+      return holdfast_start_converted(store.get(), batch->calls.data(), batch->calls.size(),
+                                      batch->conversion, out);
+    });
+    return {std::move(task), std::move(batch)};
   }
 
   [[nodiscard]] Task erase_prefix(py::handle prefix) const {
-    return Task::of(on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix));
+    return {on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix)};
   }
 
   [[nodiscard]] Task snapshot(const std::string& path) const {
-    return Task::of(create(holdfast_task_free, [&](holdfast_task** out) {
+    return {create(holdfast_task_free, [&](holdfast_task** out) {
       return holdfast_snapshot(store.get(), path.c_str(), out);
-    }));
+    })};
   }
 
   [[nodiscard]] Cursor scan(py::handle prefix) const {

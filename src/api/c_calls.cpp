@@ -17,12 +17,12 @@ holdfast_result run(holdfast_store* store, const holdfast_call& call) {
 // `calls()` returns `count` calls, and may throw.
 template <class Calls>
 holdfast_status run_all(holdfast_store* store, size_t count, holdfast_result* results,
-                        const Calls& calls) {
+                        const Calls& calls, holdfast_conversion conversion = {}) {
   if (results == nullptr) return count == 0 ? HOLDFAST_OK : HOLDFAST_INVALID_ARGUMENT;
   const std::span all(results, count);
   const holdfast_result whole = guarded([&] {
     check_batch_size(count);
-    run_batch(session_of(store), calls(), all);
+    run_batch(session_of(store), calls(), conversion, all);
   });
   if (whole.status != HOLDFAST_OK) std::ranges::fill(all, whole);
   const auto failed = std::ranges::find_if(all, [](const holdfast_result& result) {
@@ -100,8 +100,15 @@ holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket) {
 
 holdfast_status holdfast_batch(holdfast_store* store, const holdfast_call* calls, size_t count,
                                holdfast_result* results) {
-  return run_all(store, count, results,
-                 [&] { return required(calls, count, "the array of calls"); });
+  return holdfast_batch_converted(store, calls, count, {}, results);
+}
+
+holdfast_status holdfast_batch_converted(holdfast_store* store, const holdfast_call* calls,
+                                         size_t count, holdfast_conversion conversion,
+                                         holdfast_result* results) {
+  return run_all(
+      store, count, results, [&] { return required(calls, count, "the array of calls"); },
+      conversion);
 }
 
 holdfast_status holdfast_get_many(holdfast_store* store, const holdfast_bytes* keys, size_t count,

@@ -51,10 +51,16 @@ std::string checked_prefix(const char* prefix, size_t size) {
 
 holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls, size_t count,
                                holdfast_task** task) {
+  return holdfast_start_converted(store, calls, count, {}, task);
+}
+
+holdfast_result holdfast_start_converted(holdfast_store* store, const holdfast_call* calls,
+                                         size_t count, holdfast_conversion conversion,
+                                         holdfast_task** task) {
   return create(task, [&] {
     const auto& session = session_of(store);
-    return new holdfast_task{session,
-                             start_batch(session, required(calls, count, "the array of calls"))};
+    return new holdfast_task{
+        session, start_batch(session, required(calls, count, "the array of calls"), conversion)};
   });
 }
 
@@ -118,9 +124,14 @@ holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** qu
 }
 
 holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls, size_t count) {
+  return holdfast_submit_converted(queue, calls, count, {});
+}
+
+holdfast_result holdfast_submit_converted(holdfast_queue* queue, const holdfast_call* calls,
+                                          size_t count, holdfast_conversion conversion) {
   return guarded([&] {
-    const Session::Work work(*required(queue, "the queue").session);
-    queue->queue.submit(work, required(calls, count, "the array of calls"));
+    required(queue, "the queue")
+        .queue.submit(required(calls, count, "the array of calls"), conversion);
   });
 }
 

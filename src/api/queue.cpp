@@ -7,26 +7,34 @@
 
 #include "api/failure.h"
 #include "api/translate.h"
-#include "flow/deadlines.h"
+#include "base/memory_reserve.h"
 
 namespace holdfast::core {
 namespace {
 
-// Copying more would block the caller for too long.
-constexpr size_t kMaxSubmittedBytes = size_t{1} << 30;
+constexpr const char* kNotStarted =
+    "the 2 s ran out before this call started, as too many others were under way; repeat it";
 
-size_t total_bytes(std::span<const holdfast_call> calls) {
-  size_t bytes = 0;
-  for (const holdfast_call& call : calls) bytes += bytes_to_copy(call);
-  return bytes;
+// A conversion can overrun only by its last call. That one must still get its chance.
+Duration time_of(holdfast_conversion conversion) {
+  return checked_timeout(std::min(conversion.seconds, HOLDFAST_LONGEST_CONVERSION));
 }
 
 }  // namespace
 
 struct Queue::Finished {
+  holdfast_result result() {
+    if (fault != nullptr) return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), shape.tag);
+    holdfast_result result = translate(shape, std::move(outcome));
+    if (!started && result.status == HOLDFAST_UNAVAILABLE) result.message = kNotStarted;
+    return result;
+  }
+
   Shape shape;
-  Outcome outcome;
-  const char* fault = nullptr;  // If set, the call was invalid and never started.
+  uint32_t index;  // In its submit.
+  bool started = false;
+  Outcome outcome{Status::kUnavailable};
+  const char* fault = nullptr;  // Why the call is invalid.
 };
 
 struct Queue::Mailbox {
@@ -39,17 +47,30 @@ struct Queue::Mailbox {
   std::mutex mutex;
   std::deque<Finished> finished;
   std::atomic<size_t> count = 0;
+  std::atomic<size_t> busy_groups = 0;
+  std::atomic<size_t> waits = 0;  // That have not finished.
 };
 
-// The calls of one submit. It must not own the session, as it may die on the rank's own thread.
+// The valid calls of one submit. It must not own the session, as it may die on the rank's thread.
 struct Queue::Group {
-  void finish(size_t index, Outcome&& outcome) {
-    mailbox->post({shapes[index], std::move(outcome)});
-    if (shapes[index].op != HOLDFAST_WAIT && --busy == 0) work.reset();
+  struct Member {
+    Shape shape;
+    uint32_t index;
+    bool started = false;
+  };
+
+  void finish(const Member& member, Outcome&& outcome) {
+    mailbox->post({member.shape, member.index, member.started, std::move(outcome)});
+    if (member.shape.op == HOLDFAST_WAIT) {
+      --mailbox->waits;
+    } else if (--busy == 0) {
+      --mailbox->busy_groups;
+      work.reset();
+    }
   }
 
   std::shared_ptr<Mailbox> mailbox;
-  std::vector<Shape> shapes;
+  std::vector<Member> members;
   size_t busy = 0;  // Waits do not count, as they could hold up close for ever.
   std::optional<Session::Work> work;
 };
@@ -57,73 +78,90 @@ struct Queue::Group {
 Queue::Queue(std::shared_ptr<Session> session)
     : session_(std::move(session)), mailbox_(std::make_shared<Mailbox>()) {}
 
-void Queue::submit(const Session::Work& work, std::span<const holdfast_call> calls,
-                   Duration deadline) {
-  const auto began = Clock::now();
+Queue::~Queue() {
+  if (mailbox_->waits > 0 && !session_->forked()) session_->endpoint().cancel_waits(mailbox_.get());
+}
+
+void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion conversion,
+                   CallSource::Pace pace) {
+  const auto began = Clock::now() - time_of(conversion);
+  const auto group = std::make_shared<Group>();
+  group->work.emplace(*session_);
   session_->check_not_forked();
   check_batch_size(calls.size());
-  if (total_bytes(calls) > kMaxSubmittedBytes) {
-    throw Failure(HOLDFAST_INVALID_ARGUMENT,
-                  "the values add up to more than 1 GiB; start them in several parts");
-  }
   if (uncollected_ + calls.size() > HOLDFAST_MAX_IN_FLIGHT) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "more than 131072 calls would be in flight; collect some, or start fewer");
   }
-  const auto group = std::make_shared<Group>();
-  group->work.emplace(work);
+  const size_t converted = calls.size() - std::min(calls.size(), conversion.skipped);
   group->mailbox = mailbox_;
-  group->shapes.reserve(calls.size());
-  std::vector<Call> valid;
-  std::vector<Finished> refused;
-  valid.reserve(calls.size());
-  for (const holdfast_call& call : calls) {
-    if (const char* fault = fault_in(call)) {
-      refused.push_back({Shape(call), {}, fault});
-      continue;
+  group->members.reserve(converted);
+
+  // From here on every call must get its result.
+  const ReserveAccess access(Need::kVital);
+  uncollected_ += calls.size();
+  for (uint32_t index = 0; index < calls.size(); ++index) {
+    const holdfast_call& call = calls[index];
+    if (index >= converted) {
+      mailbox_->post({Shape(call), index});
+    } else if (const char* fault = fault_in(call)) {
+      mailbox_->post({.shape = Shape(call), .index = index, .fault = fault});
+    } else {
+      group->members.push_back({Shape(call), index});
+      group->busy += call.op != HOLDFAST_WAIT ? 1 : 0;
     }
-    // On a starved processor, copying the values can by itself take all the time there is.
-    if (bytes_to_copy(call) >= kLargeValueBytes && Clock::now() > began + kLongestSubmit) {
-      refused.push_back({Shape(call), {Status::kUnavailable}});
-      continue;
-    }
-    group->shapes.emplace_back(call);
-    valid.push_back(translate(call));
-    if (call.op == HOLDFAST_WAIT) continue;
-    valid.back().timeout = deadline;
-    ++group->busy;
   }
+  mailbox_->waits += group->members.size() - group->busy;
+  mailbox_->busy_groups += group->busy > 0 ? 1 : 0;
   if (group->busy == 0) group->work.reset();
 
-  uncollected_ += calls.size();
-  for (Finished& call : refused) mailbox_->post(std::move(call));
+  const auto charge = [&](size_t place) { return charge_of(calls[group->members[place].index]); };
+  const auto copy = [&](size_t place) {
+    group->members[place].started = true;
+    return translate(calls[group->members[place].index]);
+  };
   session_->endpoint().start(
-      valid, [group](size_t index, Outcome&& outcome) { group->finish(index, std::move(outcome)); },
-      -time_until(began));
+      {group->members.size(), charge, copy, pace, -time_until(began), mailbox_.get()},
+      [group](size_t place, Outcome&& outcome) {
+        group->finish(group->members[place], std::move(outcome));
+      });
 }
+
+bool Queue::only_waits_run() const { return mailbox_->busy_groups == 0; }
 
 bool Queue::wait_for(size_t count, Duration timeout) {
   const auto ready = [&] { return mailbox_->count >= std::min<size_t>(count, uncollected_); };
   return ready() || session_->endpoint().drive(ready, timeout);
 }
 
+// Results are made outside the lock, as copying a value to a buffer must not hold up the rank.
+std::vector<Queue::Finished> Queue::take_finished(size_t most) {
+  const std::scoped_lock lock(mailbox_->mutex);
+  auto& finished = mailbox_->finished;
+  const auto end = finished.begin() + static_cast<ptrdiff_t>(std::min(most, finished.size()));
+  std::vector taken(std::make_move_iterator(finished.begin()), std::make_move_iterator(end));
+  finished.erase(finished.begin(), end);
+  mailbox_->count = finished.size();
+  uncollected_ -= taken.size();
+  return taken;
+}
+
 size_t Queue::take(std::span<holdfast_result> results) {
-  std::vector<Finished> taken;
-  {
-    const std::scoped_lock lock(mailbox_->mutex);
-    auto& finished = mailbox_->finished;
-    const auto end = finished.begin() + std::min(std::ssize(results), std::ssize(finished));
-    taken.assign(std::make_move_iterator(finished.begin()), std::make_move_iterator(end));
-    finished.erase(finished.begin(), end);
-    mailbox_->count = finished.size();
-    uncollected_ -= taken.size();
-  }
-  // Outside the lock, as copying a value to the caller's buffer must not hold up the rank.
-  std::ranges::transform(taken, results.begin(), [](Finished& call) {
-    if (call.fault == nullptr) return translate(call.shape, std::move(call.outcome));
-    return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, call.fault), call.shape.tag);
-  });
+  std::vector<Finished> taken = take_finished(results.size());
+  std::ranges::transform(taken, results.begin(), &Finished::result);
   return taken.size();
+}
+
+size_t Queue::take_in_place(std::span<holdfast_result> results) {
+  constexpr size_t kAtOnce = 64;
+  size_t count = 0;
+  while (mailbox_->count > 0) {
+    for (Finished& call : take_finished(kAtOnce)) {
+      results[call.index] = call.result();
+      ++count;
+    }
+  }
+  return count;
 }
 
 }  // namespace holdfast::core

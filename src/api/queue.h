@@ -4,6 +4,7 @@
 #include <span>
 
 #include "api/session.h"
+#include "holdfast/binding.h"
 
 namespace holdfast::core {
 
@@ -11,23 +12,32 @@ namespace holdfast::core {
 class Queue {
  public:
   explicit Queue(std::shared_ptr<Session> session);
+  Queue(const Queue&) = delete;
+  Queue& operator=(const Queue&) = delete;
+  ~Queue();  // Cancels its waits.
 
-  // `deadline`, if not zero, shortens that of every call but a wait. Throws Failure.
-  void submit(const Session::Work& work, std::span<const holdfast_call> calls,
-              Duration deadline = {});
+  // Throws Failure, and then no call has started.
+  void submit(std::span<const holdfast_call> calls, holdfast_conversion conversion,
+              CallSource::Pace pace = CallSource::Pace::kAsRoomAllows);
   // Serves the job until `count` calls have finished, or all that are uncollected if those are
   // fewer. Returns whether they have.
   bool wait_for(size_t count, Duration timeout);
   // Hands over calls that have finished, oldest first, and returns how many.
   size_t take(std::span<holdfast_result> results);
+  // For a queue with one submit: puts each finished call's result at that call's index.
+  size_t take_in_place(std::span<holdfast_result> results);
 
   [[nodiscard]] size_t uncollected() const { return uncollected_; }
+  // Whether every call has finished, waits aside.
+  [[nodiscard]] bool only_waits_run() const;
   [[nodiscard]] Session& session() const { return *session_; }
 
  private:
   struct Finished;
   struct Mailbox;
   struct Group;
+
+  std::vector<Finished> take_finished(size_t most);
 
   std::shared_ptr<Session> session_;
   std::shared_ptr<Mailbox> mailbox_;  // Outlives the queue while calls are in flight.

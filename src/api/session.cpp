@@ -14,7 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSlice = 100ms;
 constexpr size_t kMaxJobs = 64;
 
 ViewImage view_from(Endpoint& endpoint) {

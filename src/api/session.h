@@ -26,12 +26,13 @@ inline Duration time_until(Clock::time_point deadline) {
 // What every handle of one store shares: the endpoint, and the order in which it closes.
 class Session {
  public:
+  static constexpr Duration kSlice = std::chrono::milliseconds(100);  // Of a long wait.
+
   // Counts work that close must let finish. Throws Failure once closing has begun.
   class Work {
    public:
     explicit Work(Session& session);
-    // More of the same work, so it is allowed even if closing has begun since.
-    Work(const Work& other) : session_(other.session_) { ++session_.work_; }
+    Work(const Work&) = delete;
     ~Work() { --session_.work_; }
 
    private:

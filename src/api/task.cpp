@@ -4,45 +4,38 @@
 
 #include "api/failure.h"
 #include "api/queue.h"
-#include "api/translate.h"
+#include "base/memory_reserve.h"
 
 namespace holdfast::core {
 namespace {
 
 class BatchTask : public Task {
  public:
-  BatchTask(std::shared_ptr<Session> session, std::span<const holdfast_call> calls)
-      : queue_(std::move(session)) {
-    check_batch_size(calls.size());
-    std::vector<holdfast_call> numbered(calls.begin(), calls.end());
-    for (holdfast_call& call : numbered) {
-      tags_.push_back(call.tag);
-      call.tag = tags_.size() - 1;
-    }
-    queue_.submit(Session::Work(queue_.session()), numbered);
+  BatchTask(std::shared_ptr<Session> session, std::span<const holdfast_call> calls,
+            holdfast_conversion conversion)
+      : queue_(std::move(session)), size_(calls.size()) {
+    queue_.submit(calls, conversion);
   }
 
-  bool ended(Duration timeout) override { return queue_.wait_for(tags_.size(), timeout); }
+  bool ended(Duration timeout) override { return queue_.wait_for(size_, timeout); }
   int64_t outcome() override { return 0; }
 
   size_t take(std::span<holdfast_result> results) override {
-    if (results.size() < tags_.size()) {
+    if (results.size() < size_) {
       throw Failure(HOLDFAST_INVALID_ARGUMENT,
-                    fmt::format("the task has {} results; give room for all", tags_.size()));
+                    fmt::format("the task has {} results; give room for all", size_));
     }
-    std::vector<holdfast_result> finished(tags_.size());
-    if (queue_.take(finished) != finished.size()) {
+    if (taken_.exchange(true) && size_ > 0) {
       throw Failure(HOLDFAST_INVALID_ARGUMENT, "the task's results were already handed over");
     }
-    for (const holdfast_result& result : finished) {
-      results[result.tag] = tagged(result, tags_[result.tag]);
-    }
-    return finished.size();
+    const ReserveAccess access(Need::kVital);
+    return queue_.take_in_place(results);
   }
 
  private:
   Queue queue_;
-  std::vector<uint64_t> tags_;  // The caller's own.
+  size_t size_;
+  std::atomic<bool> taken_ = false;
 };
 
 class JobTask : public Task {
@@ -62,8 +55,9 @@ class JobTask : public Task {
 }  // namespace
 
 std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
-                                  std::span<const holdfast_call> calls) {
-  return std::make_unique<BatchTask>(std::move(session), calls);
+                                  std::span<const holdfast_call> calls,
+                                  holdfast_conversion conversion) {
+  return std::make_unique<BatchTask>(std::move(session), calls, conversion);
 }
 
 std::unique_ptr<Task> start_job(Session& session, std::function<int64_t()> job) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "api/session.h"
+#include "holdfast/binding.h"
 
 namespace holdfast::core {
 
@@ -22,7 +23,8 @@ class Task {
 };
 
 std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
-                                  std::span<const holdfast_call> calls);
+                                  std::span<const holdfast_call> calls,
+                                  holdfast_conversion conversion);
 std::unique_ptr<Task> start_job(Session& session, std::function<int64_t()> job);
 
 }  // namespace holdfast::core

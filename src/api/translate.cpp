@@ -5,6 +5,7 @@
 #include <new>
 
 #include "api/failure.h"
+#include "runtime/call_source.h"
 
 namespace holdfast::core {
 namespace {
@@ -77,8 +78,9 @@ const char* fault_in(const holdfast_call& call) {
   return nullptr;
 }
 
-size_t bytes_to_copy(const holdfast_call& call) {
-  return stores_value(call.op) && call.value_size <= kMaxValueBytes ? call.value_size : 0;
+size_t charge_of(const holdfast_call& call) {
+  return charge_for(call.op == HOLDFAST_WAIT, call.op != HOLDFAST_SETTLE ? call.key_size : 0,
+                    stores_value(call.op) ? call.value_size : 0);
 }
 
 Call translate(const holdfast_call& call) {

@@ -32,7 +32,7 @@ Duration checked_timeout(double seconds);
 void check_batch_size(size_t calls);
 // Why the call is invalid, as a literal; null if it is valid.
 const char* fault_in(const holdfast_call& call);
-size_t bytes_to_copy(const holdfast_call& call);
+size_t charge_of(const holdfast_call& call);  // Of a valid call.
 // Copies a valid call. A value that there is no memory for is left refused.
 Call translate(const holdfast_call& call);
 holdfast_status translate(Status status);

@@ -18,8 +18,10 @@ inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
 // A caller leaves even if its rank or guest has not ended the call.
 inline constexpr Duration kBackstop = kPromisedBound * 975 / 1000;
 
-// A submit refuses the calls that it has not started by then. Its last turn, in which earlier
-// calls may expire by the thousand, and a binding's conversions need the rest of the bound.
-inline constexpr Duration kLongestSubmit = kPromisedBound / 2;
+// A guest and its gateway take each other for stopped after this long, while calls are under way.
+inline constexpr Duration kGuestSilence = std::chrono::milliseconds(600);
+
+// A write that starts with less time left than this would only end unknown.
+inline constexpr Duration kLeastTimeLeft = kPromisedBound / 10;
 
 }  // namespace holdfast::core

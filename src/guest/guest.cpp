@@ -8,13 +8,6 @@
 #include "runtime/loop_endpoint.h"
 
 namespace holdfast::core {
-namespace {
-
-constexpr Duration kReviewInterval = 200ms;
-constexpr Duration kGatewaySilence = 600ms;
-constexpr size_t kMaxPendingCalls = 16384;
-
-}  // namespace
 
 Guest::Guest(const GuestConfig& config)
     : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)) {
@@ -60,6 +53,7 @@ void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
 void Guest::narrow_to(Rank rank, const GuestConfig& config, Time deadline) {
   find_first_gateway(config, deadline);
   review_.cancel();
+  exchange_.reset();
   Channel channel(std::move(gateway_));
   const ViewPtr view =
       view_in(ask_gateway(reactor_, channel, {.op = Op::kView}, config.interrupted));
@@ -99,28 +93,39 @@ void Guest::use(ConnectionPtr gateway) {
   search_.reset();
   gateway_ = std::move(gateway);
   gateway_->on.ended = [this](Ending) { lose_gateway(); };
-  gateway_->on.packet = [this](Packet&& packet) {
-    if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
-      on_outcome(answer->number, std::move(answer->outcome));
-    } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
-      on_grant(*grant);
-    }
-  };
+  gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
+  exchange_ = std::make_unique<ValueExchange>(reactor_, *gateway_);
+  credit_ = {};
+  unconfirmed_ = 0;
   echo_sent_.reset();
-  for (const CallId id : pending_ids()) forward(id);
+  for (const auto& [id, pending] : pending_) lane(pending.call.value.large()).waiting.push_back(id);
 }
 
-// Reads and settles are sent again through the next gateway. A write may already have happened.
+void Guest::on_packet(Packet&& packet) {
+  if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
+    on_answer(std::move(*answer));
+  } else if (const auto* pull = std::get_if<GuestPull>(&packet)) {
+    exchange_->on(*pull);
+  } else if (auto* piece = std::get_if<GuestPiece>(&packet)) {
+    const CallId id = piece->number;
+    if (auto value = exchange_->on(std::move(*piece))) on_value(id, std::move(*value));
+  } else if (std::holds_alternative<Echo>(packet)) {
+    credit_.give_back(reactor_.now());
+  } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
+    writes_.take(*grant);
+    grant_asked_ = false;
+  }
+}
+
 void Guest::lose_gateway() {
   for (Contact& contact : job_.contacts) {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
-  gateway_.reset();
   writes_.drop_grant();
   grant_asked_ = false;
-  for (const CallId id : pending_ids()) {
-    if (pending_[id].call.author) give_up(id);
-  }
+  recall_calls();
+  exchange_.reset();
+  gateway_.reset();
   if (!pending_.empty()) search();
 }
 
@@ -128,13 +133,10 @@ void Guest::lose_gateway() {
 void Guest::watch_gateway() {
   if (pending_.empty()) return echo_sent_.reset();
   review_.set_after(kReviewInterval);
-  // An echo waits behind a large value, for as long as that moves.
-  const bool behind =
-      gateway_->queued_bytes() >= kLargeValueBytes && gateway_->last_moved() > echo_sent_;
-  if (!echo_sent_ || behind || gateway_->last_heard() > echo_sent_) {
+  if (!echo_sent_ || gateway_->last_heard() > echo_sent_) {
     echo_sent_ = reactor_.now();
-    gateway_->send(Echo{});
-  } else if (reactor_.now() - *echo_sent_ >= kGatewaySilence && !pinned_) {
+    send_echo();
+  } else if (reactor_.now() - *echo_sent_ >= kGuestSilence && !pinned_) {
     lose_gateway();
   }
 }
@@ -145,89 +147,9 @@ std::vector<CallId> Guest::pending_ids() const {
   return ids;
 }
 
-void Guest::submit(CallId id, Call&& call, Duration waited) {
-  if (pending_.size() >= kMaxPendingCalls) return calls.complete(id, {Status::kUnavailable});
-  const Time deadline = after(reactor_.now(), own_timeout(call)) + kGuestDeadline - waited;
-  deadlines_.emplace(deadline, id);
-  pending_.emplace(id, Pending{std::move(call), deadline});
-  if (!review_.is_set()) review_.set_after(kReviewInterval);
-  if (gateway_) {
-    forward(id);
-  } else if (!search_) {
-    search();
-  }
-}
-
-void Guest::forward(CallId id) {
-  Pending& pending = pending_[id];
-  if (is_write(pending.call.op) && pending.call.op != Op::kSettle) {
-    if (!writes_.has_grant()) {
-      if (!std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
-      return;
-    }
-    pending.call.author = writes_.name_next();
-  }
-  GuestCall request{id, pending.call};
-  if (own_timeout(request.call) > 0s) {
-    request.call.timeout =
-        std::max<Duration>(pending.deadline - kGuestDeadline - reactor_.now(), 1ms);
-  } else if (request.call.op == Op::kSettle) {
-    std::optional<Call> settlement = writes_.settlement(request.call.argument);
-    if (!settlement) return finish(id, {Status::kInvalid});
-    request.call = std::move(*settlement);
-  }
-  pending.sent = true;
-  if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
-}
-
-void Guest::on_grant(const WriteIdGrant& grant) {
-  writes_.take(grant);
-  grant_asked_ = false;
-  for (const CallId id : pending_ids()) {
-    if (!pending_[id].sent) forward(id);
-  }
-}
-
-void Guest::on_outcome(CallId id, Outcome&& outcome) {
-  const auto entry = pending_.find(id);
-  if (entry == pending_.end()) return;
-  // From a settle, "unavailable" would be taken to mean that the write never happened.
-  const bool untold =
-      entry->second.call.op == Op::kSettle && outcome.status == Status::kUnavailable;
-  if (untold || (outcome.status == Status::kUnknown && is_write(entry->second.call.op))) {
-    return give_up(id);
-  }
-  finish(id, std::move(outcome));
-}
-
-void Guest::give_up(CallId id) {
-  const Call& call = pending_[id].call;
-  if (call.op == Op::kSettle) {
-    finish(id, {.status = Status::kUnknown, .ticket = call.argument});
-  } else if (call.author) {
-    finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(call.author->id, call.key)});
-  } else {
-    finish(id, {.status = Status::kUnavailable});
-  }
-}
-
-void Guest::finish(CallId id, Outcome&& outcome) {
-  const Pending& pending = pending_[id];
-  if (pending.call.author) writes_.release(pending.call.author->id);
-  deadlines_.erase({pending.deadline, id});
-  pending_.erase(id);
-  calls.complete(id, std::move(outcome));
-}
-
-Time Guest::flush() {
-  while (!deadlines_.empty() && deadlines_.begin()->first <= reactor_.now()) {
-    give_up(deadlines_.begin()->second);
-  }
-  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
-}
-
 void Guest::stop(std::string_view /*failure*/) {
   search_.reset();
+  exchange_.reset();
   gateway_.reset();
 }
 

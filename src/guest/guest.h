@@ -6,8 +6,11 @@
 #include <mutex>
 
 #include "directory/job_search.h"
+#include "guest/answer_sizes.h"
 #include "guest/attach.h"
+#include "guest/guest_lane.h"
 #include "guest/guest_writes.h"
+#include "guest/value_exchange.h"
 #include "runtime/background_tasks.h"
 #include "runtime/loop.h"
 
@@ -22,14 +25,27 @@ class Guest final : public Machine {
 
   void set_time(Time /*now*/) override {}
   void submit(CallId id, Call&& call, Duration waited) override;
+  void cancel(CallId id) override;
+  [[nodiscard]] uint64_t room() const override { return kMaxValueBytes; }
+  [[nodiscard]] Duration time_needed(size_t charge) const override;
   Time flush() override;
   void stop(std::string_view failure) override;
 
  private:
+  static constexpr Duration kReviewInterval = kGuestSilence / 3;
+
+  struct Flight {
+    GuestLane* lane;  // Null unless the gateway has the call.
+    uint64_t charge;
+    Time sent;
+  };
   struct Pending {
     Call call;
+    Time began;
     Time deadline;
-    bool sent = false;
+    Flight flight;
+    uint64_t answer_bytes = 0;      // If the gateway has said so.
+    std::optional<Outcome> answer;  // While its value is on the way.
   };
   // Filled by an errand, as reading the file may block.
   struct LatestRecord {
@@ -42,13 +58,22 @@ class Guest final : public Machine {
   void search();
   void review_search();
   void use(ConnectionPtr gateway);
+  void on_packet(Packet&& packet);
   void lose_gateway();
   void watch_gateway();
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
-  void forward(CallId id);
-  void on_grant(const WriteIdGrant& grant);
-  void on_outcome(CallId id, Outcome&& outcome);
+
+  // In guest_calls.cpp.
+  GuestLane& lane(bool is_large) { return is_large ? large_ : small_; }
+  void serve(GuestLane& served);
+  bool forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLane& own);
+  void send_echo();
+  void on_answer(GuestOutcome&& answer);
+  void on_value(CallId id, Value&& value);
+  void recall_calls();
+  [[nodiscard]] bool may_have_happened(CallId id) const;
+  void land(Pending& pending, bool answered);
   void give_up(CallId id);
   void finish(CallId id, Outcome&& outcome);
 
@@ -61,7 +86,14 @@ class Guest final : public Machine {
   std::shared_ptr<LatestRecord> latest_ = std::make_shared<LatestRecord>();
   std::optional<JobSearch> search_;
   ConnectionPtr gateway_;
+  std::unique_ptr<ValueExchange> exchange_;  // With the gateway.
   std::optional<Time> echo_sent_;
+  LinkCredit credit_;         // For small calls and their answers.
+  uint64_t unconfirmed_ = 0;  // Their bytes since the last echo.
+  GuestLane small_{false};
+  GuestLane large_{true};
+  AnswerSizes answer_sizes_;
+  size_t waits_ = 0;
   absl::btree_map<CallId, Pending> pending_;
   absl::btree_set<std::pair<Time, CallId>> deadlines_;
   GuestWrites writes_;

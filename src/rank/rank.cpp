@@ -7,6 +7,7 @@
 #include "base/block_pool.h"
 #include "bootstrap/startup.h"
 #include "guest/gateway.h"
+#include "kademlia/capacity.h"
 #include "peer/peer.h"
 #include "rank/record_keeper.h"
 #include "runtime/address.h"
@@ -20,6 +21,8 @@ namespace {
 // How long a rank that shuts down waits for its peers to take its last messages.
 constexpr Duration kShutdownWait = 500ms;
 constexpr Duration kTidyInterval = 1s;
+// Enough for a few thousand small calls, even while repair overdraws the budget.
+constexpr uint64_t kLeastRoom = uint64_t{1} << 20;
 
 uint32_t ranks_on_host(const View& view, Rank self) {
   const Address& own = view.state(self).address;
@@ -44,6 +47,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (config_.memory_budget) {
       settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
     }
+    kept_free_ = settings.memory_budget - for_user_data(settings.memory_budget);
     if (view->capacity() > 0 && self() == Member{}) {
       log(fmt::format(
           "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
@@ -69,8 +73,18 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     peer_->submit(id, std::move(call), waited);
   }
 
+  void cancel(CallId id) override { peer_->cancel(id); }
+
+  // Calls share the part of the budget that stored data cannot take while they are under way: a
+  // third each for small calls, for large ones and for guests' large values.
+  [[nodiscard]] uint64_t room() const override {
+    return std::max(std::min(peer_->free_budget(), kept_free_) / 3, kLeastRoom);
+  }
+
   Time flush() override {
-    const Time due = peer_->flush();
+    gateway_.advance();
+    Time due = peer_->flush();
+    while (gateway_.advance()) due = peer_->flush();
     if (peer_->replaced()) gateway_.close();
     review_view();
     if (reactor().now() >= next_tidy_) {
@@ -152,10 +166,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Networking net_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this, net_.identity.self, [this] { return peer_->replaced(); }};
+  Gateway gateway_{*this, net_.reactor, net_.identity.self, [this] { return peer_->replaced(); }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
   std::optional<Epoch> reviewed_;
+  uint64_t kept_free_ = 0;
   Time next_tidy_;
   std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);
   bool stopping_ = false;

@@ -3,7 +3,7 @@
 #include <functional>
 #include <span>
 
-#include "wire/call.h"
+#include "runtime/call_source.h"
 
 namespace holdfast::core {
 
@@ -16,10 +16,12 @@ class Endpoint {
 
   // Runs the calls together, moving from them, and returns when each has its outcome.
   virtual void run(std::span<Call> calls, std::span<Outcome> outcomes) = 0;
-  // Returns at once. `done` runs on whichever thread drives the rank, and must not call in here.
-  // The caller has already spent `waited` of the calls' time.
-  virtual void start(std::span<Call> calls, std::function<void(size_t index, Outcome&&)> done,
-                     Duration waited) = 0;
+  // Returns once each call has started, or has ended kUnavailable for want of room or time. `done`
+  // runs on whichever thread drives the rank, and must not call in here.
+  virtual void start(const CallSource& source,
+                     std::function<void(size_t index, Outcome&&)> done) = 0;
+  // Ends the waits that were started with this owner, with kCancelled.
+  virtual void cancel_waits(const void* owner) = 0;
   // Serves the job on the calling thread until `ready()` or `timeout`, and returns ready().
   // `ready` is evaluated under the lock that `done` callbacks run under.
   virtual bool drive(const std::function<bool()>& ready, Duration timeout) = 0;
@@ -28,8 +30,10 @@ class Endpoint {
   virtual void shutdown() = 0;
 
   void start(Call call, std::function<void(Outcome&&)> done) {
-    start({&call, 1},
-          [done = std::move(done)](size_t, Outcome&& outcome) { done(std::move(outcome)); }, {});
+    with_source_of({&call, 1}, [&](const CallSource& source) {
+      start(source,
+            [done = std::move(done)](size_t, Outcome&& outcome) { done(std::move(outcome)); });
+    });
   }
   Outcome run(Call call) {
     Outcome outcome;

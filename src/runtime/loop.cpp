@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "base/errors.h"
-#include "flow/deadlines.h"
 #include "runtime/background_tasks.h"
 
 namespace holdfast::core {
@@ -15,17 +14,7 @@ constexpr Duration kPollInterval = 200us;
 // A clock that is this far past the machine's next timer shows that the process stood still.
 constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
-// A long batch lets the rank serve the job after each so many calls.
-constexpr size_t kCallsPerTurn = 512;
 constexpr Duration kLongestWaitForMemory = 1500ms;
-
-// Small values are copied again when they are sent, perhaps all of a batch's in one step.
-bool lacks_memory_for(const Call& call, uint64_t batch_bytes, SpareMemory spare) {
-  constexpr uint64_t kFromReserve = reserve::kBytes / 8;
-  if (!is_write(call.op) || call.value.size() == 0) return false;
-  return call.value.is_refused() || spare.critical ||
-         batch_bytes - std::min(batch_bytes, kFromReserve) > spare.bytes;
-}
 
 // A thread's first exception allocates the runtime's record of it, and aborts if that fails.
 void prepare_to_throw() {
@@ -34,29 +23,16 @@ void prepare_to_throw() {
 
 }  // namespace
 
-// A caller's stay inside the loop. It holds the lock, except while it waits.
-class Loop::Visit {
- public:
-  explicit Visit(Loop& loop) : loop_(loop) {
-    ++loop.callers_;
-    loop.mutex_.lock();
-    loop.burst_.enter(loop.reactor_.tick());
-  }
-  Visit(const Visit&) = delete;
-  Visit& operator=(const Visit&) = delete;
-  ~Visit() {
-    loop_.hand_over();
-    loop_.mutex_.unlock();
-  }
+Loop::Visit::Visit(Loop& loop) : loop_(loop) {
+  ++loop.callers_;
+  loop.mutex_.lock();
+  loop.burst_.enter(loop.reactor_.tick());
+}
 
-  // Deadlines count from here, as a starved rank can keep a caller waiting for the lock.
-  [[nodiscard]] Time began() const { return began_; }
-
- private:
-  Time began_ = read_clock();
-  Loop& loop_;
-  ReserveAccess reserve_{Need::kVital, &loop_.wait_for_memory_};
-};
+Loop::Visit::~Visit() {
+  loop_.hand_over();
+  loop_.mutex_.unlock();
+}
 
 Loop::Loop(Reactor& reactor, Machine& machine)
     : reactor_(reactor),
@@ -78,25 +54,36 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
     std::span<Outcome> outcomes;
     size_t left;
   } batch{outcomes, calls.size()};
-  const PendingCalls::Done done = [&batch](size_t index, Outcome&& outcome) {
+  PendingCalls::Group group{[&batch](size_t index, Outcome&& outcome) {
     batch.outcomes[index] = std::move(outcome);
     --batch.left;
-  };
+  }};
   Duration longest{};
   for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
 
-  const Visit visit(*this);
-  submit(calls, {std::shared_ptr<void>(), &done}, visit.began());
-  const Time deadline = after(visit.began(), longest) + kBackstop;
+  std::optional<Visit> visit(std::in_place, *this);
+  const Time deadline = after(visit->began(), longest) + kBackstop;
+  with_source_of(calls, [&](const CallSource& source) {
+    submit(visit, source, {std::shared_ptr<void>(), &group});
+  });
   if (!await({[&] { return batch.left == 0; }, deadline})) {
-    machine_.calls.give_up(&done, Status::kUnavailable);
+    machine_.calls.give_up(&group, Status::kUnavailable);
   }
 }
 
-void Loop::start(std::span<Call> calls, PendingCalls::Done done, Duration waited) {
-  const auto shared = std::make_shared<const PendingCalls::Done>(std::move(done));
+void Loop::start(const CallSource& source, PendingCalls::Done done) {
+  const auto group =
+      std::make_shared<PendingCalls::Group>(PendingCalls::Group{std::move(done), source.owner});
+  std::optional<Visit> visit(std::in_place, *this);
+  submit(visit, source, group);
+}
+
+void Loop::cancel_waits(const void* owner) {
   const Visit visit(*this);
-  submit(calls, shared, visit.began() - waited);
+  guarded([&] {
+    for (const CallId id : machine_.calls.waits_of(owner)) machine_.cancel(id);
+    settle();
+  });
 }
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
@@ -116,36 +103,6 @@ void Loop::locked(absl::FunctionRef<void()> action) {
 void Loop::shutdown() {
   locked([&] { stop({}); });
   std::call_once(joined_, [&] { background_.join(); });
-}
-
-void Loop::submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
-                  Time began) {
-  const Time give_up = began + kLongestSubmit;
-  size_t next = 0;
-  uint64_t inline_bytes = 0;
-  while (next < calls.size() && !stopped_ && (next == 0 || reactor_.now() < give_up)) {
-    guarded([&] {
-      poll_if_behind();
-      for (const size_t end = std::min(calls.size(), next + kCallsPerTurn); next < end;) {
-        const CallId id = machine_.calls.add(calls[next].op, done, next);
-        Call& call = calls[next++];
-        inline_bytes += inline_size(call.value);
-        if (lacks_memory_for(call, inline_bytes, machine_.memory.spare())) {
-          machine_.calls.complete(id, {Status::kFull});
-        } else {
-          machine_.submit(id, std::move(call), reactor_.now() - began);
-        }
-      }
-      settle();
-    });
-    if (next == calls.size()) return;
-    // Other callers may have their answers, or their deadlines, by now.
-    mutex_.unlock();
-    mutex_.lock();
-    reactor_.tick();
-  }
-  const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
-  for (; next < calls.size(); ++next) (*done)(next, {.status = refusal});
 }
 
 // Takes at least one turn unless `ready` holds, so that a call which ran out of time during a
@@ -316,8 +273,7 @@ void Loop::wake_waiters() {
 
 // A machine that has thrown is in no known state. It ends as if it had crashed, which the job
 // survives, and the application carries on.
-template <class Step>
-void Loop::guarded(Step step) {
+void Loop::guarded(absl::FunctionRef<void()> step) {
   if (stopped_) return;
   missed_since_ = kNever;
   try {

@@ -3,10 +3,13 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <thread>
 
+#include "flow/deadlines.h"
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
+#include "runtime/call_source.h"
 #include "runtime/memory_gauge.h"
 #include "runtime/pending_calls.h"
 #include "runtime/reactor.h"
@@ -19,6 +22,11 @@ class Machine {
   virtual ~Machine() = default;
   virtual void set_time(Time now) = 0;
   virtual void submit(CallId id, Call&& call, Duration waited) = 0;  // As in Peer.
+  virtual void cancel(CallId id) = 0;                                // Likewise.
+  // The memory for calls under way, in each of their accounts.
+  [[nodiscard]] virtual uint64_t room() const = 0;
+  // A call with this charge is not worth copying if it has less time left.
+  [[nodiscard]] virtual Duration time_needed(size_t /*charge*/) const { return kLeastTimeLeft; }
   virtual Time flush() = 0;  // Returns when to call it again at the latest.
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;
@@ -37,7 +45,8 @@ class Loop {
 
   // As in Endpoint.
   void run(std::span<Call> calls, std::span<Outcome> outcomes);
-  void start(std::span<Call> calls, PendingCalls::Done done, Duration waited);
+  void start(const CallSource& source, PendingCalls::Done done);
+  void cancel_waits(const void* owner);
   bool drive(absl::FunctionRef<bool()> ready, Duration timeout);
   void shutdown();
 
@@ -63,10 +72,36 @@ class Loop {
     Time deadline;
     std::condition_variable_any* woken = nullptr;  // Only for a follower.
   };
-  class Visit;
 
-  void submit(std::span<Call> calls, const std::shared_ptr<const PendingCalls::Done>& done,
-              Time began);
+  // A caller's stay inside the loop. It holds the lock, except while it waits.
+  class Visit {
+   public:
+    explicit Visit(Loop& loop);
+    Visit(const Visit&) = delete;
+    Visit& operator=(const Visit&) = delete;
+    ~Visit();
+
+    // Deadlines count from here, as a starved rank can keep a caller waiting for the lock.
+    [[nodiscard]] Time began() const { return began_; }
+
+   private:
+    Time began_ = read_clock();
+    Loop& loop_;
+    ReserveAccess reserve_{Need::kVital, &loop_.wait_for_memory_};
+  };
+
+  // In loop_submit.cpp.
+  using GroupPtr = std::shared_ptr<PendingCalls::Group>;
+  struct Turn {
+    size_t end;  // Of the calls that start together.
+    size_t bytes = 0;
+  };
+  void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
+  [[nodiscard]] bool has_room(size_t charge, uint64_t room) const;
+  bool await_room(CallSource::Pace pace, const PendingCalls::Group& group, size_t charge,
+                  Time latest);
+  Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first);
+
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
@@ -81,8 +116,7 @@ class Loop {
   void flush();
   void settle(const Waiter* driver = nullptr);
   void wake_waiters();
-  template <class Step>
-  void guarded(Step step);
+  void guarded(absl::FunctionRef<void()> step);
   void stop(std::string_view failure);
   bool wait_for_memory();
 
@@ -102,6 +136,7 @@ class Loop {
   BusyPoller poller_;         // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
+  std::array<std::vector<const PendingCalls::Group*>, PendingCalls::kAccounts> lines_;  // For room.
 
   bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.
   Descriptor watchdog_;

@@ -25,9 +25,10 @@ class LoopEndpoint : public Interface {
   void run(std::span<Call> calls, std::span<Outcome> outcomes) override {
     loop().run(calls, outcomes);
   }
-  void start(std::span<Call> calls, PendingCalls::Done done, Duration waited) override {
-    loop().start(calls, std::move(done), waited);
+  void start(const CallSource& source, PendingCalls::Done done) override {
+    loop().start(source, std::move(done));
   }
+  void cancel_waits(const void* owner) override { loop().cancel_waits(owner); }
   bool drive(const std::function<bool()>& ready, Duration timeout) override {
     return loop().drive(ready, timeout);
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <functional>
 #include <memory>
 
@@ -19,40 +21,85 @@ inline Duration own_timeout(const Call& call) {
   return call.op == Op::kWait || call.op == Op::kClose ? call.timeout : Duration{};
 }
 
-// The calls that have begun and not yet ended, and who is to hear of each.
+// The calls that have begun and not yet ended, what they are charged, and who is to hear of each.
 class PendingCalls {
  public:
   using Done = std::function<void(size_t index, Outcome&&)>;
 
-  CallId add(Op op, std::shared_ptr<const Done> done, size_t index) {
-    calls_.emplace(++last_id_, Entry{std::move(done), index, op});
+  // Calls that were started together.
+  struct Group {
+    Done done;
+    const void* owner = nullptr;
+    size_t charged_calls = 0;
+    uint64_t charged_bytes = 0;
+  };
+
+  // Small calls and large ones have an account each, so that none waits for a block's turn.
+  enum Account : uint8_t { kSmall, kLarge, kAccounts };
+  static constexpr Account account_of(size_t charge) {
+    return charge >= kLargeValueBytes ? kLarge : kSmall;
+  }
+  [[nodiscard]] uint64_t charged(Account account) const { return accounts_[account]; }
+
+  // Comes before a call is copied. Its charge is refunded when it ends.
+  void charge(Group& group, size_t charge) {
+    accounts_[account_of(charge)] += charge;
+    group.charged_bytes += charge;
+    group.charged_calls += charge > 0 ? 1 : 0;
+  }
+  void refund(Group& group, size_t charge) {
+    accounts_[account_of(charge)] -= charge;
+    group.charged_bytes -= charge;
+    group.charged_calls -= charge > 0 ? 1 : 0;
+  }
+
+  CallId add(Op op, std::shared_ptr<Group> group, size_t index = 0, size_t charge = 0) {
+    const void* owner = group->owner;
+    calls_.emplace(++last_id_, Entry{std::move(group), index, charge, op});
+    if (op == Op::kWait) waits_.emplace(owner, last_id_);
     return last_id_;
   }
 
   // Does nothing for a call that has ended.
   void complete(CallId id, Outcome&& outcome) {
-    if (auto node = calls_.extract(id))
-      (*node.mapped().done)(node.mapped().index, std::move(outcome));
+    const auto node = calls_.extract(id);
+    if (!node) return;
+    const Entry& entry = node.mapped();
+    if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
+    refund(*entry.group, entry.charge);
+    entry.group->done(entry.index, std::move(outcome));
   }
 
-  // Ends the calls that report to `done`, or all calls if it is null.
-  void give_up(const Done* done, Status status) {
+  [[nodiscard]] std::vector<CallId> waits_of(const void* owner) const {
+    std::vector<CallId> ids;
+    for (auto wait = waits_.lower_bound({owner, 0}); wait != waits_.end() && wait->first == owner;
+         ++wait) {
+      ids.push_back(wait->second);
+    }
+    return ids;
+  }
+
+  // Ends the calls of `group`, or all calls if it is null.
+  void give_up(const Group* group, Status status) {
     std::vector<std::pair<CallId, Op>> chosen;
     for (const auto& [id, entry] : calls_) {
-      if (done == nullptr || entry.done.get() == done) chosen.emplace_back(id, entry.op);
+      if (group == nullptr || entry.group.get() == group) chosen.emplace_back(id, entry.op);
     }
     for (const auto& [id, op] : chosen) complete(id, given_up(op, status));
   }
 
  private:
   struct Entry {
-    std::shared_ptr<const Done> done;
+    std::shared_ptr<Group> group;
     size_t index;
+    size_t charge;
     Op op;
   };
 
   CallId last_id_ = 0;
   absl::flat_hash_map<CallId, Entry> calls_;
+  absl::btree_set<std::pair<const void*, CallId>> waits_;  // By owner.
+  std::array<uint64_t, kAccounts> accounts_{};
 };
 
 }  // namespace holdfast::core

@@ -242,15 +242,22 @@ TEST_F(Job, AGuestMakesCallsButIsNoRank) {
   EXPECT_EQ(store().get("from").value(), "guest");
 }
 
+// More than a rank takes at once, so that they would crowd out every other call.
+TEST_F(Job, WaitsEndWithTheirQueueOrTask) {
+  const std::vector waits(70'000, Call::wait("never", 0, kForever));
+  for (int round = 0; round < 2; ++round) {
+    store().queue().value().submit(waits).check();
+    store().start(waits).value();
+  }
+  EXPECT_EQ(store().wait("never", 0, Seconds(0.01)).status(), Status::kTimeout);
+  EXPECT_EQ(store().put("key", "value").message(), "");
+}
+
 // "Unavailable" would say that the write never happened, and the caller would repeat it.
-TEST_F(Job, ASettleThatIsShedLeavesTheWriteUnknown) {
+TEST_F(Job, ASettleThatIsNeverSentLeavesTheWriteUnknown) {
   Store guest = Store::attach({.dir = job.dir()}).value();
-  Queue queue = guest.queue().value();
-  const std::vector waits(1'000, Call::wait("never", 0, kForever));
-  for (int part = 0; part < 17; ++part) queue.submit(waits).check();
-  std::vector<Result> shed;
-  queue.collect(shed).check();
-  ASSERT_EQ(shed.at(0).status(), Status::kUnavailable);
+  for (Store& rank : ranks) core::crash(rank);
+  ASSERT_EQ(guest.get("key").status(), Status::kUnavailable);
 
   const Result settled = guest.settle(7);
   EXPECT_EQ(settled.status(), Status::kUnknown);

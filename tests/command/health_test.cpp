@@ -37,9 +37,9 @@ class FakeJob : public core::Endpoint {
                                              : core::Outcome{.value = core::encode_value(stats)};
     }
   }
-  MOCK_METHOD(void, start,
-              (std::span<core::Call>, std::function<void(size_t, core::Outcome&&)>, core::Duration),
+  MOCK_METHOD(void, start, (const core::CallSource&, std::function<void(size_t, core::Outcome&&)>),
               (override));
+  MOCK_METHOD(void, cancel_waits, (const void*), (override));
   MOCK_METHOD(bool, drive, (const std::function<bool()>&, core::Duration), (override));
   MOCK_METHOD(void, shutdown, (), (override));
 

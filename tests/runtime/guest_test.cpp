@@ -4,6 +4,7 @@
 
 #include "directory/directory.h"
 #include "guest/guest_write_ids.h"
+#include "guest/link_credit.h"
 #include "replication/decide.h"
 #include "tests/support/test_job.h"
 
@@ -21,6 +22,17 @@ Outcome settle(Endpoint& guest, uint64_t ticket) {
   return outcome;
 }
 
+// Appends each outcome as it comes. Read them only from `drive`, or once all have come.
+void start(Endpoint& guest, std::vector<Call> calls, std::vector<Outcome>& outcomes) {
+  with_source_of(calls, [&](const CallSource& source) {
+    guest.start(source, [&](size_t, Outcome&& outcome) { outcomes.push_back(std::move(outcome)); });
+  });
+}
+
+size_t count(const std::vector<Outcome>& outcomes, Status status) {
+  return std::ranges::count(outcomes, status, &Outcome::status);
+}
+
 TEST(Guest, CarriesSmallAndLargeValues) {
   const TestJob job(3);
   const Ranks ranks = job.open();
@@ -32,6 +44,41 @@ TEST(Guest, CarriesSmallAndLargeValues) {
     EXPECT_TRUE(fetch(*guest, "key") == value);
   }
   EXPECT_EQ(put(*guest, std::string(kMaxKeyBytes + 1, 'k'), "").status, Status::kInvalid);
+}
+
+// The gateway has room for one of these answers at a time, and no way to foresee their size.
+TEST(Guest, GetsLargeAnswersThatItsGatewayAtFirstHadNoRoomFor) {
+  const TestJob job(3);
+  const Ranks ranks = job.open([](RankConfig& config) { config.settings.memory_budget = 8 << 20; });
+  const auto guest = attach({job.dir(), Rank{0}});
+  const std::string value(size_t{1} << 20, 'x');
+  ASSERT_TRUE(stores(*guest, "key1", "small"));
+  ASSERT_EQ(fetch(*guest, "key1"), "small");
+  std::vector<Outcome> outcomes;
+  start(*guest, std::vector(8, Call{.op = Op::kWait, .key = "key2", .timeout = kLong}), outcomes);
+  ASSERT_TRUE(stores(*guest, "key2", value));
+  start(*guest, std::vector(8, Call{.op = Op::kGet, .key = "key2"}), outcomes);
+  ASSERT_TRUE(guest->drive([&] { return outcomes.size() == 16; }, kLong));
+  for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.value.bytes() == value);
+}
+
+// Together they are more than a rank takes at once.
+TEST(Guest, ItsWaitsEndWhenItCancelsThemOrGoes) {
+  const TestJob job(3);
+  const Ranks ranks = job.open();
+  const std::vector waits(16'000, Call{.op = Op::kWait, .key = "never", .timeout = 1h});
+  for (const bool goes : {false, true}) {
+    std::vector<Outcome> outcomes;
+    std::unique_ptr<Endpoint> guest;
+    for (int round = 0; round < 9; ++round) {
+      if (goes || !guest) guest = attach({job.dir(), Rank{0}});
+      start(*guest, waits, outcomes);
+      ASSERT_TRUE(stores(*guest, "key", "sent after the waits"));
+      goes ? guest->shutdown() : guest->cancel_waits(nullptr);
+    }
+    EXPECT_EQ(count(outcomes, goes ? Status::kClosed : Status::kCancelled), outcomes.size());
+    EXPECT_TRUE(stores(*ranks[0], "key", "value"));
+  }
 }
 
 TEST(Guest, SaysWhyItCannotAttach) {
@@ -92,11 +139,7 @@ TEST_F(GuestOfRankZero, AWriteHeldByAPausedGatewayIsCancelledForGood) {
 TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted) {
   const Call add{.op = Op::kAdd, .key = "count", .argument = 1};
   std::vector<Outcome> outcomes;
-  const auto start_adds = [&] {
-    std::vector<Call> adds(1000, add);
-    guest->start(adds, [&](size_t, Outcome&& outcome) { outcomes.push_back(std::move(outcome)); },
-                 {});
-  };
+  const auto start_adds = [&] { start(*guest, std::vector(1000, add), outcomes); };
   start_adds();
   ASSERT_TRUE(guest->drive([&] { return !outcomes.empty(); }, kLong));
   zero.pause();  // Some of those have happened, unheard. None of the next have.
@@ -120,6 +163,22 @@ TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted
   std::ranges::sort(sums);
   EXPECT_EQ(std::ranges::adjacent_find(sums), sums.end());
   EXPECT_EQ(read_counter(Value::copy_of(fetch(*guest, "count"))), sums.size());
+}
+
+TEST_F(GuestOfRankZero, WritesWaitAtTheGuestSoThatFewEndUnknown) {
+  guest = attach({job.dir(), Rank{0}});
+  ASSERT_TRUE(stores(*guest, "key", "first"));
+  std::this_thread::sleep_for(10 * LinkCredit::kQueueDelay);
+  zero.pause();
+  std::vector<Outcome> outcomes;
+  const auto put_of = [](size_t size) {
+    return Call{.op = Op::kPut, .key = "key", .value = Value::copy_of(std::string(size, 'x'))};
+  };
+  start(*guest, std::vector(10'000, put_of(1000)), outcomes);
+  start(*guest, std::vector(10'000, put_of(1 << 20)), outcomes);
+  ASSERT_TRUE(guest->drive([&] { return outcomes.size() == 20'000; }, kLong));
+  EXPECT_LE(count(outcomes, Status::kUnknown), 50);
+  EXPECT_EQ(count(outcomes, Status::kUnknown) + count(outcomes, Status::kUnavailable), 20'000);
 }
 
 TEST(GuestWriteIds, NoNameIsGivenTwiceAndTheRangesKeepFew) {

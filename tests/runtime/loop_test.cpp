@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <future>
+#include <map>
 
 #include "flow/deadlines.h"
 
@@ -17,9 +18,12 @@ class FaultyMachine : public Machine {
   void submit(CallId /*id*/, Call&& call, Duration /*waited*/) override {
     if (call.op == Op::kErase) throw std::bad_alloc();
   }
+  void cancel(CallId id) override { calls.complete(id, {Status::kCancelled}); }
+  [[nodiscard]] uint64_t room() const override { return room_bytes; }
   Time flush() override { return kNever; }
   void stop(std::string_view reason) override { failure = reason; }
 
+  uint64_t room_bytes = 1 << 20;
   std::string failure;
 };
 
@@ -46,8 +50,9 @@ TEST(Loop, CallersLeaveEvenIfTheMachineForgetsTheirCalls) {
 // Ends each call at once, but takes 300 ms over every turn that has any.
 class SlowMachine : public FaultyMachine {
  public:
-  void submit(CallId id, Call&& /*call*/, Duration waited) override {
+  void submit(CallId id, Call&& call, Duration waited) override {
     waits.push_back(waited);
+    timeouts.push_back(call.timeout);
     calls.complete(id, {});
   }
   Time flush() override {
@@ -56,6 +61,7 @@ class SlowMachine : public FaultyMachine {
   }
 
   std::vector<Duration> waits;
+  std::vector<Duration> timeouts;
 
  private:
   size_t flushed_ = 0;
@@ -71,11 +77,75 @@ TEST(Loop, ASlowSubmitCountsItsTimeAgainstItsCallsAndRefusesTheRest) {
 
   const size_t started = machine.waits.size();
   EXPECT_GE(started, 512);
-  EXPECT_LE(started, 512 * (kLongestSubmit / 300ms + 1));
+  EXPECT_LE(started, 512 * (kCallDeadline / 2 / 300ms + 1));
   for (size_t index = 0; index < calls.size(); ++index) {
     ASSERT_EQ(outcomes[index].status, index < started ? Status::kOk : Status::kUnavailable);
   }
   EXPECT_GE(machine.waits.back(), (started / 512 - 1) * 300ms);
+  EXPECT_LE(machine.timeouts.back(), kCallDeadline - (started / 512 - 1) * 300ms);
+}
+
+// A loop whose machine has room for 1 MiB in each account, and ends a call only when told to.
+class Room : public testing::Test {
+ protected:
+  // Returns how many were copied.
+  size_t start(size_t count, size_t charge,
+               CallSource::Pace pace = CallSource::Pace::kAsRoomAllows) {
+    size_t copied = 0;
+    const auto charge_of = [&](size_t) { return charge; };
+    const auto copy = [&](size_t) {
+      ++copied;
+      ++all_copied;
+      return Call{.op = charge > 0 ? Op::kPut : Op::kWait};
+    };
+    loop.start({count, charge_of, copy, pace, {}, this},
+               [&](size_t, Outcome&& outcome) { ++ended[outcome.status]; });
+    return copied;
+  }
+  void end_all() {
+    loop.locked([&] { machine.calls.give_up(nullptr, Status::kOk); });
+    reactor.wake();
+  }
+
+  std::map<Status, size_t> ended;
+  std::atomic<size_t> all_copied = 0;
+  Reactor reactor;
+  FaultyMachine machine;
+  Loop loop{reactor, machine};
+};
+
+TEST_F(Room, CallsThatFindNoneAreNotCopiedAndEndUnavailable) {
+  EXPECT_EQ(start(100, 256 << 10), 4);
+  EXPECT_EQ(ended[Status::kUnavailable], 96);
+}
+
+TEST_F(Room, TheLargestValueFitsAndHoldsUpNeitherSmallCallsNorWaits) {
+  EXPECT_EQ(start(1, kMaxValueBytes), 1);
+  EXPECT_EQ(start(1024, 1024), 1024);
+  EXPECT_EQ(start(10'000, 0), 10'000);
+  loop.cancel_waits(&machine);
+  EXPECT_TRUE(ended.empty());
+  loop.cancel_waits(this);
+  EXPECT_EQ(ended, (std::map<Status, size_t>{{Status::kCancelled, 10'000}}));
+}
+
+TEST_F(Room, CallersWaitForItAndEachGetsItsTurn) {
+  std::atomic<bool> done = false;
+  auto flood = std::async(std::launch::async, [&] {
+    while (!done) start(1000, 1 << 20);
+  });
+  while (all_copied == 0) std::this_thread::yield();
+  auto other = std::async(std::launch::async, [&] { return start(3, kMaxValueBytes); });
+  while (other.wait_for(1ms) != std::future_status::ready) end_all();
+  done = true;
+  while (flood.wait_for(0s) != std::future_status::ready) end_all();
+  EXPECT_EQ(other.get(), 3);
+}
+
+TEST_F(Room, ABlockingBatchCopiesOnlyEnoughToKeepTheJobBusy) {
+  loop.locked([&] { machine.room_bytes = uint64_t{1} << 40; });
+  EXPECT_EQ(start(1000, 8 << 20), 1000);
+  EXPECT_EQ(start(1000, 8 << 20, CallSource::Pace::kAsNeeded), 8);
 }
 
 // Is always behind its timers, and has a socket that is never empty.

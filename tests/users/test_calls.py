@@ -85,7 +85,6 @@ class Calls(JobTest):
             ("1024", lambda: store.get("é" * 513)),
             ("1024", lambda: store.scan("k" * 1025)),
             ("64 MiB", lambda: store.put("k", largest + b".")),
-            ("1 GiB", lambda: store.put_many_async([("k", largest)] * 17)),
             ("131072", lambda: store.get_many(itertools.repeat("k"))),
             ("131072", lambda: store.get_many_async(itertools.repeat("k"))),
             ("str or bytes, not int", lambda: store.get(7)),

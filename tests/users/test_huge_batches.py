@@ -16,7 +16,7 @@ class Slow:
     """The number 1, which takes as long to convert as a starved process does over a batch."""
 
     def __index__(self):
-        time.sleep(0.35)
+        time.sleep(0.45)
         return 1
 
 
@@ -55,17 +55,14 @@ class HugeBatches(JobTest):
                 self.assertIsInstance(result, holdfast.Unavailable)
             self.assertEqual(len(list(self.store.scan(prefix))), results.count(1))
 
-    def test_a_thread_that_was_kept_from_running_starts_one_slice(self):
-        # The last call is the slow one, so all are converted.
-        for prefix, run in zip("ab", self.forms()[1:]):
-            results = run(adds(prefix)[:EARLY])
-            self.assertEqual(results[:4096], [1] * 4096)
-            self.assertEqual(
-                [type(result) for result in results[4096:]], [holdfast.Unavailable] * (EARLY - 4096)
-            )
-            self.assertEqual(len(list(self.store.scan(prefix))), 4096)
+    def test_a_conversion_counts_twice_against_the_calls(self):
+        store = self.open()
+        for form in (store.batch, lambda calls: store.batch_async(calls).wait(), self.queued):
+            began = time.monotonic()
+            self.assertEqual(form([Call.wait("never", timeout=2), Call.add("n", Slow())])[0], None)
+            self.assertLess(time.monotonic() - began, 1.92)
 
-    def test_a_task_of_several_slices_waits_for_them_all(self):
+    def test_a_task_waits_for_its_last_call(self):
         store = self.open()
         gets = [Call.get("absent")] * EARLY
         task = store.batch_async(iter([*gets, Call.wait("go", timeout=None)]))
@@ -89,15 +86,12 @@ class HugeBatches(JobTest):
         with self.assertRaisesRegex(holdfast.InvalidArgument, "in flight"):
             queue.submit([Call.get("b")])
         self.assertEqual(len(drain(queue)), LIMIT)
-        self.assertEqual(queue.submit([Call.get("b")]), range(LIMIT, LIMIT + 1))
+        self.assertEqual(len(queue.submit([Call.get("b")])), 1)
 
     def test_too_much_is_refused_whole(self):
         for run in self.forms():
             with self.assertRaisesRegex(holdfast.InvalidArgument, str(LIMIT)):
                 run([Call.add("n")] * (LIMIT + 1))
-        for run in (self.queued, self.store.batch_async):
-            with self.assertRaisesRegex(holdfast.InvalidArgument, "1 GiB"):
-                run(iter([Call.add("n")] * EARLY + [Call.put("a", bytes(64 << 20))] * 17))
         self.assertIsNone(self.store.get("n"))
 
     def test_other_threads_run_during_a_conversion(self):

@@ -1,0 +1,42 @@
+/* For language bindings that have to convert calls before they can pass them on, so that the 2 s
+ * also cover that. Programs do not need it. */
+#ifndef HOLDFAST_BINDING_H
+#define HOLDFAST_BINDING_H
+
+/* NOLINTBEGIN(modernize-*): this header is also C. */
+#include "holdfast/holdfast.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* A binding stops converting after this many seconds, and skips the remaining calls. */
+#define HOLDFAST_LONGEST_CONVERSION 0.4
+
+typedef struct holdfast_conversion {
+  /* How long it took. The library leaves as long again for converting the results. */
+  double seconds;
+  /* So many of the last calls have only their `tag`. They end UNAVAILABLE, so a settle must not be
+   * among them. */
+  size_t skipped;
+} holdfast_conversion;
+
+/* Otherwise like holdfast_batch, holdfast_start and holdfast_submit. */
+HOLDFAST_API holdfast_status holdfast_batch_converted(holdfast_store* store,
+                                                      const holdfast_call* calls, size_t count,
+                                                      holdfast_conversion conversion,
+                                                      holdfast_result* results);
+HOLDFAST_API holdfast_result holdfast_start_converted(holdfast_store* store,
+                                                      const holdfast_call* calls, size_t count,
+                                                      holdfast_conversion conversion,
+                                                      holdfast_task** task);
+HOLDFAST_API holdfast_result holdfast_submit_converted(holdfast_queue* queue,
+                                                       const holdfast_call* calls, size_t count,
+                                                       holdfast_conversion conversion);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*) */
+
+#endif

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/value.h"
+
+namespace holdfast::core {
+
+// Guesses the size of a get's answer from the last for a like key: one that differs only in its
+// digits, as "block/7" does from "block/8". A wrong guess costs only time.
+class AnswerSizes {
+ public:
+  // The first key of a kind goes as a small one. Until it is answered, others count as large.
+  size_t guess(std::string_view key) {
+    uint32_t& size = sizes_[kind_of(key)];
+    if (size > 0) return size - 1;
+    size = kLargeValueBytes + 1;
+    return 0;
+  }
+  void note(std::string_view key, size_t bytes) {
+    sizes_[kind_of(key)] = static_cast<uint32_t>(bytes + 1);
+  }
+
+ private:
+  static constexpr size_t kKinds = 251;
+
+  static size_t kind_of(std::string_view key) {
+    size_t kind = 0;
+    for (const char byte : key) {
+      if (byte < '0' || byte > '9') kind = kind * 31 + static_cast<uint8_t>(byte);
+    }
+    return kind % kKinds;
+  }
+
+  std::array<uint32_t, kKinds> sizes_{};  // One more than the size, or 0.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+
+#include "wire/call.h"
+
+namespace holdfast::core {
+
+// What a call takes in the library's tables, beside its key and its value.
+inline constexpr size_t kCallBytes = 512;
+
+// The memory that a call is charged while it is under way. A wait is charged nothing, as it may
+// last for ever, and so nobody could wait for its room.
+constexpr size_t charge_for(bool is_wait, size_t key_bytes, size_t value_bytes) {
+  return is_wait ? 0 : kCallBytes + key_bytes + value_bytes;
+}
+
+// A caller's calls, each of which is copied only once it can start.
+struct CallSource {
+  enum class Pace : uint8_t {
+    kAtOnce,        // They are copied already, so waiting would save no memory.
+    kAsRoomAllows,  // The caller has other work to do.
+    kAsNeeded,      // The caller waits anyway, so only enough are copied to keep the job busy.
+  };
+
+  size_t count = 0;
+  absl::FunctionRef<size_t(size_t index)> charge;
+  absl::FunctionRef<Call(size_t index)> copy;  // By rising index. It must not call the endpoint.
+  Pace pace = Pace::kAtOnce;
+  Duration spent{};             // What the caller has taken so far to get them ready.
+  const void* owner = nullptr;  // For cancelling the waits among them.
+};
+
+// Calls `use` with a source that moves from `calls`.
+inline void with_source_of(std::span<Call> calls, absl::FunctionRef<void(const CallSource&)> use) {
+  const auto charge = [&](size_t index) {
+    const Call& call = calls[index];
+    return charge_for(call.op == Op::kWait, call.key.size(), call.value.size());
+  };
+  const auto copy = [&](size_t index) { return std::move(calls[index]); };
+  use({calls.size(), charge, copy});
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,143 @@
+// Which of a caller's calls start, and when. Every language's calls pass through here.
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
+#include "flow/deadlines.h"
+#include "runtime/loop.h"
+
+namespace holdfast::core {
+namespace {
+
+// A long batch lets the rank serve the job, and other callers in, after each so many calls or
+// bytes.
+constexpr size_t kCallsPerTurn = 512;
+constexpr size_t kBytesPerTurn = size_t{1} << 20;
+// So many calls, or the bytes of the largest value, keep a job busy.
+constexpr size_t kEnoughCalls = 8 * kCallsPerTurn;
+
+// Small values are copied again when they are sent, perhaps all of them in one step.
+bool lacks_memory_for(const Call& call, uint64_t small_bytes, SpareMemory spare) {
+  constexpr uint64_t kFromReserve = reserve::kBytes / 8;
+  if (!is_write(call.op) || call.value.size() == 0) return false;
+  return call.value.is_refused() || spare.critical ||
+         small_bytes - std::min(small_bytes, kFromReserve) > spare.bytes;
+}
+
+bool needs_no_room(CallSource::Pace pace, size_t charge) {
+  return pace == CallSource::Pace::kAtOnce || charge == 0;
+}
+
+bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
+  return pace == CallSource::Pace::kAsNeeded &&
+         (group.charged_calls >= kEnoughCalls || group.charged_bytes >= kMaxValueBytes);
+}
+
+void give_up_sooner(Call& call, Duration by) {
+  if (call.op == Op::kWait) {
+    if (call.timeout <= kPromisedBound)
+      call.timeout = std::min(call.timeout, kLongestShortWait - by);
+  } else if (call.op <= Op::kAdd && call.timeout == 0s && by > 0s) {
+    call.timeout = kCallDeadline - by;
+  }
+}
+
+}  // namespace
+
+// Ending calls and handing their results over takes about as long as preparing and starting them
+// did, however starved the processor is. So that time counts twice: it has passed, and calls give
+// up sooner by as much. The later calls of a huge batch then expire first, a turn's worth at a
+// time.
+void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group) {
+  const Time began = visit->began() - source.spent;
+  Duration effort = source.spent;
+  size_t next = 0;
+  for (bool copies_fit = true; copies_fit && next < source.count;) {
+    const size_t charge = source.charge(next);
+    const Time latest = began + kCallDeadline - effort - machine_.time_needed(charge);
+    if (!await_room(source.pace, *group, charge, latest)) break;
+    if (next > 0 && reactor_.now() > latest) break;
+
+    const auto [end, bytes] = charge_turn(source, *group, next);
+    // Meanwhile other threads drive the machine, and their calls end on time.
+    if (next > 0 || (bytes >= kBytesPerTurn && source.pace != CallSource::Pace::kAtOnce)) {
+      visit.reset();
+    }
+    absl::InlinedVector<Call, 1> calls;
+    try {
+      const ReserveAccess access(Need::kVital);
+      calls.reserve(end - next);
+      while (next + calls.size() < end) calls.push_back(source.copy(next + calls.size()));
+    } catch (const std::bad_alloc&) {
+      copies_fit = false;
+    }
+    if (!visit) visit.emplace(*this);
+
+    const Time before = reactor_.now();
+    guarded([&] {
+      poll_if_behind();
+      for (Call& call : calls) {
+        const CallId id = machine_.calls.add(call.op, group, next, source.charge(next));
+        ++next;
+        give_up_sooner(call, effort);
+        if (lacks_memory_for(call, machine_.calls.charged(PendingCalls::kSmall),
+                             machine_.memory.spare())) {
+          machine_.calls.complete(id, {Status::kFull});
+        } else {
+          machine_.submit(id, std::move(call), reactor_.now() - began);
+        }
+      }
+      settle();
+    });
+    if (next < source.count) effort += reactor_.tick() - before;
+    for (size_t index = next; index < end; ++index) {
+      machine_.calls.refund(*group, source.charge(index));
+    }
+  }
+  const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
+  for (; next < source.count; ++next) group->done(next, {.status = refusal});
+}
+
+// An account takes one more call of any size for as long as it is not full, so the largest value
+// gets through with any budget.
+bool Loop::has_room(size_t charge, uint64_t room) const {
+  const PendingCalls::Account account = PendingCalls::account_of(charge);
+  // Ending more small calls than this at once would hold up the rank.
+  if (account == PendingCalls::kSmall) room = std::min(room, kMaxValueBytes);
+  return machine_.calls.charged(account) < room;
+}
+
+// Callers get room in the order in which they came, or the one that drives would take it all.
+bool Loop::await_room(CallSource::Pace pace, const PendingCalls::Group& group, size_t charge,
+                      Time latest) {
+  if (stopped_) return false;
+  if (needs_no_room(pace, charge)) return true;
+  if (!await({[&] { return !has_enough(pace, group); }, latest})) return false;
+
+  std::vector<const PendingCalls::Group*>& line = lines_[PendingCalls::account_of(charge)];
+  line.push_back(&group);
+  const absl::Cleanup leave = [&] {
+    std::erase(line, &group);
+    if (!line.empty()) wake_waiters();
+  };
+  const auto is_served = [&] {
+    return line.front() == &group && has_room(charge, machine_.room());
+  };
+  return await({is_served, latest});
+}
+
+Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first) {
+  const uint64_t room = first + 1 < source.count ? machine_.room() : 0;
+  const size_t last = std::min(source.count, first + kCallsPerTurn);
+  Turn turn{first};
+  for (; turn.end < last && turn.bytes < kBytesPerTurn; ++turn.end) {
+    const size_t charge = source.charge(turn.end);
+    const bool goes = turn.end == first || needs_no_room(source.pace, charge) ||
+                      (!has_enough(source.pace, group) && has_room(charge, room));
+    if (!goes) break;
+    machine_.calls.charge(group, charge);
+    turn.bytes += charge;
+  }
+  return turn;
+}
+
+}  // namespace holdfast::core
