@@ -1,5 +1,6 @@
 #include "base/block_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -23,6 +24,8 @@ namespace {
 
 constexpr size_t kFrameBytes = size_t{2} << 20;  // The unit of mapping.
 constexpr size_t kMappingBytes = size_t{128} << 20;
+// The ragged ends of gaps may keep this share of what is in use, and one frame.
+constexpr size_t kWasteShare = 16;
 
 // NOLINTNEXTLINE(performance-no-int-to-ptr): extents are addresses.
 char* pointer(uintptr_t address) { return reinterpret_cast<char*>(address); }
@@ -141,7 +144,22 @@ void BlockPool::take_back(Extent extent, size_t size) {
     warm_.add(*sliver);
   }
   warm_.add(extent);
-  shrink_to(use_ == Use::kDense ? std::max({kSpareBytes, used_bytes_ / 32, largest_bytes_}) : 0);
+  // A block that is moved must not be put where the last one was.
+  const bool keeps_spare = use_ == Use::kDense && movers_ == 0;
+  shrink_to(keeps_spare ? std::max({kSpareBytes, used_bytes_ / 32, largest_bytes_}) : 0);
+}
+
+void BlockPool::move_if_wasteful(const char* block, size_t size, absl::FunctionRef<void()> move) {
+  {
+    const Extent extent = extent_of(block, round_up(size, kGranuleBytes));
+    const std::scoped_lock lock(mutex_);
+    const size_t waste = cold_.ragged_bytes(cold_.ending_at(extent.begin).value_or(Extent{})) +
+                         cold_.ragged_bytes(cold_.starting_at(extent.end).value_or(Extent{}));
+    if (waste * kWasteShare <= size) return;
+  }
+  ++movers_;
+  const absl::Cleanup done = [this] { --movers_; };
+  move();
 }
 
 void BlockPool::release_idle() {
@@ -201,6 +219,8 @@ void BlockPool::shrink_to(size_t spare_bytes) {
     release(extent);
   }
   least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());
+  fragmented_.store(cold_.ragged_bytes() > kFrameBytes + used_bytes_ / kWasteShare,
+                    std::memory_order_relaxed);
 }
 
 // Only whole frames are unmapped: a hole for each block could use up the process's mappings.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
 #include <cstddef>
 #include <mutex>
 #include <optional>
@@ -20,7 +23,7 @@ class BlockPool {
   };
 
   static constexpr size_t kGranuleBytes = 64;
-  static constexpr size_t kLeastBlockBytes = 2049;  // Smaller ones are left to the heap.
+  static constexpr size_t kLeastBlockBytes = 2049;  // Smaller values are packed into their table.
   // Freed memory that a dense pool keeps while busy, unless its largest block, or 1/32 of what is
   // in use, is more.
   static constexpr size_t kSpareBytes = size_t{40} << 20;
@@ -39,6 +42,12 @@ class BlockPool {
   char* allocate(size_t size);  // Throws std::bad_alloc.
   void free(char* block, size_t size);
 
+  // Only whole pages of a gap between blocks can be given back. This says whether the rest has
+  // become enough to be worth moving blocks for.
+  [[nodiscard]] bool is_fragmented() const { return fragmented_.load(std::memory_order_relaxed); }
+  // If the block keeps much of such a rest, calls `move`, which allocates another and frees it.
+  void move_if_wasteful(const char* block, size_t size, absl::FunctionRef<void()> move);
+
   // Gives back the spare memory that nothing has needed since the last call.
   void release_idle();
   void release_spare();  // All of it.
@@ -56,10 +65,12 @@ class BlockPool {
 
   const Use use_;
   mutable std::mutex mutex_;
-  ExtentSet warm_;    // Free, with memory behind it.
-  ExtentSet cold_;    // Free, without: holes in frames that are partly in use.
-  Extent untouched_;  // Mapped and never used.
+  ExtentSet warm_{page_bytes()};  // Free, with memory behind it.
+  ExtentSet cold_{page_bytes()};  // Free, without: holes in frames that are partly in use.
+  Extent untouched_;              // Mapped and never used.
   bool frugal_ = false;
+  std::atomic<bool> fragmented_ = false;
+  std::atomic<int> movers_ = 0;
   size_t used_bytes_ = 0;
   size_t largest_bytes_ = 0;
   size_t least_warm_bytes_ = 0;  // Since release_idle.

@@ -20,6 +20,8 @@ struct Extent {
 // Free addresses, kept as the fewest extents.
 class ExtentSet {
  public:
+  explicit ExtentSet(size_t page_bytes) : page_bytes_(page_bytes) {}
+
   // Returns the extent that it became part of.
   Extent add(Extent extent) {
     for (const auto& neighbour : {ending_at(extent.begin), starting_at(extent.end)}) {
@@ -38,6 +40,7 @@ class ExtentSet {
     ends_.erase(found);
     by_size_.erase({whole.size(), whole.begin});
     bytes_ -= whole.size();
+    ragged_bytes_ -= ragged_bytes(whole);
     insert({whole.begin, part.begin});
     insert({part.end, whole.end});
   }
@@ -62,6 +65,12 @@ class ExtentSet {
   }
 
   [[nodiscard]] size_t bytes() const { return bytes_; }
+  // Those that share their page with addresses that are not free.
+  [[nodiscard]] size_t ragged_bytes() const { return ragged_bytes_; }
+  [[nodiscard]] size_t ragged_bytes(Extent extent) const {
+    const size_t mask = page_bytes_ - 1;
+    return std::min(extent.size(), (-extent.begin & mask) + (extent.end & mask));
+  }
 
  private:
   void insert(Extent extent) {
@@ -69,11 +78,14 @@ class ExtentSet {
     ends_.emplace(extent.begin, extent.end);
     by_size_.emplace(extent.size(), extent.begin);
     bytes_ += extent.size();
+    ragged_bytes_ += ragged_bytes(extent);
   }
 
   absl::btree_map<uintptr_t, uintptr_t> ends_;  // By where they begin.
   absl::btree_set<std::pair<size_t, uintptr_t>> by_size_;
+  size_t page_bytes_;
   size_t bytes_ = 0;
+  size_t ragged_bytes_ = 0;
 };
 
 }  // namespace holdfast::core

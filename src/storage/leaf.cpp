@@ -47,7 +47,8 @@ std::optional<Row> Leaf::find(uint64_t position, std::string_view key) const {
 bool Leaf::store(uint64_t position, std::string_view key, Version version, const Value& value) {
   const Place place = locate(position, key);
   // Built first, because `key` may point into the arena.
-  const Row::Record record = Row::record_of(key, version, value);
+  const Row::Record built = Row::record_of(key, version, value);
+  const std::string_view record(built.data(), built.size());
   const size_t old_size = place.found ? row_at(place.index).record().size() : 0;
   if (record.size() <= old_size) {
     const uint32_t offset = index_[place.index] & kOffsetMask;
@@ -92,11 +93,28 @@ bool Leaf::walk(Cursor from, RowVisitor visit) const {
   return true;
 }
 
+std::optional<size_t> Leaf::defragment(size_t number) {
+  if (number >= shared_values_.size()) return std::nullopt;
+  Value& value = shared_values_[number];
+  const std::string_view bytes = value.bytes();
+  if (bytes.size() < BlockPool::kLeastBlockBytes || bytes.size() != value.size()) return 0;
+  size_t moved_bytes = 0;
+  BlockPool::shared(BlockPool::Use::kDense).move_if_wasteful(bytes.data(), bytes.size(), [&] {
+    // The checksum is kept, so that readers would still see damage.
+    Value moved = Value::or_refused(
+        bytes.size(), [&] { return Value::uninitialized(bytes.size(), value.checksum()); });
+    if (moved.is_refused()) return;
+    std::ranges::copy(bytes, moved.writable().data());
+    value = std::move(moved);
+    moved_bytes = bytes.size();
+  });
+  return moved_bytes;
+}
+
 void Leaf::append(uint64_t position, const Row& row) {
   reserve_one_more(index_);
   const uint32_t offset = make_room(row.record().size());
-  std::ranges::copy(row.record(), arena_.data() + offset);
-  adopt(offset, row.packed() ? Value() : row.value());
+  write(offset, row.record(), row.packed() ? Value() : row.value());
   index_.push_back(tag_of(position) | offset);
 }
 
@@ -173,14 +191,9 @@ uint32_t Leaf::make_room(size_t size) {
   return offset;
 }
 
-void Leaf::write(uint32_t offset, const Row::Record& record, const Value& value) {
-  std::ranges::copy(record.packed, std::ranges::copy(record.head, arena_.data() + offset).out);
-  adopt(offset, value);
-}
-
-// Counts the record that was just written, and gives it its value if that is not packed.
-void Leaf::adopt(uint32_t offset, const Value& value) {
+void Leaf::write(uint32_t offset, std::string_view record, const Value& value) {
   char* const out = arena_.data() + offset;
+  std::ranges::copy(record, out);
   const Row row(out, nullptr);
   data_bytes_ += row.key().size() + row.value_size();
   if (row.packed()) return;

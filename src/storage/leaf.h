@@ -28,6 +28,10 @@ class Leaf {
   bool walk(Cursor from, RowVisitor visit) const;
   [[nodiscard]] Cursor middle() const { return Cursor::at(row_at(size() / 2).key()); }
 
+  // Looks at shared value `number`, and moves it if that frees memory. Returns the bytes moved, or
+  // nothing past the last. No row changes.
+  std::optional<size_t> defragment(size_t number);
+
   // For splits and merges: copies another leaf's row, which sorts after all rows here.
   void append(uint64_t position, const Row& row);
   void reserve(size_t rows, size_t record_bytes);
@@ -61,8 +65,7 @@ class Leaf {
   [[nodiscard]] Place locate(uint64_t position, std::string_view key) const;
   [[nodiscard]] Place bisect(size_t first, Cursor wanted) const;
   uint32_t make_room(size_t size);
-  void write(uint32_t offset, const Row::Record& record, const Value& value);
-  void adopt(uint32_t offset, const Value& value);
+  void write(uint32_t offset, std::string_view record, const Value& value);
   void forget(const Row& row);
   void add_hole(size_t offset, size_t size);
   void make_hole(const Row& row);

@@ -12,11 +12,6 @@ namespace {
 // Placement hashes keys too. With the same hash, a range's keys would crowd into few positions.
 constexpr uint64_t kPositionSeed = 0x706F736974696F6E;
 
-// A leaf can close the gaps between its records, but a shared value cannot move, and among freed
-// ones it keeps about a page more than its size. From here on that is at most a quarter, for which
-// the budget has room. Packing larger ones would only add copying.
-constexpr size_t kLeastSharedBytes = size_t{16} << 10;
-
 // Records are this process's own, so unlike the wire decoder this checks nothing.
 uint64_t read_varint(const char*& next) {
   uint64_t number = 0;
@@ -34,20 +29,20 @@ uint64_t position_of(std::string_view key) {
 }
 
 Row::Record Row::record_of(std::string_view key, Version version, const Value& value) {
-  const bool packed = value.size() < kLeastSharedBytes && value.bytes().size() == value.size();
   const Generation generation = generation_of(version);
-  const std::array<uint64_t, 4> numbers{2 * key.size() + (packed ? 1 : 0), value.size(),
-                                        generation.value, version - make_version(generation, 0)};
+  const std::array<uint64_t, 4> numbers{key.size(), value.size(), generation.value,
+                                        version - make_version(generation, 0)};
+  const std::string_view packed = value.size() <= kMaxPackedBytes ? value.bytes() : "";
   const uint32_t word = value.checksum();
 
   Measurer measurer;
   put(measurer, numbers);
-  Record record{.packed = packed ? value.bytes() : ""};
-  record.head.resize(sizeof word + measurer.total + key.size());
-  std::memcpy(record.head.data(), &word, sizeof word);
-  Writer writer{record.head.data() + sizeof word};
+  Record record(sizeof word + measurer.total + key.size() + packed.size());
+  std::memcpy(record.data(), &word, sizeof word);
+  Writer writer{record.data() + sizeof word};
   put(writer, numbers);
   writer.raw(key);
+  writer.raw(packed);
   return record;
 }
 
@@ -55,12 +50,11 @@ Row::Row(const char* record, const Value* shared_values)
     : record_(record), shared_values_(shared_values) {
   std::memcpy(&word_, record, sizeof word_);
   const char* next = record + sizeof word_;
-  const size_t key_field = read_varint(next);
-  packed_ = key_field % 2 == 1;
+  const size_t key_size = read_varint(next);
   value_size_ = read_varint(next);
   const Generation generation{static_cast<uint32_t>(read_varint(next))};
   version_ = make_version(generation, read_varint(next));
-  key_ = {next, key_field / 2};
+  key_ = {next, key_size};
 }
 
 Value Row::value() const {

@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "base/block_pool.h"
 #include "base/types.h"
 #include "base/value.h"
 
@@ -34,20 +35,16 @@ class Row {
  private:
   friend class Leaf;
 
-  // A record is: a 4-byte word; varints for the size of the key with a bit for a packed value, the
-  // size of the value, the generation and the sequence; the key; and the value if it is packed. The
-  // word is a packed value's checksum, or else the value's number among the leaf's shared values.
-  struct Record {
-    absl::InlinedVector<char, 128> head;  // Up to the end of the key.
-    std::string_view packed;
-
-    [[nodiscard]] size_t size() const { return head.size() + packed.size(); }
-  };
+  // A record is: a 4-byte word; varints for the sizes of key and value, the generation and the
+  // sequence; the key; and the value if it is packed. The word is a packed value's checksum, or
+  // else the value's number among the leaf's shared values.
+  using Record = absl::InlinedVector<char, 512>;
+  static constexpr size_t kMaxPackedBytes = BlockPool::kLeastBlockBytes - 1;
 
   static Record record_of(std::string_view key, Version version, const Value& value);
   Row(const char* record, const Value* shared_values);
 
-  [[nodiscard]] bool packed() const { return packed_; }
+  [[nodiscard]] bool packed() const { return value_size_ <= kMaxPackedBytes; }
   [[nodiscard]] std::string_view record() const {
     return {record_, key_.data() + key_.size() + (packed() ? value_size_ : 0)};
   }
@@ -58,7 +55,6 @@ class Row {
   Version version_ = 0;
   size_t value_size_ = 0;
   uint32_t word_ = 0;
-  bool packed_ = false;
 };
 
 }  // namespace holdfast::core

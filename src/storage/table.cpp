@@ -14,6 +14,10 @@ namespace {
 constexpr int kMaxDepth = 32;
 // Well under full, so that a leaf does not split and merge in turn.
 constexpr size_t kMergePercent = 60;
+// While the pool is fragmented, a table may move so many bytes of values for each that it stores or
+// erases. It is then through with them all before it has grown much.
+constexpr int64_t kSweepFactor = 8;
+constexpr int64_t kLongestSweepBytes = int64_t{4} << 20;
 
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
@@ -35,6 +39,9 @@ struct Table::State {
   size_t size = 0;
   size_t data_bytes = 0;
   size_t memory_bytes = sizeof(State);
+  uint64_t swept_position = 0;
+  uint32_t swept_values = 0;  // Of the leaf there.
+  int32_t sweep_credit = 0;
 
   State() { adopt(0, std::make_unique<Leaf>(0, "")); }
 
@@ -68,6 +75,23 @@ struct Table::State {
   Leaves::iterator remove(Leaves::iterator leaf) {
     discount(*leaf->second);
     return leaves.erase(leaf);
+  }
+
+  // What a table counts and answers does not depend on this, so a simulated run still replays.
+  void defragment(size_t changed_bytes) {
+    if (!BlockPool::shared(BlockPool::Use::kDense).is_fragmented()) return;
+    int64_t credit = std::min(sweep_credit + kSweepFactor * static_cast<int64_t>(changed_bytes),
+                              kLongestSweepBytes);
+    while (credit > 0) {
+      auto leaf = leaf_of({swept_position});
+      const std::optional<size_t> moved = leaf->second->defragment(swept_values++);
+      credit -= static_cast<int64_t>(std::max(moved.value_or(0), BlockPool::kLeastBlockBytes));
+      if (moved) continue;
+      while (leaf != leaves.end() && leaf->first.position <= swept_position) ++leaf;
+      swept_position = leaf != leaves.end() ? leaf->first.position : 0;
+      swept_values = 0;
+    }
+    sweep_credit = static_cast<int32_t>(credit);
   }
 
   void split(Leaves::iterator found) {
@@ -150,10 +174,11 @@ void Table::store(std::string_view key, Version version, const Value& value) {
   while (true) {
     const auto found = state_->leaf_of({position, key});
     Leaf& leaf = *found->second;
-    if (state_->change(leaf, [&] { return leaf.store(position, key, version, value); })) return;
+    if (state_->change(leaf, [&] { return leaf.store(position, key, version, value); })) break;
     key = key_copy = std::string(key);  // It may point into the leaf.
     state_->split(found);
   }
+  state_->defragment(key.size() + value.size());
 }
 
 bool Table::erase(std::string_view key) {
@@ -161,7 +186,9 @@ bool Table::erase(std::string_view key) {
   const uint64_t position = position_of(key);
   auto found = state_->leaf_of({position, key});
   Leaf& leaf = *found->second;
+  const size_t bytes_before = state_->data_bytes;
   if (!state_->change(leaf, [&] { return leaf.erase(position, key); })) return false;
+  state_->defragment(bytes_before - state_->data_bytes);
   if (state_->size == 0) {
     state_.reset();
   } else if (leaf.fill_percent() <= kMergePercent / 2) {

@@ -197,8 +197,6 @@ TEST(Table, SharesLargeAndHollowValues) {
   EXPECT_EQ(table.find("hollow")->value().bytes(), "head");
   EXPECT_EQ(table.find("hollow")->value_size(), size_t{8} << 20);
   EXPECT_GT(table.memory_bytes(), size_t{8} << 20);
-  table.store("small hollow", 3, Value::hollow("head", 4000));
-  EXPECT_EQ(table.find("small hollow")->value().bytes(), "head");
 }
 
 TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFit) {
@@ -221,10 +219,15 @@ TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFi
       for (size_t row = 0; row < rows; ++row) {
         if (random() % 10 < 6) table.erase(key_of(row));
       }
-      const std::string bytes(size, 'v');
-      while (table.memory_bytes() < kBudget) table.store(key_of(rows++), 1, Value::copy_of(bytes));
+      for (; table.memory_bytes() < kBudget; ++rows) {
+        table.store(key_of(rows), 1, Value::copy_of(std::string(size, static_cast<char>(rows))));
+      }
     }
     EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 8) << first_size;
+    table.walk(0, [](uint64_t, const Row& row) {
+      EXPECT_TRUE(row.value().intact()) << row.key();
+      return true;
+    });
   }
 }
 
