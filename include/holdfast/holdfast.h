@@ -214,8 +214,9 @@ HOLDFAST_API holdfast_status holdfast_put_many(holdfast_store* store, const hold
 
 typedef struct holdfast_task holdfast_task;
 
-/* Starts a batch without blocking. The task is OK once every call has a result. Here and in
- * holdfast_submit, the values may add up to 1 GiB. */
+/* Starts a batch, and does not wait for it. The task is OK once every call has a result. While
+ * calls under way fill their share of the memory budget, this and holdfast_submit wait for room;
+ * calls that find none in time end UNAVAILABLE. */
 HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
                                             size_t count, holdfast_task** task);
 /* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that
@@ -233,7 +234,7 @@ HOLDFAST_API holdfast_result holdfast_task_wait(holdfast_task* task, double time
 /* Hands over the results of a started batch that is done, in the order of its calls. Once only. */
 HOLDFAST_API holdfast_result holdfast_task_results(holdfast_task* task, holdfast_result* results,
                                                    size_t capacity);
-/* Does not block or cancel: the work goes on, and holdfast_close waits for it. */
+/* Cancels the task's waits. Other work goes on, and holdfast_close waits for it. */
 HOLDFAST_API void holdfast_task_free(holdfast_task* task);
 
 /* ---- Queues: keep many calls in flight, and collect whichever finish. ---- */
@@ -241,15 +242,15 @@ HOLDFAST_API void holdfast_task_free(holdfast_task* task);
 typedef struct holdfast_queue holdfast_queue;
 
 HOLDFAST_API holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** queue);
-/* Starts all the calls without blocking, or on an error none. Each yields one result, which carries
- * its `tag`. Calls that are submitted together share messages and system calls. */
+/* Starts the calls as holdfast_start does, or on an error none. Each yields one result, which
+ * carries its `tag`. Calls that are submitted together share messages and system calls. */
 HOLDFAST_API holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls,
                                              size_t count);
 /* Waits until a call has finished, and hands over up to `capacity` results; `size` counts them.
  * TIMEOUT if none finished in time; OK with no results if none is in flight. */
 HOLDFAST_API holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results,
                                               size_t capacity, double timeout);
-/* Drops the results that were not collected. Their writes may still happen. */
+/* Cancels its waits, and drops the results that were not collected. Writes may still happen. */
 HOLDFAST_API void holdfast_queue_free(holdfast_queue* queue);
 
 /* ---- Scans ---- */

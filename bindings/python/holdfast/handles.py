@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 
 class Task(Generic[T]):
-    """Work that goes on in the background. Dropping the handle does not cancel it."""
+    """Work that goes on in the background. Dropping the handle cancels only waits."""
 
     def __init__(self, task: _native.Task, finish: Callable[[int, list[Any]], T]) -> None:
         self._task = task
@@ -59,7 +59,7 @@ class Queue:
         self._queue = queue
 
     def submit(self, calls: Iterable[Call]) -> range:
-        """Starts the calls without blocking, and returns a tag for each."""
+        """Starts the calls, waiting only for memory, and returns a tag for each."""
         return range(*self._queue.submit(calls))
 
     def collect(self, timeout: float | None = None) -> list[tuple[int, Any]]:

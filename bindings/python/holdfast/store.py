@@ -104,7 +104,7 @@ class Store:
         return self._store.batch(_puts(pairs), pairs)
 
     def start(self, call: Call) -> Task[Any]:
-        """Starts one call without blocking."""
+        """Starts one call, and does not wait for it."""
         calls = [call]
         return Task(self._store.start(calls, calls), only_result)
 
