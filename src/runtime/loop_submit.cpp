@@ -23,6 +23,29 @@ bool lacks_memory_for(const Call& call, uint64_t small_bytes, SpareMemory spare)
          small_bytes - std::min(small_bytes, kFromReserve) > spare.bytes;
 }
 
+void pass_on(Machine& machine, CallId id, Call&& call, Duration waited) {
+  if (lacks_memory_for(call, machine.calls.charged(PendingCalls::kSmall), machine.memory.spare())) {
+    machine.calls.complete(id, {Status::kFull});
+  } else {
+    machine.submit(id, std::move(call), waited);
+  }
+}
+
+using Copies = absl::InlinedVector<Call, 1>;
+
+// Fewer, if the system refuses the memory.
+Copies copy(const CallSource& source, size_t first, size_t end) {
+  const ReserveAccess access(Need::kVital);
+  Copies calls;
+  try {
+    calls.reserve(end - first);
+    for (size_t index = first; index < end; ++index) calls.push_back(source.copy(index));
+  } catch (const std::bad_alloc&) {
+    // The rest end unavailable.
+  }
+  return calls;
+}
+
 bool needs_no_room(CallSource::Pace pace, size_t charge) {
   return pace == CallSource::Pace::kAtOnce || charge == 0;
 }
@@ -62,14 +85,8 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     if (next > 0 || (bytes >= kBytesPerTurn && source.pace != CallSource::Pace::kAtOnce)) {
       visit.reset();
     }
-    absl::InlinedVector<Call, 1> calls;
-    try {
-      const ReserveAccess access(Need::kVital);
-      calls.reserve(end - next);
-      while (next + calls.size() < end) calls.push_back(source.copy(next + calls.size()));
-    } catch (const std::bad_alloc&) {
-      copies_fit = false;
-    }
+    Copies calls = copy(source, next, end);
+    copies_fit = next + calls.size() == end;
     if (!visit) visit.emplace(*this);
 
     const Time before = reactor_.now();
@@ -79,12 +96,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
         const CallId id = machine_.calls.add(call.op, group, next, source.charge(next));
         ++next;
         give_up_sooner(call, effort);
-        if (lacks_memory_for(call, machine_.calls.charged(PendingCalls::kSmall),
-                             machine_.memory.spare())) {
-          machine_.calls.complete(id, {Status::kFull});
-        } else {
-          machine_.submit(id, std::move(call), reactor_.now() - began);
-        }
+        pass_on(machine_, id, std::move(call), reactor_.now() - began);
       }
       settle();
     });
