@@ -1,5 +1,7 @@
 #include "api/queue.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <deque>
 #include <iterator>
@@ -44,10 +46,21 @@ struct Queue::Mailbox {
     count = finished.size();
   }
 
+  // Returns when the oldest busy group began.
+  Clock::time_point add_busy(Clock::time_point began) {
+    const std::scoped_lock lock(mutex);
+    busy.insert(began);
+    return *busy.begin();
+  }
+  void remove_busy(Clock::time_point began) {
+    const std::scoped_lock lock(mutex);
+    busy.erase(busy.find(began));
+  }
+
   std::mutex mutex;
+  absl::btree_multiset<Clock::time_point> busy;  // When those groups began.
   std::deque<Finished> finished;
   std::atomic<size_t> count = 0;
-  std::atomic<size_t> busy_groups = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
 };
 
@@ -64,12 +77,13 @@ struct Queue::Group {
     if (member.shape.op == HOLDFAST_WAIT) {
       --mailbox->waits;
     } else if (--busy == 0) {
-      --mailbox->busy_groups;
+      mailbox->remove_busy(began);
       work.reset();
     }
   }
 
   std::shared_ptr<Mailbox> mailbox;
+  Clock::time_point began;
   std::vector<Member> members;
   size_t busy = 0;  // Waits do not count, as they could hold up close for ever.
   std::optional<Session::Work> work;
@@ -95,6 +109,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   }
   const size_t converted = calls.size() - std::min(calls.size(), conversion.skipped);
   group->mailbox = mailbox_;
+  group->began = began;
   group->members.reserve(converted);
 
   // From here on every call must get its result.
@@ -112,7 +127,8 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     }
   }
   mailbox_->waits += group->members.size() - group->busy;
-  mailbox_->busy_groups += group->busy > 0 ? 1 : 0;
+  // Waiting for room must not keep the caller from earlier calls' results beyond their 2 s.
+  const auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
   if (group->busy == 0) group->work.reset();
 
   const auto charge = [&](size_t place) { return charge_of(calls[group->members[place].index]); };
@@ -120,14 +136,17 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     group->members[place].started = true;
     return translate(calls[group->members[place].index]);
   };
-  session_->endpoint().start(
-      {group->members.size(), charge, copy, pace, -time_until(began), mailbox_.get()},
-      [group](size_t place, Outcome&& outcome) {
-        group->finish(group->members[place], std::move(outcome));
-      });
+  session_->endpoint().start({group->members.size(), charge, copy, pace, -time_until(began),
+                              mailbox_.get(), time_until(oldest + kCallDeadline)},
+                             [group](size_t place, Outcome&& outcome) {
+                               group->finish(group->members[place], std::move(outcome));
+                             });
 }
 
-bool Queue::only_waits_run() const { return mailbox_->busy_groups == 0; }
+bool Queue::only_waits_run() const {
+  const std::scoped_lock lock(mailbox_->mutex);
+  return mailbox_->busy.empty();
+}
 
 bool Queue::wait_for(size_t count, Duration timeout) {
   const auto ready = [&] { return mailbox_->count >= std::min<size_t>(count, uncollected_); };

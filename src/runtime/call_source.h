@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "flow/deadlines.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -29,8 +30,9 @@ struct CallSource {
   absl::FunctionRef<size_t(size_t index)> charge;
   absl::FunctionRef<Call(size_t index)> copy;  // By rising index. It must not call the endpoint.
   Pace pace = Pace::kAtOnce;
-  Duration spent{};             // What the caller has taken so far to get them ready.
-  const void* owner = nullptr;  // For cancelling the waits among them.
+  Duration spent{};                   // What the caller has taken so far to get them ready.
+  const void* owner = nullptr;        // For cancelling the waits among them.
+  Duration patience = kCallDeadline;  // For room, from now.
 };
 
 // Calls `use` with a source that moves from `calls`.

@@ -72,12 +72,13 @@ void give_up_sooner(Call& call, Duration by) {
 // time.
 void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group) {
   const Time began = visit->began() - source.spent;
+  const Time patient_until = visit->began() + source.patience;
   Duration effort = source.spent;
   size_t next = 0;
   for (bool copies_fit = true; copies_fit && next < source.count;) {
     const size_t charge = source.charge(next);
     const Time latest = began + kCallDeadline - effort - machine_.time_needed(charge);
-    if (!await_room(source.pace, *group, charge, latest)) break;
+    if (!await_room(source.pace, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() > latest) break;
 
     const auto [end, bytes] = charge_turn(source, *group, next);
@@ -100,7 +101,9 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
       }
       settle();
     });
-    if (next < source.count) effort += reactor_.tick() - before;
+    if (next < source.count) reactor_.tick();
+    // A batch that is paced has only a few calls left to end.
+    if (source.pace != CallSource::Pace::kAsNeeded) effort += reactor_.now() - before;
     for (size_t index = next; index < end; ++index) {
       machine_.calls.refund(*group, source.charge(index));
     }

@@ -98,7 +98,7 @@ class Room : public testing::Test {
       ++all_copied;
       return Call{.op = charge > 0 ? Op::kPut : Op::kWait};
     };
-    loop.start({count, charge_of, copy, pace, {}, this},
+    loop.start({count, charge_of, copy, pace, {}, this, patience},
                [&](size_t, Outcome&& outcome) { ++ended[outcome.status]; });
     return copied;
   }
@@ -107,6 +107,7 @@ class Room : public testing::Test {
     reactor.wake();
   }
 
+  Duration patience = kCallDeadline;
   std::map<Status, size_t> ended;
   std::atomic<size_t> all_copied = 0;
   Reactor reactor;
@@ -117,6 +118,16 @@ class Room : public testing::Test {
 TEST_F(Room, CallsThatFindNoneAreNotCopiedAndEndUnavailable) {
   EXPECT_EQ(start(100, 256 << 10), 4);
   EXPECT_EQ(ended[Status::kUnavailable], 96);
+}
+
+TEST_F(Room, ACallerWithoutPatienceTakesOnlyWhatThereIs) {
+  patience = {};
+  auto ending = std::async(std::launch::async, [&] {
+    while (all_copied < 4) std::this_thread::yield();
+    std::this_thread::sleep_for(kCallDeadline / 2);
+    end_all();
+  });
+  EXPECT_EQ(start(100, 256 << 10), 4);
 }
 
 TEST_F(Room, TheLargestValueFitsAndHoldsUpNeitherSmallCallsNorWaits) {
