@@ -11,7 +11,7 @@ extern "C" {
 #endif
 
 /* A binding stops converting after this many seconds, and skips the remaining calls. */
-#define HOLDFAST_LONGEST_CONVERSION 0.4
+#define HOLDFAST_LONGEST_CONVERSION 0.3
 
 typedef struct holdfast_conversion {
   /* How long it took. The library leaves as long again for converting the results. */

@@ -27,7 +27,6 @@ class Guest final : public Machine {
   void submit(CallId id, Call&& call, Duration waited) override;
   void cancel(CallId id) override;
   [[nodiscard]] uint64_t room() const override { return kMaxValueBytes; }
-  [[nodiscard]] Duration time_needed(size_t charge) const override;
   Time flush() override;
   void stop(std::string_view failure) override;
 
@@ -67,6 +66,8 @@ class Guest final : public Machine {
   // In guest_calls.cpp.
   GuestLane& lane(bool is_large) { return is_large ? large_ : small_; }
   void serve(GuestLane& served);
+  bool is_over(CallId id, const GuestLane& served);
+  bool dispatch(CallId id, GuestLane& served);
   bool forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLane& own);
   void send_echo();
   void on_answer(GuestOutcome&& answer);

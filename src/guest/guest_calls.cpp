@@ -12,6 +12,8 @@ constexpr Duration kLongestGuestWait = kGuestDeadline - kLeastTimeLeft / 2;
 constexpr uint64_t kHeaderBytes = 64;
 constexpr uint64_t kBytesPerEcho = RateWindow::kLeastBytes / 2;
 
+bool lasts(const Call& call) { return call.op == Op::kWait || own_timeout(call) > 0s; }
+
 Duration limit_of(const Call& call) {
   return call.timeout > 0s ? std::min(call.timeout, kCallDeadline) : kCallDeadline;
 }
@@ -46,10 +48,6 @@ void Guest::cancel(CallId id) {
   if (pending_.contains(id)) finish(id, {Status::kCancelled});
 }
 
-Duration Guest::time_needed(size_t charge) const {
-  return (charge >= kLargeValueBytes ? large_ : small_).time_needed(kCallDeadline);
-}
-
 Time Guest::flush() {
   while (!deadlines_.empty() && deadlines_.begin()->first <= reactor_.now()) {
     give_up(deadlines_.begin()->second);
@@ -63,29 +61,47 @@ Time Guest::flush() {
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 
+// Once calls have to wait for long, the newest goes first. If the oldest did, every call would
+// leave with barely enough time, and the job would turn many away after their values had been sent.
 void Guest::serve(GuestLane& served) {
-  for (; !served.waiting.empty(); served.waiting.pop_front()) {
-    const CallId id = served.waiting.front();
-    const auto found = pending_.find(id);
-    if (found == pending_.end()) continue;
-    Pending& pending = found->second;
-    const Call& call = pending.call;
-    const bool lasts = call.op == Op::kWait || own_timeout(call) > 0s;
-    const Duration left = pending.began + limit_of(call) - reactor_.now();
-    if (!lasts && left < served.time_needed(limit_of(call))) {
-      give_up(id);
-      continue;
-    }
-    const uint64_t answer_bytes = call.op == Op::kGet && pending.answer_bytes == 0
-                                      ? answer_sizes_.guess(call.key)
-                                      : pending.answer_bytes;
-    const uint64_t value_bytes = std::max<uint64_t>(call.value.size(), answer_bytes);
-    if (GuestLane& own = lane(value_bytes >= kLargeValueBytes); &own != &served) {
-      own.waiting.push_back(id);
-    } else if (!forward(id, pending, answer_bytes, served)) {
-      return;
+  std::deque<CallId>& waiting = served.waiting;
+  while (!waiting.empty()) {
+    if (is_over(waiting.front(), served)) {
+      waiting.pop_front();
+    } else if (const Pending& oldest = pending_[waiting.front()];
+               lasts(oldest.call) || reactor_.now() < oldest.began + GuestLane::kLongWait) {
+      if (!dispatch(waiting.front(), served)) return;
+      waiting.pop_front();
+    } else {
+      if (!is_over(waiting.back(), served) && !dispatch(waiting.back(), served)) return;
+      waiting.pop_back();
     }
   }
+}
+
+// Ends a call that has too little time left.
+bool Guest::is_over(CallId id, const GuestLane& served) {
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return true;
+  const Call& call = found->second.call;
+  if (lasts(call)) return false;
+  const Duration left = found->second.began + limit_of(call) - reactor_.now();
+  if (left >= served.time_needed(limit_of(call))) return false;
+  give_up(id);
+  return true;
+}
+
+// Returns whether the call has left the lane: for the gateway, or for the lane that suits it.
+bool Guest::dispatch(CallId id, GuestLane& served) {
+  Pending& pending = pending_[id];
+  const Call& call = pending.call;
+  const uint64_t answer_bytes = call.op == Op::kGet && pending.answer_bytes == 0
+                                    ? answer_sizes_.guess(call.key)
+                                    : pending.answer_bytes;
+  GuestLane& own = lane(std::max<uint64_t>(call.value.size(), answer_bytes) >= kLargeValueBytes);
+  if (&own == &served) return forward(id, pending, answer_bytes, served);
+  own.waiting.push_back(id);
+  return true;
 }
 
 // Returns false if the call has to wait.
@@ -107,7 +123,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLan
   }
 
   GuestCall request{id, call, now - pending.began, answer_bytes};
-  if (call.op == Op::kWait || own_timeout(call) > 0s) {
+  if (lasts(call)) {
     // A wait that is asked again has had its answer. It must not keep room if the key has gone.
     const Duration left = answer_bytes > 0 ? 0s : call.timeout - request.waited;
     request.call.timeout = std::max<Duration>(left, 1ms);

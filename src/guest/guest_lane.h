@@ -12,11 +12,14 @@ namespace holdfast::core {
 // others its gateway has.
 class GuestLane {
  public:
+  // Large calls overlap, but only so far that none waits longer than this for the others.
+  static constexpr Duration kLongWait = kCallDeadline / 4;
+
   explicit GuestLane(bool is_large) : is_large_(is_large) {}
 
   [[nodiscard]] bool has_room(uint64_t bytes, Time now) const {
     const uint64_t limit =
-        is_large_ ? std::min(window_.size(now, kLargeDelay), kMaxValueBytes / 2) : kGuestAllowance;
+        is_large_ ? std::min(window_.size(now, kLongWait), kMaxValueBytes / 2) : kGuestAllowance;
     return sent_bytes_ == 0 || sent_bytes_ + bytes <= limit;
   }
   // What a call should have left, out of `limit`. A new one always has it, and so keeps this true.
@@ -28,15 +31,12 @@ class GuestLane {
   void on_ended(uint64_t bytes, Time sent, Time now, bool answered) {
     sent_bytes_ -= bytes;
     usual_ = (usual_ + (now - sent)) / 2;
-    if (is_large_ && answered) window_.note_finished(bytes, now, kLargeDelay);
+    if (is_large_ && answered) window_.note_finished(bytes, now, kLongWait);
   }
 
   std::deque<CallId> waiting;
 
  private:
-  // Large calls overlap, but only as far as leaves each most of its time.
-  static constexpr Duration kLargeDelay = kCallDeadline / 4;
-
   bool is_large_;
   uint64_t sent_bytes_ = 0;
   RateWindow window_;

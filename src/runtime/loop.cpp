@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "flow/deadlines.h"
 #include "runtime/background_tasks.h"
 
 namespace holdfast::core {

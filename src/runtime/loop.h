@@ -6,7 +6,6 @@
 #include <optional>
 #include <thread>
 
-#include "flow/deadlines.h"
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
 #include "runtime/call_source.h"
@@ -25,8 +24,6 @@ class Machine {
   virtual void cancel(CallId id) = 0;                                // Likewise.
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
-  // A call with this charge is not worth copying if it has less time left.
-  [[nodiscard]] virtual Duration time_needed(size_t /*charge*/) const { return kLeastTimeLeft; }
   virtual Time flush() = 0;  // Returns when to call it again at the latest.
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;

@@ -77,9 +77,11 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   size_t next = 0;
   for (bool copies_fit = true; copies_fit && next < source.count;) {
     const size_t charge = source.charge(next);
-    const Time latest = began + kCallDeadline - effort - machine_.time_needed(charge);
+    const Time latest = began + kCallDeadline - effort - kLeastTimeLeft;
     if (!await_room(source.pace, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() > latest) break;
+    // The machine knows best how long a large value takes, and later ones have no more time.
+    if (group->is_too_late && charge >= kLargeValueBytes) break;
 
     const auto [end, bytes] = charge_turn(source, *group, next);
     // Meanwhile other threads drive the machine, and their calls end on time.

@@ -32,6 +32,7 @@ class PendingCalls {
     const void* owner = nullptr;
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
+    bool is_too_late = false;  // A large one has ended unavailable.
   };
 
   // Small calls and large ones have an account each, so that none waits for a block's turn.
@@ -66,6 +67,9 @@ class PendingCalls {
     if (!node) return;
     const Entry& entry = node.mapped();
     if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
+    if (outcome.status == Status::kUnavailable && account_of(entry.charge) == kLarge) {
+      entry.group->is_too_late = true;
+    }
     refund(*entry.group, entry.charge);
     entry.group->done(entry.index, std::move(outcome));
   }

@@ -15,7 +15,8 @@ namespace {
 class FaultyMachine : public Machine {
  public:
   void set_time(Time /*now*/) override {}
-  void submit(CallId /*id*/, Call&& call, Duration /*waited*/) override {
+  void submit(CallId id, Call&& call, Duration /*waited*/) override {
+    if (refuses) calls.complete(id, {Status::kUnavailable});
     if (call.op == Op::kErase) throw std::bad_alloc();
   }
   void cancel(CallId id) override { calls.complete(id, {Status::kCancelled}); }
@@ -23,6 +24,7 @@ class FaultyMachine : public Machine {
   Time flush() override { return kNever; }
   void stop(std::string_view reason) override { failure = reason; }
 
+  bool refuses = false;
   uint64_t room_bytes = 1 << 20;
   std::string failure;
 };
@@ -128,6 +130,12 @@ TEST_F(Room, ACallerWithoutPatienceTakesOnlyWhatThereIs) {
     end_all();
   });
   EXPECT_EQ(start(100, 256 << 10), 4);
+}
+
+TEST_F(Room, NoMoreLargeValuesAreCopiedOnceOneWasTooLate) {
+  loop.locked([&] { machine.refuses = true; });
+  EXPECT_EQ(start(1000, 8 << 20), 1);
+  EXPECT_EQ(ended[Status::kUnavailable], 1000);
 }
 
 TEST_F(Room, TheLargestValueFitsAndHoldsUpNeitherSmallCallsNorWaits) {

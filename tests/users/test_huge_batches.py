@@ -16,7 +16,7 @@ class Slow:
     """The number 1, which takes as long to convert as a starved process does over a batch."""
 
     def __index__(self):
-        time.sleep(0.45)
+        time.sleep(0.35)
         return 1
 
 
