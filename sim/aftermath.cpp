@@ -16,18 +16,6 @@ constexpr Span kPromisedRecovery = 30s;
 constexpr Span kPatience = 2min;  // For what has no promised time.
 constexpr Span kPollInterval = 50ms;
 
-std::vector<std::string> key_in_each_range(const Layout& layout, std::string_view prefix) {
-  std::vector<std::string> keys(layout.size());
-  for (uint32_t found = 0, number = 0; found < keys.size(); ++number) {
-    std::string key = fmt::format("{}{}", prefix, number);
-    std::string& slot = keys[layout.range_of(key).value];
-    if (!slot.empty()) continue;
-    slot = std::move(key);
-    ++found;
-  }
-  return keys;
-}
-
 // Whether the range is listed, in full, where the placement rule wants it.
 bool is_in_place(const View& view, RangeId range) {
   Members wanted;
@@ -43,7 +31,7 @@ Aftermath::Aftermath(Cluster& cluster, Clients& clients, uint64_t seed)
     : cluster_(cluster),
       clients_(clients),
       dice_(seed),
-      probe_keys_(key_in_each_range(cluster.layout(), "probe/")) {}
+      probes_(harness::find_probes(cluster.layout())) {}
 
 // `lack` says what is still missing, or nothing.
 void Aftermath::demand(std::string_view property, Span limit,
@@ -71,7 +59,7 @@ bool Aftermath::is_lost(RangeId range) {
 }
 
 bool Aftermath::any_lost() {
-  for (RangeId id; id.value < probe_keys_.size(); id = id.next()) {
+  for (RangeId id; id.value < probes_.size(); id = id.next()) {
     if (is_lost(id)) return true;
   }
   return false;
@@ -202,12 +190,11 @@ void Aftermath::probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wan
   };
   // A promotion that is under way may yet save a range that looks lost.
   if (is_lost(range)) return answer(std::nullopt);
-  clients_.call(any_survivor(), {.op = Op::kAdd, .key = probe_keys_[range.value], .argument = 1},
-                answer);
+  clients_.call(any_survivor(), {.op = Op::kAdd, .key = probe_key(range), .argument = 1}, answer);
 }
 
 void Aftermath::demand_usable() {
-  auto usable = std::make_shared<std::vector<bool>>(probe_keys_.size());
+  auto usable = std::make_shared<std::vector<bool>>(probes_.size());
   for (RangeId id; id.value < usable->size(); id = id.next()) probe(id, usable);
   demand("usable", kPromisedRecovery, [&]() -> std::string {
     act_on_lack_of_hardware();

@@ -31,8 +31,8 @@ class Aftermath {
   [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
   [[nodiscard]] bool is_lost(RangeId range);  // No holder has a process.
   [[nodiscard]] bool any_lost();
-  [[nodiscard]] const std::string& probe_key(RangeId range) const {
-    return probe_keys_[range.value];
+  [[nodiscard]] std::string probe_key(RangeId range) const {
+    return harness::probe_key(probes_[range.value]);
   }
 
  private:
@@ -49,7 +49,7 @@ class Aftermath {
   Clients& clients_;
   Dice dice_;
   uint64_t pleas_for_room_ = 0;  // Those that have been acted on.
-  std::vector<std::string> probe_keys_;
+  std::vector<uint32_t> probes_;
 };
 
 }  // namespace holdfast::sim

@@ -6,6 +6,13 @@ namespace {
 // A real caller blocks in submit, so it cannot gather calls without limit either.
 constexpr uint32_t kMostOut = 131'072;
 
+uint64_t& count_of(Status status, Tally& tally) {
+  if (status == Status::kUnavailable) return tally.unavailable;
+  if (status == Status::kUnknown) return tally.unknown;
+  if (status == Status::kFull) return tally.full;
+  return status == Status::kClosed ? tally.died : tally.done;
+}
+
 }  // namespace
 
 Flood::Flood(Cluster& cluster, Ranks senders, MakeCall make_call, uint64_t seed)
@@ -15,25 +22,20 @@ Flood::Flood(Cluster& cluster, Ranks senders, MakeCall make_call, uint64_t seed)
       dice_(seed),
       out_(cluster.layout().size()) {}
 
-void Flood::burst(uint64_t calls) {
+void Flood::from_each(uint64_t calls, bool again) {
   for (const Rank rank : senders_) {
-    for (uint64_t made = 0; made < calls; ++made) call_from(rank, false);
-  }
-}
-
-void Flood::keep_out(uint64_t calls) {
-  for (const Rank rank : senders_) {
-    for (uint64_t made = 0; made < calls; ++made) call_from(rank, true);
+    for (uint64_t made = 0; made < calls; ++made) call_from(rank, again);
   }
 }
 
 void Flood::pour(double calls_per_second) {
   rate_ = calls_per_second;
-  wake();
+  if (!scheduled_) wake();
 }
 
 void Flood::wake() {
-  if (stopped_) return;
+  scheduled_ = !stopped_ && rate_ > 0;
+  if (!scheduled_) return;
   const Rank rank = dice_.pick(senders_);
   if (out_[rank.value] < kMostOut) {
     call_from(rank, false);
@@ -50,28 +52,9 @@ void Flood::call_from(Rank rank, bool again) {
   ++out_[rank.value];
   make_call_(process, [this, rank, again](const std::optional<Outcome>& outcome) {
     --out_[rank.value];
-    count(outcome);
+    ++count_of(outcome ? outcome->status : Status::kClosed, tally_);
     if (again) call_from(rank, true);
   });
-}
-
-void Flood::count(const std::optional<Outcome>& outcome) {
-  switch (outcome ? outcome->status : Status::kClosed) {
-    case Status::kUnavailable:
-      ++tally_.unavailable;
-      return;
-    case Status::kUnknown:
-      ++tally_.unknown;
-      return;
-    case Status::kFull:
-      ++tally_.full;
-      return;
-    case Status::kClosed:
-      ++tally_.died;
-      return;
-    default:
-      ++tally_.done;
-  }
 }
 
 }  // namespace holdfast::sim

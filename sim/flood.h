@@ -25,11 +25,11 @@ class Flood final : Sleeper {
   Flood(Cluster& cluster, Ranks senders, MakeCall make_call, uint64_t seed);
 
   // So many calls from each sender, all at once.
-  void burst(uint64_t calls);
-  // Open loop: so many calls a second in all, at random moments, until stop().
+  void burst(uint64_t calls) { from_each(calls, false); }
+  // Open loop: so many calls a second in all, at random moments, until stop() or another rate.
   void pour(double calls_per_second);
   // Closed loop: each sender keeps so many more calls out, until stop().
-  void keep_out(uint64_t calls);
+  void keep_out(uint64_t calls) { from_each(calls, true); }
   void stop() { stopped_ = true; }
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -37,8 +37,8 @@ class Flood final : Sleeper {
 
  private:
   void wake() override;
+  void from_each(uint64_t calls, bool again);
   void call_from(Rank rank, bool again);
-  void count(const std::optional<Outcome>& outcome);
 
   Cluster& cluster_;
   Ranks senders_;
@@ -46,6 +46,7 @@ class Flood final : Sleeper {
   Dice dice_;
   std::vector<uint32_t> out_;  // By rank.
   double rate_ = 0;
+  bool scheduled_ = false;
   bool stopped_ = false;
   Tally tally_;
 };

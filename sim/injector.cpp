@@ -219,10 +219,8 @@ Ranks Injector::ranks_of(std::span<const NodeId> nodes) const {
 
 Ranks Injector::all_but(const Ranks& ranks) const {
   const std::vector<bool> left_out = between(ranks, {}).from;
-  Ranks others;
-  for (uint32_t rank = 0; rank < left_out.size(); ++rank) {
-    if (!left_out[rank]) others.push_back({rank});
-  }
+  Ranks others = first_ranks(cluster_.layout().size());
+  std::erase_if(others, [&](Rank rank) { return left_out[rank.value]; });
   return others;
 }
 

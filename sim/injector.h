@@ -15,6 +15,12 @@ using Ranks = std::vector<Rank>;
 
 inline constexpr Span kForGood{};  // As a fault's length: until heal().
 
+inline Ranks first_ranks(uint32_t count) {
+  Ranks ranks;
+  for (Rank rank; rank.value < count; rank = rank.next()) ranks.push_back(rank);
+  return ranks;
+}
+
 inline Time history_time(Instant instant) { return Time(std::chrono::floor<Duration>(instant)); }
 
 // Applies faults to a cluster, undoes each after its length, and records them in the history.

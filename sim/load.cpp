@@ -21,15 +21,11 @@ harness::WorkloadOptions Load::workload_for(const Layout& layout, std::string pr
 Load::Load(Cluster& cluster, Clients& clients, uint64_t seed, std::string prefix)
     : cluster_(cluster),
       clients_(clients),
-      dice_(seed),
+      flood_(cluster, first_ranks(cluster.layout().size()), std::bind_front(&Load::make_call, this),
+             seed),
       workload_(workload_for(cluster.layout(), std::move(prefix)), seed, 0),
       excused_(cluster.layout().size()),
       failing_since_(cluster.layout().size(), Instant::max()) {}
-
-void Load::set_rate(double calls_per_second) {
-  rate_ = calls_per_second;
-  if (!scheduled_) wake();
-}
 
 std::optional<Span> Load::await_calm(Instant since, Span limit) {
   const auto is_healthy = [this](Rank rank) { return !is_excused(rank); };
@@ -43,19 +39,12 @@ std::optional<Span> Load::await_calm(Instant since, Span limit) {
   return troubled - since;
 }
 
-void Load::wake() {
-  scheduled_ = rate_ > 0;
-  if (!scheduled_) return;
-  make_call();
-  cluster_.agenda().wake_at(cluster_.now() + dice_.gap(rate_), *this);
-}
-
-void Load::make_call() {
-  Process& process = cluster_.process({dice_.below(cluster_.layout().size())});
-  if (!process.running()) return;
+void Load::make_call(Process& process, Answer counted) {
   Call call = workload_.next();
   const RangeId range = cluster_.layout().range_of(call.key);
-  Answer answer = [this, range, rank = process.rank(), began = cluster_.now()](auto outcome) {
+  Answer answer = [this, range, rank = process.rank(), began = cluster_.now(),
+                   counted = std::move(counted)](auto outcome) {
+    counted(outcome);
     if (outcome && !is_excused(rank)) on_answer(range, began, *outcome);
   };
   if (position_of(call.key) % kOneKeyCheckedIn == 0) {

@@ -4,6 +4,7 @@
 
 #include "harness/load/histogram.h"
 #include "sim/clients.h"
+#include "sim/flood.h"
 
 namespace holdfast::sim {
 
@@ -19,12 +20,12 @@ struct Experience {
 
 // Open-loop small calls from all ranks, at random moments, on keys spread over all ranges. Every
 // call on a fixed sample of the keys goes into the history.
-class Load final : Sleeper {
+class Load {
  public:
   Load(Cluster& cluster, Clients& clients, uint64_t seed, std::string prefix = "key/");
   static harness::WorkloadOptions workload_for(const Layout& layout, std::string prefix = "key/");
 
-  void set_rate(double calls_per_second);
+  void set_rate(double calls_per_second) { flood_.pour(calls_per_second); }
   // The rank has been struck by a fault, so its own calls no longer count.
   void excuse(Rank rank) { excused_[rank.value] = true; }
   // Since this was last called.
@@ -35,16 +36,13 @@ class Load final : Sleeper {
   [[nodiscard]] bool is_excused(Rank rank) const { return excused_[rank.value]; }
 
  private:
-  void wake() override;
-  void make_call();
+  void make_call(Process& process, Answer counted);
   void on_answer(RangeId range, Instant began, const Outcome& outcome);
 
   Cluster& cluster_;
   Clients& clients_;
-  Dice dice_;
+  Flood flood_;
   harness::Workload workload_;
-  double rate_ = 0;
-  bool scheduled_ = false;
   std::vector<bool> excused_;
   std::vector<Instant> failing_since_;  // By range.
   Experience experience_;

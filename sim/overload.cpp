@@ -65,9 +65,7 @@ class FloodedJob {
 
   static Ranks senders(const OverloadOptions& options) {
     const uint32_t size = options.nodes * options.ranks_per_node;
-    Ranks ranks(options.senders == 0 ? size : std::min(options.senders, size));
-    for (uint32_t index = 0; index < ranks.size(); ++index) ranks[index] = {index};
-    return ranks;
+    return first_ranks(options.senders == 0 ? size : std::min(options.senders, size));
   }
 
   void call(Process& process, Answer answer) {
