@@ -16,7 +16,6 @@ TEST(LostAnswer, ABlockThatOnlyItsSenderKnowsToBeLostIsAskedForAgain) {
   EXPECT_EQ(job.cluster.count("dial_unanswered"), 1);
   EXPECT_EQ(outcome.status, Status::kOk);
   EXPECT_EQ(outcome.value.size(), block.size());
-  job.check();
 }
 
 }  // namespace

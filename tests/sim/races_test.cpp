@@ -22,7 +22,6 @@ TEST(Race, APrimaryThatWakesWithAStoppedClockServesNoOldValue) {
   job.faults.heal();
   job.pass(2s);
   EXPECT_EQ(job.get(job.primary()), "new");
-  job.check();
 }
 
 TEST(Race, ADeposedPrimaryAcknowledgesNoWrite) {
@@ -37,7 +36,6 @@ TEST(Race, ADeposedPrimaryAcknowledgesNoWrite) {
   EXPECT_EQ(job.finish(job.start(job.primary(), Op::kPut, "third")).status, Status::kUnknown);
   EXPECT_GT(job.count("old_generation_refused"), 0);
   EXPECT_EQ(job.get(job.client()), "second");
-  job.check();
 }
 
 TEST(Race, AWinnerWhosePrimaryDiesBeforeAnsweringHearsThatItWon) {
@@ -51,7 +49,6 @@ TEST(Race, AWinnerWhosePrimaryDiesBeforeAnsweringHearsThatItWon) {
   EXPECT_GT(job.count("tail_inherited"), 0);
   EXPECT_EQ(job.finish(job.start(job.outsider(), Op::kPutIf, "yours", free)).status,
             Status::kConflict);
-  job.check();
 }
 
 TEST(Race, DuplicatesThatArriveMinutesLateCountOnce) {
@@ -64,7 +61,6 @@ TEST(Race, DuplicatesThatArriveMinutesLateCountOnce) {
 
   EXPECT_GT(job.count("write_stale"), 0);
   EXPECT_EQ(job.finish(job.start(job.client(), Op::kAdd, "", 1)).number, 31);
-  job.check();
 }
 
 TEST(Race, APrimaryThatRestartsEmptyBeforeAnyoneNoticesIsNotTrusted) {
@@ -78,7 +74,6 @@ TEST(Race, APrimaryThatRestartsEmptyBeforeAnyoneNoticesIsNotTrusted) {
   EXPECT_EQ(job.get(job.primary()), "kept");
   job.until([&] { return job.is_listed(job.primary()); });
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 // The followers hold the write only as tail, and cannot know that it was acknowledged.
@@ -92,7 +87,6 @@ TEST(Race, ALoneSurvivorCopiesItsUncommittedTailToo) {
 
   job.faults.apply(FaultKind::kKill, {job.holder(2)}, kForGood);
   EXPECT_EQ(job.get(job.client()), "acknowledged");
-  job.check();
 }
 
 // The council may list the learner at any time after it was asked to.
@@ -111,7 +105,6 @@ TEST(Race, NoWriteIsAcknowledgedWithoutALearnerWhosePromotionIsPending) {
   });
   job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1)}, kForGood);
   EXPECT_EQ(job.get(job.client()), "meanwhile");
-  job.check();
 }
 
 TEST(Race, AValueWrittenDuringACopyIsNotCopiedAsWell) {
@@ -129,7 +122,6 @@ TEST(Race, AValueWrittenDuringACopyIsNotCopiedAsWell) {
   job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, kForGood);
   job.until([&] { return job.view().suspended().size() == 4 && job.serves(); });
   EXPECT_TRUE(job.get(job.client()) == newer);
-  job.check();
 }
 
 TEST(Repair, CopiesWithTimeToSpareStartOverSeveralSeconds) {
@@ -158,7 +150,6 @@ TEST(Race, ATailOutlivesASecondFailoverDuringTailAgreement) {
   job.faults.apply(FaultKind::kKill, {job.holder(1)}, kForGood);
 
   EXPECT_EQ(job.get(job.client()), "acknowledged");
-  job.check();
 }
 
 // One follower has a write that the primary never saw. A copy from it would spread that write.
@@ -174,7 +165,6 @@ TEST(Race, AWriteThatOnlyAFollowerHasIsNeitherCopiedNorCommitted) {
 
   job.faults.apply(FaultKind::kKill, {job.holder(1), job.holder(3)}, kForGood);
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 // The rank that returns has promised the old primary nothing, so it would serve at once.
@@ -203,7 +193,6 @@ TEST(Race, NoRankIsPromotedWhileADeposedPrimarysLeaseLasts) {
   job.until([&] { return job.is_listed(job.holder(0)); });
   EXPECT_EQ(job.put("new").status, Status::kOk);
   job.pass(300ms);
-  job.check();
 }
 
 TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
@@ -251,7 +240,6 @@ TEST(Race, ARangeWhoseHoldersAllDieIsUnavailableAndNeverEmpty) {
   job.pass(40s);
   EXPECT_EQ(job.get(job.client()), "unavailable");
   EXPECT_EQ(job.get(job.primary()), "unavailable");
-  job.check();
 }
 
 TEST(Race, AllHoldersPausedAndSuspendedLoseNothing) {
@@ -262,7 +250,6 @@ TEST(Race, AllHoldersPausedAndSuspendedLoseNothing) {
   EXPECT_EQ(job.get(job.client()), "unavailable");
   job.pass(33s);
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 }  // namespace

@@ -26,7 +26,6 @@ TEST(RefusedMemory, ABlockIsFullWhereverItIsRefusedAndFitsOnceMemoryIsBack) {
   EXPECT_EQ(job.count("stage_refused"), 2);
   EXPECT_EQ(job.put(block_of('b')).status, Status::kOk);
   EXPECT_EQ(job.get(job.client()), block_of('b'));
-  job.check();
 }
 
 TEST(RefusedMemory, AHolderWithNothingLeftStillReadsAndErases) {
@@ -38,7 +37,6 @@ TEST(RefusedMemory, AHolderWithNothingLeftStillReadsAndErases) {
     EXPECT_EQ(job.put("short").status, critical ? Status::kFull : Status::kOk);
     EXPECT_EQ(job.get(job.client()), critical ? "before" : "short");
     EXPECT_EQ(job.finish(job.start(job.client(), Op::kErase)).status, Status::kOk);
-    job.check();
   }
 }
 
@@ -66,7 +64,6 @@ TEST(RefusedMemory, AReaderWithoutMemoryFailsNobodyElsesRead) {
         << place;
   }
   EXPECT_GT(job.count("reads_merged"), 0);
-  job.check();
 }
 
 TEST(RefusedMemory, ALearnerThatRunsOutDuringItsCopyIsPassedOver) {
@@ -82,7 +79,6 @@ TEST(RefusedMemory, ALearnerThatRunsOutDuringItsCopyIsPassedOver) {
   memory_of(job, job.outsider()).lift();
   job.until([&] { return job.is_listed(job.outsider()); });
   EXPECT_EQ(job.get(job.client()), block_of('b'));
-  job.check();
 }
 
 // A follower cannot refuse entries, and its last report of room may be long out of date.
@@ -103,7 +99,6 @@ TEST(RefusedMemory, AFollowerIsSentOnlyWhatItsReserveWouldHold) {
   }
   EXPECT_LE(tail_bytes, reserve::kBytes / 16);
   for (const Script::Pending& write : writes) EXPECT_EQ(job.finish(write).status, Status::kOk);
-  job.check();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "tests/sim/script.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <iostream>
@@ -36,6 +37,17 @@ Script::Script(const Job& job)
   if (std::getenv("HOLDFAST_TRACE") != nullptr)
     trace_.emplace(cluster, TraceFilter{.key = kKey}, std::cout);
   pass(500ms);
+}
+
+Script::~Script() {
+  if (!checked_) {
+    EXPECT_NO_THROW(check());
+  }
+}
+
+void Script::check() {
+  checked_ = true;
+  check_history(history_);
 }
 
 bool Script::is_listed(Rank rank) const {

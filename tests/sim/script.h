@@ -15,6 +15,7 @@ namespace holdfast::sim {
 class Script : Observer {
  public:
   explicit Script(const Job& job);
+  ~Script() override;
   // Single-rank nodes, each its own domain, with no wait before repair.
   static Job job(uint32_t nodes, uint32_t copies);
 
@@ -41,7 +42,7 @@ class Script : Observer {
   void until(const std::function<bool()>& condition);
   // Runs until `from` has just sent a message of this kind, about the key or about no range.
   void until_sent(Rank from, std::string_view kind);
-  void check() const { check_history(history_); }
+  void check();  // The history, now instead of at the end.
 
  private:
   void on_send(const Process& from, Member to, const Envelope& envelope) override;
@@ -55,6 +56,7 @@ class Script : Observer {
   Invariants invariants_;
   Clients clients_;
   std::optional<Trace> trace_;
+  bool checked_ = false;
   RangeId range_;
   Members launch_holders_;
   Ranks outsiders_;

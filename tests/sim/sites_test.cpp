@@ -37,7 +37,6 @@ TEST(Spares, ThreeHoldersRestartedOnOneSpareOutliveItAndAnotherNode) {
   job.faults.apply(FaultKind::kPowerLoss, victims, kForGood);
   job.pass(2s);
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 TEST(Leave, EveryHolderAtOnceHandsOverFirst) {
@@ -51,7 +50,6 @@ TEST(Leave, EveryHolderAtOnceHandsOverFirst) {
   job.faults.apply(FaultKind::kPowerLoss, {job.outsider(0), job.outsider(1)}, kForGood);
   job.pass(2s);
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 TEST(Leave, TheLastRankCarriesOnAlone) {
@@ -63,7 +61,6 @@ TEST(Leave, TheLastRankCarriesOnAlone) {
   job.until([&] { return all_gone(job, others); });
   EXPECT_EQ(job.get(job.client()), "kept");
   EXPECT_EQ(job.put("more").status, Status::kOk);
-  job.check();
 }
 
 // The silent may return, so the floor still counts on them.
@@ -80,7 +77,6 @@ TEST(Leave, RanksThatTheFloorNeedsServeOnUntilTheLastHasFinished) {
   EXPECT_EQ(job.put("more").status, Status::kOk);
   job.cluster.process(job.client()).call({.op = Op::kClose, .timeout = 1min}, [](const auto&) {});
   job.until([&] { return all_gone(job, others); });
-  job.check();
 }
 
 TEST(Leave, HoldersThatAreCutOffWaitForTheCable) {
@@ -94,7 +90,6 @@ TEST(Leave, HoldersThatAreCutOffWaitForTheCable) {
   job.pass(60s);
   EXPECT_TRUE(all_gone(job, {holders[0], holders[1]}));
   EXPECT_EQ(job.get(job.client()), "kept");
-  job.check();
 }
 
 // A job of 17 ranks that has been filled up, and whose last rank is alone on its node.
