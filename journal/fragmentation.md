@@ -9,7 +9,7 @@ outlived its neighbours kept about one page more than its size: twice over, for 
 
 ## Options
 
-`refill`, in `bench/table_bench.cpp` before that was removed, does the same to one table of 256 MiB, with values of 2,100,
+`refill`, in `bench/table_bench.cpp` (last in commit 7696880), does the same to one table of 256 MiB, with values of 2,100,
 about 6,500 and about 20,000 bytes. One run each; memory figures repeat well.
 
 | Design | Resident | Of the 256 MiB, data |

@@ -31,6 +31,36 @@ Then we looked for the rest. A search for repeated runs of five lines found 164 
 declarations and includes. A search for functions that nothing calls found none in `tools/`, `harness/` or `cli/`, and clang-tidy found about seven idle includes.
 What would still lower the count is to merge small files or to drop a benchmark that the manual names. Neither makes the code better.
 
+## The second pass: structure
+
+Text was the wrong thing to search, we thought, so we read the tools, the harness, start-up, the settings and most of the simulator and the tests for
+one job done in two shapes. The aim was 1,900 lines. We found 434, and 304 of those are one benchmark.
+
+| Change | Lines |
+|---|---|
+| Remove `bench/table_bench.cpp` (last in commit 7696880). Tests now hold its memory figures; nothing times the table alone any more | -304 |
+| The simulator's light load runs on its flood, and finds its probe keys as a chaos run does. 300 seeds, two traces and two measured runs gave the same output | -40 |
+| A chaos run's costs travel in its samples and timeline, not in files of their own. Its observer is two functions | -37 |
+| The history writer has no hidden inner struct | -22 |
+| A scripted race checks its history as it ends. Of 41 tests, 29 had asked for that | -15 |
+| The test of several machines starts them with `holdfast run` | -10 |
+| One way to define a command; one formula for the odds in `plan` and `status` | -6 |
+
+We judged the larger candidates by reading, and built none. The savings are estimates.
+
+| Candidate | Lines | Why not |
+|---|---|---|
+| Membership's tests on the simulator's `Cluster` | 300 | They decide the fate of single messages, and their limits count steps of 1 ms. Over simulated TCP nothing can be dropped alone, so each would be another test |
+| The demo as a chaos run | 250 | It shows that an application's result is the same to the bit. A chaos worker runs no application. The two already share launcher, director, script, history and checker |
+| A plotting script for `--picture` | 110 | The installed command would need Python or gnuplot |
+| The chaos report's text derived from its JSON | 110 | It would be a list of raw figures. The text sets repair against loss and storm against calm |
+| JSON lines as the only history | 110 | The manual names both forms, and the 55 bytes a call that let a large job be recorded |
+| One coordinator and plan for `bench` and `chaos` | 60 | The benchmark's needs only get and put, so that it runs on Valkey, and no client may die. A chaos run's uses `add` and `wait`, and outlives deaths |
+| One set-up for the simulator's runs | 30 | Each draws its parts' seeds in its own order, so every recorded figure and seed would change |
+| Derived JSON for histories and reports | None | Their names and units are a format that users read, and differ from the fields' |
+
+Start-up, the directory, the settings, Kademlia and snapshots had no layer that only forwards, and a search found no member of their headers without a use.
+
 ## What stays apart
 
 - **The benchmark's values.** It first took the workload's, in which every word depends on the stamp. Its large puts became 6 to 9% slower, so it got its
