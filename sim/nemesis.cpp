@@ -34,6 +34,7 @@ Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departu
   injector.offer_sites(plan.other_sites, plan.move_chance);
   repeat(std::chrono::duration_cast<Span>(1s / plan.calls_per_second),
          [this] { call_on(cluster_.processes()[dice_.below(cluster_.processes().size())]); });
+  if (plan.troubles.empty()) return;
   repeat(plan.fault_gap, [this] {
     // Calls are under way when the fault comes.
     burst();
@@ -53,7 +54,9 @@ void Nemesis::repeat(Span mean_gap, const std::function<void()>& action) {
 }
 
 void Nemesis::call_on(Process& process) {
-  if (stopped_ || !process.live() || clients_.in_flight() >= kMostCallsInFlight) return;
+  const bool crowded =
+      plan_.overload == Overload::kNone && clients_.in_flight() >= kMostCallsInFlight;
+  if (stopped_ || !process.live() || crowded) return;
   if (dice_.chance(plan_.scan_chance)) {
     clients_.call(process, {.op = Op::kLocate, .key = std::to_string(dice_.next())});
   }
@@ -87,7 +90,7 @@ void Nemesis::on_view(const Process& /*process*/) {
   for (const Rank rank : view_->suspended()) {
     if (before->is_up(rank) && cluster_.process(rank).running()) deposed.push_back(rank);
   }
-  if (!deposed.empty() && dice_.chance(plan_.ambush_chance)) {
+  if (!deposed.empty() && !plan_.troubles.empty() && dice_.chance(plan_.ambush_chance)) {
     cluster_.agenda().after({}, [this, deposed] {
       // A rank that returns in the middle of a failover may be closer than the new primary.
       if (!stopped_ && dice_.chance(0.5)) injector_.undo_one_early();

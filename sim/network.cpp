@@ -319,10 +319,14 @@ bool Network::blocked(Rank from, Rank to) const {
   });
 }
 
-void Network::calm() {
-  model_.node_bytes_per_second = Model{}.node_bytes_per_second;
-  model_.packet_gap = {};
+void Network::set_rate(double node_bytes_per_second) {
+  model_.node_bytes_per_second = node_bytes_per_second;
   size_segments();
+}
+
+void Network::calm() {
+  model_.packet_gap = {};
+  set_rate(Model{}.node_bytes_per_second);
   model_.hiccup_chance = model_.break_chance = model_.late_chance = model_.double_chance = 0;
 }
 

@@ -57,6 +57,7 @@ class Network {
   void remove(ObstacleId obstacle);
   [[nodiscard]] bool blocked(Rank from, Rank to) const;
   void break_connection(Process& a, Process& b, Lane lane);
+  void set_rate(double node_bytes_per_second);
   // The node's link takes this many times as long over everything, both ways.
   void set_slowdown(NodeId node, double factor);
   // Whether a process finds itself without a free descriptor, or short of memory.

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "sim/describe.h"
+#include "sim/hardware.h"
 
 namespace holdfast::sim {
 namespace {
@@ -88,6 +89,26 @@ harness::WorkloadOptions draw_workload(Dice& dice) {
   return workload;
 }
 
+// The links are narrow, so that a few thousand calls are too many.
+void draw_overload(Plan& plan, Dice dice) {
+  if (!dice.chance(0.1)) return;
+  const Model servers = servers_on(
+      {.gigabits = dice.one_of({0.02, 0.1}), .queue_ms = dice.one_of({10.0, 40.0, 500.0})},
+      dice.one_of({1.0, 30.0}));
+  plan.workload.hollow = true;
+  Model& model = plan.job.model;
+  if (plan.short_of_memory || dice.chance(0.6)) {
+    plan.overload = Overload::kAmongFaults;
+    model.node_bytes_per_second = servers.node_bytes_per_second;
+    model.queue = servers.queue;
+    model.through_codec = false;
+    return;
+  }
+  plan.overload = Overload::kAlone;
+  model = servers;
+  plan.troubles.clear();
+}
+
 }  // namespace
 
 Plan draw_plan(uint64_t seed) {
@@ -150,6 +171,7 @@ Plan draw_plan(uint64_t seed) {
   }
   // A recovery that has anything to decide needs a dead council.
   if (plan.recovers() && dice.chance(0.5)) plan.spares_council = false;
+  draw_overload(plan, Dice(seed ^ hash_of("overload")));
   return plan;
 }
 

@@ -36,6 +36,8 @@ enum class Trouble : uint8_t {
   kLast = kLostViews,
 };
 
+enum class Overload : uint8_t { kNone, kAmongFaults, kAlone };
+
 // All that a seed decides before its run starts. Each seed turns on only some kinds of trouble and
 // of call: a run with everything at once spends its time unavailable, and finds little.
 struct Plan {
@@ -48,7 +50,8 @@ struct Plan {
   Span storm{};  // How long faults go on.
   Span fault_gap{};
   Span longest_fault{};
-  std::vector<Trouble> troubles;
+  std::vector<Trouble> troubles;  // Empty only if overload is alone.
+  Overload overload = Overload::kNone;
   // Sending a message of one of these kinds may draw a fault on its sender or receiver.
   std::vector<std::string_view> aims;
   // The chance that a view which suspends running ranks draws a fault on them, before they hear.

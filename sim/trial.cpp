@@ -6,6 +6,7 @@
 #include "sim/invariants.h"
 #include "sim/memory_faults.h"
 #include "sim/nemesis.h"
+#include "sim/overload_faults.h"
 
 namespace holdfast::sim {
 namespace {
@@ -22,8 +23,13 @@ class Trial final : Observer {
         clients_(cluster_, history_, plan_.workload, dice_.next()),
         departures_(cluster_),
         nemesis_(cluster_, injector_, clients_, departures_, plan_, dice_.next()),
-        aftermath_(cluster_, clients_, dice_.next()),
-        memory_faults_(cluster_, plan_.storm, seed + (uint64_t{1} << 63)) {
+        aftermath_(cluster_, clients_, dice_.next()) {
+    const uint64_t side_seed = seed + (uint64_t{1} << 63);
+    if (plan_.overload != Overload::kAlone)
+      memory_faults_.emplace(cluster_, plan_.storm, side_seed);
+    if (plan_.overload != Overload::kNone) {
+      overloads_.emplace(cluster_, injector_, clients_, plan_, ~side_seed);
+    }
     cluster_.watch(*this);
   }
 
@@ -79,12 +85,20 @@ class Trial final : Observer {
     nemesis_.stop();
     departures_.stop_restarts();
     injector_.heal();
-    memory_faults_.heal();
+    if (memory_faults_) memory_faults_->heal();
+    if (!overloads_) return;
+    // Faster links would clear away any storm, so they stay narrow until the job is usable.
+    overloads_->stop();
+    cluster_.network().set_rate(plan_.job.model.node_bytes_per_second);
+    ++result_.rare_paths[plan_.overload == Overload::kAlone ? "(overload alone)"
+                                                            : "(overload among faults)"];
+    if (plan_.overload == Overload::kAlone) overloads_->demand_no_harm();
   }
 
   void recover() {
     aftermath_.recover_if_needed();
     aftermath_.demand_usable();
+    cluster_.network().calm();
     aftermath_.demand_everyone_back();
     if (!plan_.short_of_memory) aftermath_.demand_full_copies();
   }
@@ -127,7 +141,8 @@ class Trial final : Observer {
   Departures departures_;
   Nemesis nemesis_;
   Aftermath aftermath_;
-  MemoryFaults memory_faults_;
+  std::optional<MemoryFaults> memory_faults_;
+  std::optional<OverloadFaults> overloads_;
   std::optional<Trace> trace_;
   TrialResult result_;
 };

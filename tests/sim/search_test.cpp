@@ -59,6 +59,9 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "write_without_memory"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
+  for (const char* path : {"(overload alone)", "(overload among faults)"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed draws " << path;
+  }
   // The link policy's.
   for (const char* path : {"all_links_renewed", "busy_link_closed", "dial_backed_off",
                            "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
