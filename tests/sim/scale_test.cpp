@@ -36,6 +36,26 @@ TEST(Scale, APauseOf20SecondsMovesNoBlocks) {
   EXPECT_LT(run_with("pause:node=3@0.1+20")["repair_bytes"], 1'000'000);
 }
 
+using Congested = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Seeds, Congested, testing::Range(1, 9));
+
+// The links barely carry the calm load, so any repeat or needless view adds to the queues. Packets
+// are large, as in a tunnel, so that their limit falls on small messages.
+TEST_P(Congested, ASilentChassisStartsNoStorm) {
+  const Report report = run_at_scale({.nodes = 32,
+                                      .ranks_per_node = 16,
+                                      .nodes_per_domain = 4,
+                                      .link = {.packets = 5000, .packet_bytes = 60'000},
+                                      .block_megabytes = 1,
+                                      .ledger_entries = 10,
+                                      .faults = {harness::parse_fault("power:domain=1@0.5")},
+                                      .seed = static_cast<uint64_t>(GetParam())});
+  ASSERT_EQ(report["ok"], true) << report.dump(2);
+  EXPECT_EQ(report["end"]["healthy_ranks_suspended"], 0);
+  EXPECT_LT(report["through_faults"]["requests_a_call"], 1.5);
+  EXPECT_LT(report["through_faults"]["stall_ms"], 3000);
+}
+
 TEST(Scale, AFreezeOfTheWholeJobSuspendsNobody) {
   EXPECT_EQ(run_with("pause:all@0.1+1")["views"], 0);
 }
