@@ -38,7 +38,7 @@ void name_the_crashing_seed(int signal) {
   _exit(1);
 }
 
-void print_table(const sim::SearchResult& result) {
+void print_table(const sim::SearchResult& result, bool overload_alone) {
   const sim::TrialResult& total = result.total;
   fmt::print("{:<44}{:>10}{:>14}\n", "Rare path", "Seeds", "Times");
   for (const auto& [name, count] : total.rare_paths) {
@@ -47,8 +47,9 @@ void print_table(const sim::SearchResult& result) {
   fmt::print("\n{} seeds: {:.1f} simulated hours, {} faults, {} calls ({} of them errors)\n",
              result.seeds, total.seconds / 3600, total.faults, total.calls, total.errors);
   if (result.failures.empty()) return fmt::print("No violation.\n");
-  fmt::print("{} seeds failed. Replay one with: holdfast sim --seed {} --trace\n",
-             result.failures.size(), result.failures.begin()->first);
+  fmt::print("{} seeds failed. Replay one with: holdfast sim --seed {}{} --trace\n",
+             result.failures.size(), result.failures.begin()->first,
+             overload_alone ? " --overload-alone" : "");
 }
 
 void print_json(const sim::SearchResult& result) {
@@ -78,12 +79,13 @@ int search(Options options) {
     std::ignore = std::signal(signal, name_the_crashing_seed);
   }
   const sim::SearchResult result = sim::search(options.search);
-  options.json ? print_json(result) : print_table(result);
+  options.json ? print_json(result) : print_table(result, options.search.overload_alone);
   return result.failures.empty() ? 0 : 1;
 }
 
 int replay(const Options& options) {
-  const sim::TrialResult result = sim::run_trial(*options.seed, &std::cout, options.filter);
+  const sim::TrialResult result =
+      sim::run_trial(*options.seed, options.search.overload_alone, &std::cout, options.filter);
   std::cout << (result.violation.empty() ? "No violation." : result.violation) << '\n';
   return result.violation.empty() ? 0 : 1;
 }
@@ -206,6 +208,8 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--most-failures", options.search.most_failures, "Stop after this many")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000));
+  app.add_flag("--overload-alone", options.search.overload_alone,
+               "Draw overload as the only fault, and demand that it does no harm");
   app.add_flag("--json", options.json, "Report as JSON");
 
   declare_trace(app, options)->needs(seed);

@@ -90,14 +90,14 @@ harness::WorkloadOptions draw_workload(Dice& dice) {
 }
 
 // The links are narrow, so that a few thousand calls are too many.
-void draw_overload(Plan& plan, Dice dice) {
-  if (!dice.chance(0.1)) return;
+void draw_overload(Plan& plan, Dice dice, bool alone) {
+  if (!dice.chance(0.1) && !alone) return;
   const Model servers = servers_on(
       {.gigabits = dice.one_of({0.02, 0.1}), .queue_ms = dice.one_of({10.0, 40.0, 500.0})},
       dice.one_of({1.0, 30.0}));
   plan.workload.hollow = true;
   Model& model = plan.job.model;
-  if (plan.short_of_memory || dice.chance(0.6)) {
+  if (!alone) {
     plan.overload = Overload::kAmongFaults;
     model.node_bytes_per_second = servers.node_bytes_per_second;
     model.queue = servers.queue;
@@ -111,7 +111,7 @@ void draw_overload(Plan& plan, Dice dice) {
 
 }  // namespace
 
-Plan draw_plan(uint64_t seed) {
+Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice dice(seed);
   Plan plan{.job = {.sites = draw_sites(dice), .model = draw_model(dice)},
             .workload = draw_workload(dice)};
@@ -171,7 +171,7 @@ Plan draw_plan(uint64_t seed) {
   }
   // A recovery that has anything to decide needs a dead council.
   if (plan.recovers() && dice.chance(0.5)) plan.spares_council = false;
-  draw_overload(plan, Dice(seed ^ hash_of("overload")));
+  draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   return plan;
 }
 

@@ -66,7 +66,8 @@ struct Plan {
   [[nodiscard]] bool recovers() const;  // In the middle of the storm.
 };
 
-Plan draw_plan(uint64_t seed);
+// With `overload_alone`, the seed's only fault is overload.
+Plan draw_plan(uint64_t seed, bool overload_alone = false);
 std::string describe(const Plan& plan);
 
 }  // namespace holdfast::sim

@@ -8,10 +8,10 @@ namespace {
 
 thread_local uint64_t current_seed = 0;
 
-TrialResult run_catching(uint64_t seed) {
+TrialResult run_catching(uint64_t seed, bool overload_alone) {
   current_seed = seed;
   try {
-    return run_trial(seed);
+    return run_trial(seed, overload_alone);
   } catch (const std::exception& error) {
     return {.violation = std::string("exception: ") + error.what()};
   }
@@ -41,7 +41,7 @@ SearchResult search(const SearchOptions& options) {
     while (next <= options.last && result.failures.size() < options.most_failures) {
       const uint64_t seed = next++;
       lock.unlock();
-      const TrialResult trial = run_catching(seed);
+      const TrialResult trial = run_catching(seed, options.overload_alone);
       lock.lock();
       add(result, trial);
       if (trial.violation.empty()) continue;

@@ -11,6 +11,7 @@ namespace holdfast::sim {
 struct SearchOptions {
   uint64_t first = 1;
   uint64_t last = 1000;
+  bool overload_alone = false;  // As in draw_plan.
   uint32_t jobs = 1;
   size_t most_failures = 20;  // The search stops after this many.
   // Hears of each failure as it is found. Calls do not overlap.

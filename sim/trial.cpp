@@ -14,8 +14,8 @@ namespace {
 // One seed's run. It watches the cluster only to take the digest.
 class Trial final : Observer {
  public:
-  explicit Trial(uint64_t seed)
-      : plan_(draw_plan(seed)),
+  Trial(uint64_t seed, bool overload_alone)
+      : plan_(draw_plan(seed, overload_alone)),
         dice_(~seed),
         cluster_(plan_.job, dice_.next()),
         invariants_(cluster_),
@@ -149,8 +149,9 @@ class Trial final : Observer {
 
 }  // namespace
 
-TrialResult run_trial(uint64_t seed, std::ostream* trace, const TraceFilter& filter) {
-  Trial trial(seed);
+TrialResult run_trial(uint64_t seed, bool overload_alone, std::ostream* trace,
+                      const TraceFilter& filter) {
+  Trial trial(seed, overload_alone);
   if (trace != nullptr) trial.trace_to(*trace, filter);
   return trial.run();
 }

@@ -21,6 +21,7 @@ struct TrialResult {
 
 // Runs one seed: a storm of calls and faults with safety checked throughout, then healing, and a
 // demand for full recovery. Writes a trace if `trace` is given.
-TrialResult run_trial(uint64_t seed, std::ostream* trace = nullptr, const TraceFilter& filter = {});
+TrialResult run_trial(uint64_t seed, bool overload_alone = false, std::ostream* trace = nullptr,
+                      const TraceFilter& filter = {});
 
 }  // namespace holdfast::sim

@@ -18,7 +18,8 @@ inline Outcome given_up(Op op, Status rest) {
 
 // How much longer than other calls this one may take.
 inline Duration own_timeout(const Call& call) {
-  return call.op == Op::kWait || call.op == Op::kClose ? call.timeout : Duration{};
+  const bool has_own = call.op == Op::kWait || call.op == Op::kClose || call.op == Op::kRestore;
+  return has_own ? call.timeout : Duration{};
 }
 
 // The calls that have begun and not yet ended, what they are charged, and who is to hear of each.

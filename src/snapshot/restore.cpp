@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "flow/timing.h"
 #include "membership/view/restoring.h"
 #include "snapshot/retrier.h"
 #include "wire/codec.h"
@@ -127,10 +128,8 @@ class Loader {
     batch_bytes_ = 0;
     for (Retrier retrier(role_.timeout);; rest(retrier, "the store stayed unavailable")) {
       if (has_ended(ask())) throw Overtaken();
-      std::vector<Call> calls = open;
-      std::vector<Outcome> outcomes(calls.size());
-      endpoint_.run(calls, outcomes);
-      calls.clear();
+      const std::vector<Outcome> outcomes = write(open);
+      std::vector<Call> calls;
       for (size_t index = 0; index < open.size(); ++index) {
         if (outcomes[index].status == Status::kFull) {
           throw SnapshotError("the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY");
@@ -141,6 +140,28 @@ class Loader {
       if (calls.size() < open.size()) retrier.renew();
       open = std::move(calls);
     }
+  }
+
+  // A large value has as long as the whole restore may go without progress, so it gets through on
+  // a link that is too slow for a put. Meanwhile an interrupt must still be noticed.
+  std::vector<Outcome> write(std::vector<Call> calls) {
+    struct Results {
+      std::vector<Outcome> outcomes;
+      size_t left;
+    };
+    const auto results =
+        std::make_shared<Results>(std::vector<Outcome>(calls.size()), calls.size());
+    for (Call& call : calls) call.timeout = call.value.large() ? role_.timeout : Duration{};
+    with_source_of(calls, [&](const CallSource& source) {
+      endpoint_.start(source, [results](size_t index, Outcome&& outcome) {
+        results->outcomes[index] = std::move(outcome);
+        --results->left;
+      });
+    });
+    while (!endpoint_.drive([&] { return results->left == 0; }, kResendBackstop)) {
+      if (has_ended(ask())) throw Overtaken();
+    }
+    return std::move(results->outcomes);
   }
 
   static void rest(Retrier& retrier, std::string_view trouble) {

@@ -77,7 +77,7 @@ struct Call {
   Value value;
   uint64_t argument = 0;
   uint32_t target = 0;
-  Duration timeout{};  // For kWait and kClose. It can only shorten other calls' deadline.
+  Duration timeout{};  // For kWait, kRestore and kClose. It can only shorten other deadlines.
   std::optional<Authorship> author;  // With kSettle, this and `key` stand for the ticket.
   HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author)
 };

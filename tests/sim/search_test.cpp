@@ -59,9 +59,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "write_without_memory"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
-  for (const char* path : {"(overload alone)", "(overload among faults)"}) {
-    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed draws " << path;
-  }
+  EXPECT_TRUE(result.seeds_reaching.contains("(overload among faults)"));
   // The link policy's.
   for (const char* path : {"all_links_renewed", "busy_link_closed", "dial_backed_off",
                            "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
@@ -87,8 +85,8 @@ TEST(Search, ASeedReplaysExactly) {
 TEST(Search, TracingChangesNothing) {
   std::ostringstream first;
   std::ostringstream second;
-  EXPECT_EQ(run_trial(7, &first).digest, run_trial(7).digest);
-  run_trial(7, &second);
+  EXPECT_EQ(run_trial(7, false, &first).digest, run_trial(7).digest);
+  run_trial(7, false, &second);
   EXPECT_TRUE(first.str() == second.str());
   EXPECT_NE(first.str().find("Append {term={range=#"), std::string::npos);
 }
