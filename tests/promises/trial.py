@@ -9,6 +9,7 @@ from pathlib import Path
 
 from checks import RECOVERY_SECONDS
 from job import Job, Shape, Stuck
+from meaning import settled
 from record import WRITES, Record
 
 # The weights of the activities in workload.py.
@@ -93,6 +94,19 @@ class Trial:
         self.job.ask(witness, "read", keys=self.probes, seconds=max(left, 0) + 1)
         if time.monotonic() > began + RECOVERY_SECONDS:
             raise Stuck("the job did not recover")
+
+    def demand_blocks(self, size: int) -> None:
+        """Stops the load. From now, every rank must get to write a value of this size."""
+        job, began = self.job, time.monotonic()
+        keys = {f"large/{began}/{rank}": rank for rank in job.alive}
+        job.ask(job.alive, "rest", seconds=5)
+        for key, rank in keys.items():
+            job.tell([rank], "write", keys=[key], size=size, seconds=RECOVERY_SECONDS)
+        job.await_answers(job.alive)
+        for call in settled(job.calls()):
+            if call.status == "ok" and call.end < began + RECOVERY_SECONDS:
+                keys.pop(call.key, None)
+        self.demand(not keys, f"ranks {list(keys.values())} could not put {size} bytes for 30 s")
 
     def audit(self, readers: list[int], also: Iterable[str] = ()) -> None:
         """Stops the load, and reads every key that anyone has tried to write."""

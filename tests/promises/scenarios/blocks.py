@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from cables import RESET, SOME_RESET, Cables
 from job import FORWARDING, Shape
-from meaning import settled
+from meaning import settled, show
 from record import MIB
 from trial import Trial, scenario
 
@@ -88,4 +88,57 @@ def leaving_blocks(trial: Trial) -> None:
     trial.nap(3)
     job.kill(victims)
     trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def blocks_after_a_pause(trial: Trial) -> None:
+    """Ranks pause with values of 40 kB under way. Afterwards each must get to write 8 MiB."""
+    job = trial.launch(Shape(nodes=NODES, nodes_per_domain=2))
+    writer = trial.dice.randrange(NODES)
+    job.pause(trial.others([writer]))
+    job.tell([writer], "burst", keys=["caught"], size=40_000)
+    trial.nap(2)
+    job.resume(trial.others([writer]))
+    job.await_answers([writer])
+    trial.demand_recovery()
+    trial.demand_blocks(8 * MIB)
+    trial.end()
+
+
+@scenario
+def blocks_after_faults(trial: Trial) -> None:
+    """Every fault at 2 Gbit/s, under mixed sizes. Afterwards each rank must get to write 8 MiB."""
+    cables = _launch(trial, 2000, {"block": 4, "hot": 4}, steps_a_second=200)
+    _every_fault(trial, cables)
+    trial.demand_blocks(8 * MIB)
+    trial.end()
+
+
+@scenario
+def awaited_block(trial: Trial) -> None:
+    """All ranks wait 60 s for one value of 16 MiB, which a link takes 0.7 s to carry."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=NODES, nodes_per_domain=2))
+    job.ask([0], "write", keys=["awaited"], size=16 * MIB, seconds=10)
+    cables.shape(NODES, 200)
+    job.ask(job.alive, "start_waiting", keys=["awaited"])
+    job.ask(job.alive, "rest", seconds=0)
+    for call in job.calls():
+        trial.demand(call.op != "wait" or call.status == "ok", f"{show(call)} had 60 s")
+    cables.unshape()
+    trial.end()
+
+
+@scenario
+def wanted_block(trial: Trial) -> None:
+    """The same with gets, which all ranks repeat for up to 30 s."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=NODES, nodes_per_domain=2))
+    job.ask([0], "write", keys=["wanted"], size=16 * MIB, seconds=10)
+    cables.shape(NODES, 200)
+    job.ask(job.alive, "read", keys=["wanted"], seconds=30)
+    served = {call.process for call in job.calls() if call.op == "get" and call.status == "ok"}
+    trial.demand(len(served) == NODES, f"only {len(served)} of {NODES} ranks read it in 30 s")
+    cables.unshape()
     trial.end()
