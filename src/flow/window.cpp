@@ -30,7 +30,9 @@ Window::Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness,
 Duration Window::target_for(uint64_t size) const {
   const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
-  return crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
+  const Duration distance = least_delay_ < kMostQueueDelay ? least_delay_ : Duration{};
+  return distance +
+         crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
 }
 
 void Window::start_afresh() {
@@ -57,6 +59,7 @@ Time Window::review(Time now) {
     const auto shift = std::min<int64_t>((now - needed_at_) / kHalfLife, 16);
     resize(size_ > initial_ ? std::max(size_ >> shift, initial_)
                             : std::min(size_ << shift, initial_));
+    delay_ /= int64_t{1} << shift;
     needed_at_ = now;
   }
   return flights_.empty() ? kNever : flights_.front().sent + overdue_after();
@@ -140,6 +143,7 @@ void Window::on_carried(uint64_t bytes, Duration took, Time now) {
 
 void Window::sample(const Flight& flight, Duration delay) {
   ++round_.samples;
+  least_delay_ = std::min(least_delay_, delay);
   round_.delays += delay;
   round_.windows += flight.window;
 }

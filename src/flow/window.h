@@ -94,7 +94,8 @@ class Window {
   uint64_t size_ = 0;
   Duration target_{};
   Duration delay_{};
-  Time needed_at_;  // When the size was last put to use.
+  Duration least_delay_ = Duration::max();  // Ever. That much is distance, and no queue.
+  Time needed_at_;                          // When the size was last put to use.
   Time now_;
   std::array<uint64_t, 2> used_{};  // By lane, like the next two.
   std::array<Time, 2> last_sent_{};

@@ -15,6 +15,12 @@ void Lookup::on_answer(Rank from) {
   std::ranges::find(candidates_, from, &Candidate::rank)->state = State::kAnswered;
 }
 
+void Lookup::on_link_lost(Rank rank) {
+  const auto found = std::ranges::find(candidates_, rank, &Candidate::rank);
+  if (found == candidates_.end() || found->state != State::kAsked) return;
+  if (!std::exchange(found->asked_again, true)) found->state = State::kHeardOf;
+}
+
 Time Lookup::advance(Time now, absl::FunctionRef<bool(Rank)> is_up,
                      absl::FunctionRef<void(Rank)> ask) {
   ends_ = std::min(ends_, now + kLongest);

@@ -23,6 +23,8 @@ class Lookup {
   // Adds a candidate that another rank has named. It is a result only once it has answered.
   void hear_of(Rank rank);
   void on_answer(Rank from);
+  // The question or its answer may be lost, so the rank is asked once more.
+  void on_link_lost(Rank rank);
   // Calls `ask` for each rank that should be asked now. Returns when to call again, or kNever if
   // the search is over.
   Time advance(Time now, absl::FunctionRef<bool(Rank)> is_up, absl::FunctionRef<void(Rank)> ask);
@@ -37,6 +39,7 @@ class Lookup {
     Rank rank;
     State state = State::kHeardOf;
     Time overdue;
+    bool asked_again = false;
   };
 
   const Layout* layout_;

@@ -129,6 +129,10 @@ void Router::on_link_lost(Rank rank) {
                 [&](const LostLink& lost) { return lost.rank == rank || lost.until <= now; });
   if (lost_links_.size() == kMaxLostLinks) lost_links_.erase(lost_links_.begin());
   lost_links_.push_back({rank, now + kLostLinkMemory});
+  for (auto& [number, search] : searches_) {
+    search.lookup.on_link_lost(rank);
+    searches_due_ = now;
+  }
 }
 
 }  // namespace holdfast::core

@@ -66,7 +66,9 @@ struct Context {
   [[nodiscard]] bool replaced() const { return stranded || !view->is_current(self); }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
-  [[nodiscard]] Duration backstop() const { return kResendBackstop + slack(); }
+  [[nodiscard]] Duration backstop() const {
+    return kResendBackstop + std::min(slack(), kResendBackstop);
+  }
   [[nodiscard]] uint32_t ranks_per_node() const { return layout().size() / layout().node_count(); }
 
   // Drops a message for a replaced incarnation, whose address is gone from the view.

@@ -10,7 +10,6 @@ constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 // Receivers pace these writes, but not against each other: more at once would share this rank's
 // port, and all be late. One moves while the other is being committed.
 constexpr uint32_t kMostPulledWrites = 2;
-constexpr double kMostDeadlinesApart = 2;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr uint64_t kAnswersRemembered = 8;
@@ -40,7 +39,7 @@ bool CallGate::has_time(const Demand& demand) const {
   const double pulling = demand.value_bytes >= kLargeValueBytes ? pull_time_ : 0;
   // A read that is too late after all only wastes its bytes, but a write ends as unknown.
   const Duration spare = demand.is_write ? kWayBack : std::min(window_.overdue_after(), kWayBack);
-  const Duration needs = spare + 2 * window_.delay() +
+  const Duration needs = spare + std::min(2 * window_.delay(), kWayBack) +
                          Duration(static_cast<int64_t>(2 * pulling * demand.value_bytes));
   return demand.must_try || can_finish(needs, demand.began, demand.deadline, context_.now);
 }
@@ -85,7 +84,7 @@ std::optional<CallGate::Permit> CallGate::permit_write(const Demand& demand) {
   if (demand.value_bytes >= kLargeValueBytes && bytes > window_.size() / 2) {
     if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
     const Time start_at =
-        last_pull_ + Duration(static_cast<int64_t>(pull_gap_ * demand.value_bytes));
+        last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
     if (context_.now < start_at) {
       due_at_ = std::min(due_at_, start_at);
       return std::nullopt;
@@ -123,21 +122,22 @@ std::optional<CallGate::Permit> CallGate::permit_read(const Demand& demand) {
 
 // With many ranks on a port, even one block from each can be too many for any to finish. So a rank
 // whose block was too late spaces its next ones out, by a random gap that keeps it apart from the
-// others. A block that was merely slow closes the gap, as it may have had the link to itself.
+// others. A block that is in time narrows the gap, and a quick one all but closes it.
 void CallGate::on_written(Permit& permit, bool in_time) {
   if (permit.pulled_bytes > 0) {
     const Duration took = context_.now - permit.given;
     const double time = static_cast<double>(took.count()) / permit.pulled_bytes;
-    const double deadline = static_cast<double>(kCallDeadline.count()) / permit.pulled_bytes;
     if (in_time) {
-      pull_time_ = (pull_time_ + time) / 2;
-      pull_gap_ *= std::clamp(2 * time / deadline, 0.5, 0.875);
+      pull_time_ = std::min((pull_time_ + time) / 2, 2 * time);
+      pull_gap_ =
+          pull_gap_ * std::min(2 * took, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
       window_.on_carried(uint64_t{permit.pulled_bytes} * context_.layout().copies(), took,
                          context_.now);
     } else {
-      const double stretch = 1 + static_cast<double>(context_.random() % 1024) / 512;
+      const Duration least = std::min(std::max(pull_gap_, took), 2 * kCallDeadline);
+      pull_gap_ = least + least * (context_.random() % 1024) / 512;
       pull_time_ = std::max(pull_time_, time);
-      pull_gap_ = stretch * std::min(std::max(pull_gap_, time), kMostDeadlinesApart * deadline);
+      late_bytes_ = permit.pulled_bytes;
     }
   }
   window_.on_answer(permit.ticket, context_.now);

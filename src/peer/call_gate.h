@@ -56,7 +56,10 @@ class CallGate {
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
 
-  void on_readmitted() { window_.start_afresh(); }
+  void on_readmitted() {
+    window_.start_afresh();
+    pull_gap_ = {};
+  }
 
   // Hands back the calls whose deadlines are up to `expired`, and admits what it can.
   Time tick(Time expired, Caller& caller);
@@ -82,9 +85,9 @@ class CallGate {
   // Calls whose turn came while their range was slow, silent or unavailable.
   absl::btree_map<Window::Destination, Line> parked_;
   uint32_t pulled_writes_ = 0;
-  // Microseconds for each byte of such a write: what they have taken, and how far apart they start.
-  double pull_time_ = 0;
-  double pull_gap_ = 0;
+  double pull_time_ = 0;  // The microseconds that each byte of such a write has taken.
+  Duration pull_gap_{};   // Between their starts; less for one that is smaller than `late_bytes_`.
+  uint32_t late_bytes_ = 1;
   Time last_pull_;
   // What a read's answer is expected to bring, in small values and in large ones.
   uint64_t small_answer_bytes_ = 0;

@@ -15,7 +15,7 @@ Duration Origin::backstop(const Pending& pending) const {
   if (pending.is_held_wait()) return kWaitOverdue;
   // A large value may really take so long, and its receiver watches over it.
   if (pending.call.value.large()) return std::max(pending.deadline - context_.now, kResendBackstop);
-  return doubled(context_.backstop(), pending.detours, 2 * context_.backstop());
+  return doubled(context_.backstop(), pending.detours, 2 * kResendBackstop);
 }
 
 Time Origin::give_up_at(const Pending& pending) const {
@@ -144,7 +144,6 @@ void Origin::expire(uint64_t number, Pending& pending) {
     const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
-  if (pending.permit.pulled_bytes > 0) gate_.on_written(pending.permit, /*in_time=*/false);
   if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));

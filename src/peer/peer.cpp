@@ -102,6 +102,8 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   Ranges ranges;
 
  private:
+  using Arrival = BlockReceiver::Arrival;
+
   // A message from a view that this rank has yet to get.
   struct Parked {
     Member from;
@@ -164,6 +166,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     router.on_message(from.rank, message);
   }
   void handle(Member /*from*/, Epoch /*epoch*/, Reply&& reply) {
+    if (reply.outcome.value.is_refused()) context.count("answer_without_memory");
     if (is_rank(reply.path.origin.rank)) relay_.on(std::move(reply));
   }
 
@@ -172,6 +175,8 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
       park(from, epoch, std::move(message));
     } else if (auto* offer = std::get_if<Offer>(&message)) {
       if (auto* request = std::get_if<Request>(&offer->carrier)) {
+        // The primary of a later view could not pass the value on while it arrives.
+        if (epoch > context.view->epoch()) return park(from, epoch, std::move(message));
         request->expires = request->time_left.from(context.now);
       } else if (const auto* reply = std::get_if<Reply>(&offer->carrier)) {
         origin_.on_offered(reply->path.number);
@@ -195,21 +200,29 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     return origin_.deadline_of(reply->path.number);
   }
 
-  void on_arrival(Member from, Epoch epoch, Carrier&& carrier,
-                  BlockReceiver::Arrival arrival) override {
-    using enum BlockReceiver::Arrival;
+  void on_arrival(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) override {
+    if (arrival == Arrival::kWhole) {
+      return std::visit(
+          [&](auto& message) {
+            dispatch(from, {epoch, std::move(message)});
+          },
+          carrier);
+    }
+    if (epoch.era != context.view->epoch().era) return;
+    const bool is_lost = arrival == Arrival::kLost;
+    if (auto* reply = std::get_if<Reply>(&carrier)) {
+      if (is_lost) reply->verdict = Verdict::kRefused;
+      if (arrival != Arrival::kBegun && is_rank(reply->path.origin.rank))
+        relay_.on(std::move(*reply));
+      return;
+    }
+    if (arrival == Arrival::kBegun) return ranges.on_filling(carrier);
+    ranges.on_missed(carrier, is_lost);
     auto* request = std::get_if<Request>(&carrier);
-    auto* reply = std::get_if<Reply>(&carrier);
-    if (arrival != kWhole && reply == nullptr && epoch.era == context.view->epoch().era) {
-      arrival == kBegun ? ranges.on_filling(carrier) : ranges.on_missed(carrier, arrival == kLost);
-    }
-    if (arrival == kBegun || (arrival != kWhole && request == nullptr && reply == nullptr)) return;
-    if (arrival == kLost && request != nullptr) {
-      return replier.pass_back({std::move(request->path), Verdict::kRefused});
-    }
-    if (arrival == kTooLate && request != nullptr) request->cancel();
-    if (arrival == kLost) reply->verdict = Verdict::kRefused;
-    std::visit([&](auto& message) { dispatch(from, {epoch, std::move(message)}); }, carrier);
+    if (request == nullptr || !is_rank(request->path.origin.rank)) return;
+    if (is_lost) return replier.pass_back({std::move(request->path), Verdict::kRefused});
+    request->cancel();
+    dispatch(from, {epoch, std::move(*request)});
   }
 
   void handle(Member from, Epoch epoch, Request&& request) {

@@ -95,13 +95,14 @@ void Relay::send_next(Group& group) {
   } else {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
+    path.is_wait = group.upstream.op == Op::kWait;
   }
   send_upstream(group);
 }
 
-// An answer that this rank had no memory for fails only its own call. The others ask again.
+// An answer that this rank had no memory or no time for fails only its own call. The others ask
+// again.
 void Relay::lose(Reply& reply) {
-  context_.count("answer_without_memory");
   reply.outcome = {Status::kUnavailable};
   for (const ReturnPath& path : std::exchange(reply.onward, {})) {
     if (path.origin.rank.value >= context_.layout().size()) continue;

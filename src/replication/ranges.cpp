@@ -88,15 +88,13 @@ bool Ranges::wants(const Carrier& carrier) const {
 }
 
 void Ranges::on_filling(Carrier& carrier) {
-  Range* range = find_current(term_of(carrier));
-  if (range == nullptr) return;
-  if (auto* stage = std::get_if<Stage>(&carrier)) {
-    pass_on(services_, *stage);
-  } else if (auto* request = std::get_if<Request>(&carrier)) {
-    Primary* primary = range->primary();
-    if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank) {
-      primary->on_filling(std::move(*request));
-    }
+  // Also by a follower that has yet to get the view.
+  if (auto* stage = std::get_if<Stage>(&carrier)) return pass_on(services_, std::move(*stage));
+  auto* request = std::get_if<Request>(&carrier);
+  const Range* range = request != nullptr ? find(request->range) : nullptr;
+  Primary* primary = range != nullptr ? range->primary() : nullptr;
+  if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank) {
+    primary->on_filling(std::move(*request));
   }
 }
 

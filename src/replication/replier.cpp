@@ -99,7 +99,10 @@ void Replier::pass_back(Reply&& reply) {
   } else if (reply.outcome.value.large()) {
     remember(origin, reply);
     const uint32_t credit = reply.path.credit;
-    blocks_.send(origin, std::move(reply), credit, context_.now + context_.settings.call_deadline);
+    const bool has_wait =
+        reply.path.is_wait || std::ranges::any_of(reply.onward, &ReturnPath::is_wait);
+    blocks_.send(origin, std::move(reply), credit,
+                 has_wait ? kNever : context_.now + context_.settings.call_deadline);
   } else {
     context_.send(origin, std::move(reply));
   }

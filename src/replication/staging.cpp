@@ -66,7 +66,8 @@ std::vector<Request> Staging::take_ready() {
         pending.is_whole && std::ranges::all_of(pipeline_.links(), [&](const Pipeline::Link& link) {
           return contains(pending.kept_by, link.member);
         });
-    const bool is_late = !is_everywhere && services_.context.now >= pending.request.expires;
+    const bool is_late =
+        (!is_everywhere || pending.has_failed) && services_.context.now >= pending.request.expires;
     if (!is_everywhere && !is_late && !pending.has_failed) {
       ++entry;
       continue;

@@ -31,7 +31,8 @@ struct ReturnPath {
   // The most bytes that the origin's window has room for, in a write's value or in the answer. With
   // 0, any small value is welcome.
   uint32_t credit = 0;
-  HOLDFAST_FIELDS(origin, number, hops, share, credit)
+  bool is_wait = false;  // So its answer may take longer than a call's deadline.
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait)
 };
 
 // One attempt at a call, on its way through the buckets to `target`.

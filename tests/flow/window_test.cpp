@@ -73,6 +73,8 @@ TEST(Window, SendsLessThanOneMessageARoundTripIfItMust) {
   EXPECT_LT(result.longest_queue, 300ms);
 }
 
+TEST(Window, StaysOpenOnALongPath) { EXPECT_GT((Port{.latency = 40ms}.run().busy_share), 0.95); }
+
 TEST(Window, StaysOpenOnABusyProcessor) {
   EXPECT_GT((Port{.wake_up = 20ms}.run().busy_share), 0.95);
 }

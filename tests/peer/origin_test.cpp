@@ -92,11 +92,43 @@ TEST_F(Unanswered, AFloodIntoSilenceIsMostlyNeverSentAndEndsOnTime) {
   EXPECT_LE(take_sent().size(), 100);
 }
 
+TEST_F(Unanswered, OnlyWaitsAreCancelledAndTheyAreNotSentAgain) {
+  start(Op::kWait, 1000);
+  start(Op::kGet, 10);
+  take_sent();
+  cancel_all();
+  cancel_all();
+  pass(10s);
+  EXPECT_EQ(ended(Status::kCancelled), 1000);
+  EXPECT_EQ(ended(Status::kUnavailable), 10);
+  EXPECT_EQ(std::ranges::count(take_sent(), Op::kWait, &Request::op), 0);
+}
+
+TEST_F(Unanswered, QueuedCallsLeaveOldestFirstButForThoseWithTooLittleTime) {
+  start(Op::kGet, 1000);
+  start(Op::kPut, 2000);
+  start(Op::kPut, 1, kCallDeadline - kWayBack / 2);
+  std::map<RangeId, uint64_t> last_key;
+  for (std::vector<Request> sent = take_sent(); !sent.empty(); sent = take_sent()) {
+    for (const Request& request : sent) {
+      if (request.op != Op::kPut) continue;
+      const uint64_t key = std::stoull(request.key);
+      ASSERT_GT(key, std::exchange(last_key[request.range], key));
+    }
+    answer(sent);
+  }
+  EXPECT_EQ(ended(Status::kOk), 3000);
+  EXPECT_EQ(ended(Status::kUnavailable), 1);
+}
+
 TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
   start(Op::kPut, 1000);
   pass(10s);
   take_sent();
-  while (!has_sent()) pass(1ms);
+  for (Duration waited{}; !has_sent(); waited += 1ms) {
+    ASSERT_LE(waited, 2 * kResendBackstop);
+    pass(1ms);
+  }
 
   size_t settled = 0;
   for (int round_trip = 0; round_trip < 20; ++round_trip) {

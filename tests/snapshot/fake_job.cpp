@@ -30,6 +30,11 @@ void FakeJob::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   }
 }
 
+void FakeJob::start(const CallSource& source, std::function<void(size_t, Outcome&&)> done) {
+  const std::scoped_lock lock(mutex_);
+  for (size_t index = 0; index < source.count; ++index) done(index, answer(source.copy(index)));
+}
+
 Contents FakeJob::contents() {
   const std::scoped_lock lock(mutex_);
   return contents_;

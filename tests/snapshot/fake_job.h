@@ -26,7 +26,7 @@ class FakeJob : public Endpoint {
 
   using Endpoint::run;
   void run(std::span<Call> calls, std::span<Outcome> outcomes) override;
-  void start(const CallSource&, std::function<void(size_t, Outcome&&)>) override { FAIL(); }
+  void start(const CallSource& source, std::function<void(size_t, Outcome&&)> done) override;
   void cancel_waits(const void*) override { FAIL(); }
   bool drive(const std::function<bool()>& ready, Duration) override { return ready(); }
   void shutdown() override;

@@ -200,6 +200,10 @@ void Recoveries::propose() {
       if (must_vote(who)) {
         electorate.voters.push_back(who);
         if (!view.is_up(who)) change.resumed.push_back(who);
+        // A voter that has missed this rank's restart needs its address, to fetch the view.
+        if (context_.self.incarnation.value > 0) {
+          context_.send(who, Heartbeat{view.state(context_.self.rank).address});
+        }
       } else {
         electorate.excluded.push_back(who.rank);
       }
