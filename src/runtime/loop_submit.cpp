@@ -46,8 +46,18 @@ Copies copy(const CallSource& source, size_t first, size_t end) {
   return calls;
 }
 
+void refund(PendingCalls& calls, PendingCalls::Group& group, const CallSource& source, size_t first,
+            size_t end) {
+  for (size_t index = first; index < end; ++index) calls.refund(group, source.charge(index));
+}
+
 bool needs_no_room(CallSource::Pace pace, size_t charge) {
   return pace == CallSource::Pace::kAtOnce || charge == 0;
+}
+
+bool is_slow_to_copy(CallSource::Pace pace, size_t first_bytes, size_t all_bytes) {
+  return pace != CallSource::Pace::kAtOnce &&
+         (first_bytes >= kLargeValueBytes || all_bytes >= kBytesPerTurn);
 }
 
 bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
@@ -79,15 +89,14 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     const Time latest = began + kCallDeadline - effort - kLeastTimeLeft;
     if (!await_room(source.pace, *group, charge, std::min(latest, patient_until))) break;
-    if (next > 0 && reactor_.now() > latest) break;
     // The machine knows best how long a large value takes, and later ones have no more time.
-    if (group->is_too_late && charge >= kLargeValueBytes) break;
+    const bool is_late =
+        reactor_.now() > latest || (group->is_too_late && charge >= kLargeValueBytes);
+    if (next > 0 && is_late) break;
 
     const auto [end, bytes] = charge_turn(source, *group, next);
     // Meanwhile other threads drive the machine, and their calls end on time.
-    if (next > 0 || (bytes >= kBytesPerTurn && source.pace != CallSource::Pace::kAtOnce)) {
-      visit.reset();
-    }
+    if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
     Copies calls = copy(source, next, end);
     copies_fit = next + calls.size() == end;
     if (!visit) visit.emplace(*this);
@@ -103,12 +112,11 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
       }
       settle();
     });
-    if (next < source.count) reactor_.tick();
+    if (next == source.count) return;
+    reactor_.tick();
     // A batch that is paced has only a few calls left to end.
     if (source.pace != CallSource::Pace::kAsNeeded) effort += reactor_.now() - before;
-    for (size_t index = next; index < end; ++index) {
-      machine_.calls.refund(*group, source.charge(index));
-    }
+    refund(machine_.calls, *group, source, next, end);
   }
   const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
   for (; next < source.count; ++next) group->done(next, {.status = refusal});

@@ -130,6 +130,7 @@ TEST_F(Room, ACallerWithoutPatienceTakesOnlyWhatThereIs) {
     end_all();
   });
   EXPECT_EQ(start(100, 256 << 10), 4);
+  ending.get();
 }
 
 TEST_F(Room, NoMoreLargeValuesAreCopiedOnceOneWasTooLate) {
