@@ -1,6 +1,12 @@
 #include "runtime/links.h"
 
 namespace holdfast::core {
+namespace {
+
+// By lane.
+constexpr std::array kPurposes{Purpose::kSmallLane, Purpose::kBulkLane, Purpose::kControlLane};
+
+}  // namespace
 
 // Tells the policy the time before an event, and follows its next timer afterwards.
 template <class Event>
@@ -34,7 +40,7 @@ void Links::on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf mem
 }
 
 StreamPtr Links::dial(LinkId link, const Address& address) {
-  const Purpose purpose = link.lane == Lane::kBulk ? Purpose::kBulkLane : Purpose::kSmallLane;
+  const Purpose purpose = kPurposes.at(static_cast<size_t>(link.lane));
   ConnectionPtr connection = Connection::dial(reactor_, identity_, purpose, link.peer, address);
   connection->on.opened = [this, link] { step([&] { policy_.on_opened(link); }); };
   attend(link, *connection);
@@ -42,7 +48,8 @@ StreamPtr Links::dial(LinkId link, const Address& address) {
 }
 
 void Links::adopt(ConnectionPtr connection) {
-  const Lane lane = connection->purpose() == Purpose::kBulkLane ? Lane::kBulk : Lane::kSmall;
+  const auto lane =
+      static_cast<Lane>(std::ranges::find(kPurposes, connection->purpose()) - kPurposes.begin());
   const LinkId link{connection->peer(), lane};
   attend(link, *connection);
   step([&] { policy_.on_accepted(link, std::move(connection)); });
