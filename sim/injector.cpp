@@ -88,7 +88,7 @@ void Injector::break_connections(const Ranks& victims) {
     Process& victim = cluster_.process(rank);
     for (Process& other : cluster_.processes()) {
       if (!victim.live() || !other.live() || !cluster_.network().linked(victim, other)) continue;
-      for (const Lane lane : {Lane::kSmall, Lane::kBulk, Lane::kControl}) {
+      for (const Lane lane : {Lane::kSmall, Lane::kBulk}) {
         if (dice_.chance(0.7)) cluster_.network().break_connection(victim, other, lane);
       }
     }

@@ -108,13 +108,6 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
     if (!has_room || !link.current->push(std::move(envelope))) overflow(id, link);
     return;
   }
-  if (id.lane == Lane::kControl) {
-    // A dial takes several round trips, and the detector waits for only one.
-    const auto small = links_.find({to, Lane::kSmall});
-    if (small != links_.end() && small->second.is_open() && !small->second.current->is_leaving()) {
-      small->second.current->push(Envelope(envelope));
-    }
-  }
   const bool is_first = !link.waiting;
   if (is_first) link.waiting = std::make_unique<SendQueue>(address);
   if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
@@ -245,7 +238,7 @@ void LinkPolicy::on_view(const std::vector<Rank>& suspended, MemberOf member_of)
   for (const Rank rank : std::exchange(suspended_, suspended)) {
     if (std::ranges::binary_search(suspended, rank)) continue;
     if (rank != self_.rank) {
-      for (const Lane lane : {Lane::kSmall, Lane::kBulk, Lane::kControl}) {
+      for (const Lane lane : {Lane::kSmall, Lane::kBulk}) {
         const auto found = links_.find({member_of(rank), lane});
         if (found != links_.end()) renew(found->first, found->second);
       }

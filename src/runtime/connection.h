@@ -99,7 +99,7 @@ class Connection final : public Watcher, public Stream {
   void hear_proof();
   void open(Member peer);
 
-  [[nodiscard]] bool is_bulk() const { return purpose_ > Purpose::kControlLane; }
+  [[nodiscard]] bool is_bulk() const { return purpose_ != Purpose::kSmallLane; }
   size_t read_some();
   size_t write_some();
   void place(Packet& packet, Value& attachment) const;

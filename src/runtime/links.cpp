@@ -1,12 +1,6 @@
 #include "runtime/links.h"
 
 namespace holdfast::core {
-namespace {
-
-// By lane.
-constexpr std::array kPurposes{Purpose::kSmallLane, Purpose::kBulkLane, Purpose::kControlLane};
-
-}  // namespace
 
 // Tells the policy the time before an event, and follows its next timer afterwards.
 template <class Event>
@@ -40,7 +34,7 @@ void Links::on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf mem
 }
 
 StreamPtr Links::dial(LinkId link, const Address& address) {
-  const Purpose purpose = kPurposes.at(static_cast<size_t>(link.lane));
+  const Purpose purpose = link.lane == Lane::kBulk ? Purpose::kBulkLane : Purpose::kSmallLane;
   ConnectionPtr connection = Connection::dial(reactor_, identity_, purpose, link.peer, address);
   connection->on.opened = [this, link] { step([&] { policy_.on_opened(link); }); };
   attend(link, *connection);
@@ -48,8 +42,7 @@ StreamPtr Links::dial(LinkId link, const Address& address) {
 }
 
 void Links::adopt(ConnectionPtr connection) {
-  const auto lane =
-      static_cast<Lane>(std::ranges::find(kPurposes, connection->purpose()) - kPurposes.begin());
+  const Lane lane = connection->purpose() == Purpose::kBulkLane ? Lane::kBulk : Lane::kSmall;
   const LinkId link{connection->peer(), lane};
   attend(link, *connection);
   step([&] { policy_.on_accepted(link, std::move(connection)); });

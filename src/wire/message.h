@@ -21,8 +21,8 @@ struct Envelope {
 };
 
 // Two ranks have a connection for each lane that they use. A lane keeps its order, and loses
-// messages only when its connection breaks or its queue is full. Membership has the control lane.
-enum class Lane : uint8_t { kSmall, kBulk, kControl, kLast = kControl };
+// messages only when its connection breaks or its queue is full.
+enum class Lane : uint8_t { kSmall, kBulk, kLast = kBulk };
 
 enum class LinkLoss : uint8_t {
   kBroken,   // An open connection ended, or messages were dropped from a full queue.
@@ -30,7 +30,6 @@ enum class LinkLoss : uint8_t {
 };
 
 inline Lane lane_of(const Message& message) {
-  if (std::holds_alternative<MembershipMessage>(message)) return Lane::kControl;
   if (const auto* request = std::get_if<Request>(&message)) {
     return request->value.large() ? Lane::kBulk : Lane::kSmall;
   }
