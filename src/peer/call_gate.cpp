@@ -5,6 +5,8 @@ namespace {
 
 // The messages of a call, without its key and value.
 constexpr uint64_t kCallBytes = 256;
+// From this size on a value takes the window's bulk lane, and lighter calls pass it.
+constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 // Receivers pace these writes, but not against each other: more at once would share this rank's
 // port, and all be late. One moves while the other is being committed.
 constexpr uint32_t kMostPulledWrites = 2;
@@ -18,101 +20,104 @@ void blend(uint64_t& mean, uint64_t sample) {
 
 }  // namespace
 
-// A write's bytes cross the network once for each copy.
-uint64_t CallGate::weight_of(const Demand& demand) const {
-  if (demand.is_write) {
-    return kCallBytes +
-           uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
-  }
-  return kCallBytes + demand.key_bytes +
-         std::max<uint64_t>(small_answer_bytes_, demand.value_bytes);
+CallGate::Kind CallGate::kind_of(const Demand& demand) {
+  if (!demand.is_write) return kRead;
+  return demand.value_bytes < kHeavyBytes ? kLightWrite : kHeavyWrite;
 }
 
-Account CallGate::account_of(const Demand& demand) const {
-  const std::optional<Member> primary = context_.view->primary(demand.range);
-  if (!primary || !context_.view->serves(demand.range)) return kUnserved;
-  const bool is_large = demand.is_write && demand.value_bytes >= kLargeValueBytes;
-  const bool is_direct = primary->rank == context_.self.rank || (is_large && demand.detours == 0);
-  const Rank next = is_direct ? primary->rank : router_.next_hop(primary->rank, demand.detours);
-  const Account account = account_for(next, next != primary->rank, weight_of(demand));
-  return is_large && weight_of(demand) > wallet_.allowance(account) / 2 ? kPulled : account;
+// A range's kinds of call are apart, as each can be stuck while the others move.
+Window::Destination CallGate::destination_of(const Demand& demand) {
+  return uint64_t{demand.range.value} * kKinds + kind_of(demand);
+}
+
+bool CallGate::is_held(const Demand& demand) const {
+  return !context_.view->serves(demand.range) || window_.is_stuck(destination_of(demand)) ||
+         window_.has_its_share(destination_of(demand));
 }
 
 bool CallGate::has_time(const Demand& demand) const {
   const double pulling = demand.value_bytes >= kLargeValueBytes ? pull_time_ : 0;
-  const Duration needs =
-      kWayBack + 2 * round_trip_ + Duration(static_cast<int64_t>(2 * pulling * demand.value_bytes));
+  // A read that is too late after all only wastes its bytes, but a write ends as unknown.
+  const Duration spare = demand.is_write ? kWayBack : std::min(window_.overdue_after(), kWayBack);
+  const Duration needs = spare + std::min(2 * window_.delay(), kWayBack) +
+                         Duration(static_cast<int64_t>(2 * pulling * demand.value_bytes));
   return demand.must_try || can_finish(needs, demand.began, demand.deadline, context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
-  if (const Account account = account_of(demand); !lines_.contains(account)) {
-    if (const auto given = permit(account, demand)) return given;
+  if (lines_[kind_of(demand)].empty() &&
+      (parked_.empty() || !parked_.contains(destination_of(demand)))) {
+    window_.review(context_.now);
+    if (const auto given = is_held(demand) ? std::nullopt : permit(demand)) return given;
   }
   enqueue(demand);
   return std::nullopt;
 }
 
 void CallGate::enqueue(const Demand& demand) {
-  const Account account = account_of(demand);
-  lines_[account].emplace(std::pair(demand.deadline, demand.number), demand);
-  places_[demand.number] = account;
-  due_at_ = std::min(due_at_, demand.deadline);
-  if (account.second < kCreditKinds) wallet_.note_waiting(account, 1, weight_of(demand));
+  Line& line = lines_[kind_of(demand)];
+  line.emplace_hint(line.end(), std::pair(demand.deadline, demand.number), demand);
 }
 
 void CallGate::withdraw(const Demand& demand) {
-  const auto place = places_.extract(demand.number);
-  if (!place) return;
-  const Account account = place.mapped();
-  lines_.at(account).erase(std::pair(demand.deadline, demand.number));
-  if (account.second < kCreditKinds) wallet_.note_waiting(account, -1, 0);
+  const std::pair place(demand.deadline, demand.number);
+  if (lines_[kind_of(demand)].erase(place) > 0) return;
+  const auto parked = parked_.find(destination_of(demand));
+  if (parked != parked_.end()) parked->second.erase(place);
 }
 
-void CallGate::on_view() {
-  std::vector<Demand> moved;
-  for (const auto& [account, line] : lines_) {
-    for (const auto& [place, demand] : line) {
-      if (account_of(demand) != account) moved.push_back(demand);
+bool CallGate::has_room(Lane lane, uint64_t bytes) {
+  const Time room_at = window_.room_at(lane, bytes);
+  if (room_at > context_.now) due_at_ = std::min(due_at_, room_at);
+  return room_at <= context_.now;
+}
+
+std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
+  return demand.is_write ? permit_write(demand) : permit_read(demand);
+}
+
+// A write's bytes cross the network once for each copy.
+std::optional<CallGate::Permit> CallGate::permit_write(const Demand& demand) {
+  const Lane lane = kind_of(demand) == kHeavyWrite ? Lane::kBulk : Lane::kSmall;
+  const uint64_t bytes =
+      kCallBytes + uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
+  if (demand.value_bytes >= kLargeValueBytes && bytes > window_.size() / 2) {
+    if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
+    const Time start_at =
+        last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
+    if (context_.now < start_at) {
+      due_at_ = std::min(due_at_, start_at);
+      return std::nullopt;
     }
+    ++pulled_writes_;
+    last_pull_ = context_.now;
+    return Permit{.pulled_bytes = demand.value_bytes, .given = context_.now};
   }
-  for (const Demand& demand : moved) {
-    withdraw(demand);
-    enqueue(demand);
-  }
+  if (!has_room(lane, bytes)) return std::nullopt;
+  const Window::Cost cost = lane == Lane::kBulk ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
+  return Permit{window_.take(cost, destination_of(demand), context_.now), demand.value_bytes};
 }
 
-std::optional<CallGate::Permit> CallGate::permit_pull(const Demand& demand) {
-  if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
-  const Time start_at =
-      last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
-  if (context_.now < start_at) {
-    due_at_ = std::min(due_at_, start_at);
-    return std::nullopt;
+// A read never waits for room for a block. Without that room, a block is offered instead of sent.
+std::optional<CallGate::Permit> CallGate::permit_read(const Demand& demand) {
+  const uint64_t small = std::max<uint64_t>(small_answer_bytes_, demand.value_bytes);
+  const uint64_t bytes = kCallBytes + demand.key_bytes + small;
+  const bool is_heavy = small >= kHeavyBytes;
+  if (!has_room(is_heavy ? Lane::kBulk : Lane::kSmall, bytes)) return std::nullopt;
+  Window::Cost cost = is_heavy ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
+  // These shares of the window add up to only a few windows, however many reads are out.
+  const uint64_t half = window_.size() / 2;
+  uint64_t credit =
+      std::max(kAnswerTolerance * (kCallBytes + small), half / (1 + window_.flights()));
+  if (large_answer_bytes_ <= half &&
+      window_.room_at(Lane::kBulk, large_answer_bytes_) <= context_.now) {
+    cost.bulk += large_answer_bytes_;
+    credit = std::max(credit, std::min(kAnswerTolerance * large_answer_bytes_, half));
+  } else {
+    credit = std::min<uint64_t>(credit, kLargeValueBytes - 1);
   }
-  ++pulled_writes_;
-  last_pull_ = context_.now;
-  return Permit{.pulled_bytes = demand.value_bytes, .given = context_.now};
-}
-
-std::optional<CallGate::Permit> CallGate::permit(Account account, const Demand& demand) {
-  if (account == kUnserved) return std::nullopt;
-  if (account == kPulled) return permit_pull(demand);
-  const std::optional<Wallet::Debit> debit = wallet_.take(account, weight_of(demand));
-  if (!debit) return std::nullopt;
-  ++calls_out_;
-  if (demand.is_write) return Permit{*debit, demand.value_bytes, 0, context_.now};
-  // These parts add up to only a few allowances, however many reads are out.
-  const uint64_t credit =
-      std::max(std::min<uint64_t>(kAnswerTolerance * debit->bytes, kLargeValueBytes - 1),
-               wallet_.allowance(account) / 2 / calls_out_);
-  return Permit{*debit, static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)), 0,
-                context_.now};
-}
-
-void CallGate::note_answer(Permit& permit) {
-  if (permit.debit.bytes > 0) round_trip_ += (context_.now - permit.given - round_trip_) / 8;
-  abandon(permit);
+  return Permit{window_.take(cost, destination_of(demand), context_.now),
+                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)), 0, context_.now};
 }
 
 // With many ranks on a port, even one block from each can be too many for any to finish. So a rank
@@ -126,6 +131,8 @@ void CallGate::on_written(Permit& permit, bool in_time) {
       pull_time_ = std::min((pull_time_ + time) / 2, 2 * time);
       pull_gap_ =
           pull_gap_ * std::min(2 * took, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
+      window_.on_carried(uint64_t{permit.pulled_bytes} * context_.layout().copies(), took,
+                         context_.now);
     } else {
       const Duration least = std::min(std::max(pull_gap_, took), 2 * kCallDeadline);
       pull_gap_ = least + least * (context_.random() % 1024) / 512;
@@ -133,45 +140,62 @@ void CallGate::on_written(Permit& permit, bool in_time) {
       late_bytes_ = permit.pulled_bytes;
     }
   }
-  note_answer(permit);
+  window_.on_answer(permit.ticket, context_.now);
+  abandon(permit);
 }
 
 void CallGate::on_read(Permit& permit, size_t answer_bytes) {
   const bool large = answer_bytes >= kLargeValueBytes;
   blend(small_answer_bytes_, large ? 0 : answer_bytes);
-  note_answer(permit);
+  blend(large_answer_bytes_, large ? answer_bytes : 0);
+  if (large && permit.ticket == Window::kNoTicket) {
+    window_.on_carried(answer_bytes, context_.now - permit.given, context_.now);
+  }
+  window_.on_answer(permit.ticket, context_.now);
 }
 
-void CallGate::on_heard(Permit& permit) { note_answer(permit); }
+void CallGate::on_heard(Permit& permit) { window_.on_answer(permit.ticket, context_.now); }
 
 void CallGate::abandon(Permit& permit) {
   if (std::exchange(permit.pulled_bytes, 0) > 0) --pulled_writes_;
-  if (permit.debit.bytes > 0) --calls_out_;
-  wallet_.repay(permit.debit);
+  window_.abandon(permit.ticket);
 }
 
 Time CallGate::tick(Time expired, Caller& caller) {
   due_at_ = kNever;
-  for (auto& [account, line] : lines_) serve(account, line, expired, caller);
-  std::erase_if(lines_, [](const auto& entry) { return entry.second.empty(); });
-  return due_at_;
+  if (parked_.empty() && std::ranges::all_of(lines_, &Line::empty)) return kNever;
+  window_.review(context_.now);
+  for (auto& [destination, line] : parked_) serve(line, true, expired, caller);
+  absl::erase_if(parked_, [](const auto& entry) { return entry.second.empty(); });
+  // Kinds that share a lane go by whose call is the oldest.
+  std::array<Line*, kKinds> order{&lines_[kLightWrite], &lines_[kRead], &lines_[kHeavyWrite]};
+  std::ranges::sort(order, {}, [](const Line* line) {
+    return line->empty() ? kNever : line->begin()->first.first;
+  });
+  for (Line* line : order) serve(*line, false, expired, caller);
+  return std::min(due_at_, window_.review(context_.now));
 }
 
-void CallGate::serve(Account account, Line& line, Time expired, Caller& caller) {
+void CallGate::serve(Line& line, bool is_parked, Time expired, Caller& caller) {
   while (!line.empty()) {
     const Demand demand = line.begin()->second;
     if (demand.deadline <= expired) {
-      withdraw(demand);
+      line.erase(line.begin());
       caller.on_waited_out(demand.number);
-    } else if (account != kUnserved && !has_time(demand)) {
-      withdraw(demand);
+      continue;
+    }
+    const bool held = is_held(demand);
+    if (!held && !has_time(demand)) {
+      line.erase(line.begin());
       caller.on_too_late(demand.number);
-    } else if (const auto given = permit(account, demand)) {
-      withdraw(demand);
+    } else if (const auto given = held ? std::nullopt : permit(demand)) {
+      line.erase(line.begin());
       caller.on_admitted(demand.number, *given);
     } else {
       due_at_ = std::min(due_at_, demand.deadline - (expired - context_.now));
-      return;
+      if (!held || is_parked) return;
+      line.erase(line.begin());
+      parked_[destination_of(demand)].emplace(std::pair(demand.deadline, demand.number), demand);
     }
   }
 }

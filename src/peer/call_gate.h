@@ -4,12 +4,12 @@
 
 #include <optional>
 
-#include "kademlia/router.h"
-#include "peer/credits.h"
+#include "flow/window.h"
+#include "membership/context.h"
 
 namespace holdfast::core {
 
-// Decides when each of a rank's calls may leave. Those that have no credit wait here,
+// Decides when each of a rank's calls may leave. Those that the window has no room for wait here,
 // where giving up costs nothing and is certain, and the earliest deadline goes first.
 class CallGate {
  public:
@@ -21,14 +21,13 @@ class CallGate {
     RangeId range;
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
-    uint32_t detours = 0;
     bool is_write = false;
     bool must_try = false;  // However little time is left.
   };
 
   // An attempt's share of the network, from when it is sent until it is given back.
   struct Permit {
-    Wallet::Debit debit;
+    Window::Ticket ticket = Window::kNoTicket;
     uint32_t credit = 0;        // As in ReturnPath.
     uint32_t pulled_bytes = 0;  // Of a write whose value is beyond the credit.
     Time given;
@@ -42,8 +41,9 @@ class CallGate {
     virtual void on_waited_out(uint64_t number) = 0;
   };
 
-  CallGate(const Context& context, const Router& router, Wallet& wallet)
-      : context_(context), router_(router), wallet_(wallet) {}
+  explicit CallGate(const Context& context)
+      : context_(context),
+        window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now) {}
 
   // A permit, or else the call waits.
   std::optional<Permit> request(const Demand& demand);
@@ -56,8 +56,10 @@ class CallGate {
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
 
-  void on_readmitted() { pull_gap_ = {}; }
-  void on_view();
+  void on_readmitted() {
+    window_.start_afresh();
+    pull_gap_ = {};
+  }
 
   // Hands back the calls whose deadlines are up to `expired`, and admits what it can.
   Time tick(Time expired, Caller& caller);
@@ -65,32 +67,31 @@ class CallGate {
  private:
   using Line = absl::btree_map<std::pair<Time, uint64_t>, Demand>;
 
-  // Two lines that no neighbour's credit opens.
-  static constexpr Account kUnserved{Rank{}, kCreditKinds};
-  static constexpr Account kPulled{Rank{}, kCreditKinds + 1};
+  enum Kind : uint8_t { kLightWrite, kRead, kHeavyWrite, kKinds };
 
-  [[nodiscard]] uint64_t weight_of(const Demand& demand) const;
-  [[nodiscard]] Account account_of(const Demand& demand) const;
+  static Kind kind_of(const Demand& demand);
+  static Window::Destination destination_of(const Demand& demand);
+  [[nodiscard]] bool is_held(const Demand& demand) const;
   [[nodiscard]] bool has_time(const Demand& demand) const;
-  std::optional<Permit> permit_pull(const Demand& demand);
-  std::optional<Permit> permit(Account account, const Demand& demand);
-  void note_answer(Permit& permit);
-  void serve(Account account, Line& line, Time expired, Caller& caller);
+  std::optional<Permit> permit_write(const Demand& demand);
+  std::optional<Permit> permit_read(const Demand& demand);
+  std::optional<Permit> permit(const Demand& demand);
+  bool has_room(Lane lane, uint64_t bytes);
+  void serve(Line& line, bool is_parked, Time expired, Caller& caller);
 
   const Context& context_;
-  const Router& router_;
-  Wallet& wallet_;
-  std::map<Account, Line> lines_;
-  absl::flat_hash_map<uint64_t, Account> places_;  // By the call's number.
-  Duration round_trip_{};
-  uint32_t calls_out_ = 0;
+  Window window_;
+  std::array<Line, kKinds> lines_;
+  // Calls whose turn came while their range was slow, silent or unavailable.
+  absl::btree_map<Window::Destination, Line> parked_;
   uint32_t pulled_writes_ = 0;
   double pull_time_ = 0;  // The microseconds that each byte of such a write has taken.
   Duration pull_gap_{};   // Between their starts; less for one that is smaller than `late_bytes_`.
   uint32_t late_bytes_ = 1;
   Time last_pull_;
-  // What a read's answer is expected to bring, unless it is large.
+  // What a read's answer is expected to bring, in small values and in large ones.
   uint64_t small_answer_bytes_ = 0;
+  uint64_t large_answer_bytes_ = 0;
   Time due_at_ = kNever;
 };
 

@@ -83,7 +83,6 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .range = pending.range,
           .key_bytes = static_cast<uint32_t>(call.key.size()),
           .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
-          .detours = pending.detours,
           .is_write = writes,
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
@@ -131,18 +130,16 @@ void Origin::send(uint64_t number, Pending& pending) {
     pending.target = primary->rank;
   }
 
-  Request request{.path = {.origin = context_.self,
-                           .number = number,
-                           .credit = pending.permit.credit,
-                           .weight = pending.permit.debit.bytes},
-                  .target = pending.target,
-                  .range = pending.range,
-                  .generation = pending.generation,
-                  .op = call.op,
-                  .key = call.key,
-                  .value = call.value,
-                  .argument = call.argument,
-                  .hold = pending.is_held_wait()};
+  Request request{
+      .path = {.origin = context_.self, .number = number, .credit = pending.permit.credit},
+      .target = pending.target,
+      .range = pending.range,
+      .generation = pending.generation,
+      .op = call.op,
+      .key = call.key,
+      .value = call.value,
+      .argument = call.argument,
+      .hold = pending.is_held_wait()};
   request.path.is_wait = call.op == Op::kWait;
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {

@@ -17,12 +17,8 @@ namespace holdfast::core {
 // and like any other it then waits for admission.
 class Origin : private CallGate::Caller {
  public:
-  Origin(const Context& context, const Router& router, BlockSender& blocks, Wallet& wallet)
-      : context_(context),
-        router_(router),
-        blocks_(blocks),
-        tickets_(context),
-        gate_(context, router, wallet) {}
+  Origin(const Context& context, const Router& router, BlockSender& blocks)
+      : context_(context), router_(router), blocks_(blocks), tickets_(context), gate_(context) {}
 
   void submit(CallId id, Call&& call, Time began);
   void cancel(CallId id);

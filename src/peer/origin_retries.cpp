@@ -52,7 +52,6 @@ void Origin::queue_again(uint64_t number, Pending& pending) {
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.on_readmitted();
-  gate_.on_view();
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {
     if (context_.replaced()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);

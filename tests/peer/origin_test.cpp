@@ -77,8 +77,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
                                 std::vector<Address>(16), {2})};
   Router router_{context_.layout(), {}, 384, *this};
   BlockSender blocks_{context_};
-  Wallet wallet_{context_};
-  Origin origin_{context_, router_, blocks_, wallet_};
+  Origin origin_{context_, router_, blocks_};
 };
 
 TEST_F(Unanswered, AFloodIntoSilenceIsMostlyNeverSentAndEndsOnTime) {
