@@ -52,7 +52,7 @@ class FloodedJob {
                    ? Value::hollow("flood", options.value_bytes)
                    : Value::copy_of(std::string(options.value_bytes, 'x'))) {
     for (uint64_t index = 0; gets_ && index < keys_; ++index) {
-      Stock::store(cluster, key(index), index + 1, value_);
+      Stock::store(cluster, key(index), index + 1, value());
     }
   }
 
@@ -68,8 +68,13 @@ class FloodedJob {
     return first_ranks(options.senders == 0 ? size : std::min(options.senders, size));
   }
 
+  // Transfers know a large value by where its bytes are, and would move a shared one only once.
+  [[nodiscard]] Value value() const {
+    return value_.large() ? Value::hollow("flood", value_.size()) : value_;
+  }
+
   void call(Process& process, Answer answer) {
-    process.call({gets_ ? Op::kGet : Op::kPut, key(zipf_.draw(random_)), gets_ ? Value() : value_},
+    process.call({gets_ ? Op::kGet : Op::kPut, key(zipf_.draw(random_)), gets_ ? Value() : value()},
                  std::move(answer));
   }
 
