@@ -5,8 +5,8 @@ namespace {
 
 // Several pieces are on their way at once, so the link does not idle between them.
 constexpr uint64_t kPiecesPerWindow = 4;
-// A larger piece would save nothing, and be out of the cache by the time that it is hashed.
-constexpr uint64_t kMostPieceBytes = uint64_t{1} << 20;
+// A larger piece would be out of the cache by the time that it is hashed.
+constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 
