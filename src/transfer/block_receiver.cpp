@@ -192,7 +192,8 @@ BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
 bool BlockReceiver::begin(Block& block) {
   const Offer& offer = block.offer;
   const Duration needs =
-      window_.overdue_after() + 2 * window_.delay() * offer.size / window_.size();
+      std::min(window_.overdue_after(), kWayBack) +
+      2 * window_.delay() * offer.size / std::max(window_.size(), kLargeValueBytes);
   if (!can_finish(needs, block.offered, block.deadline, context_.now)) {
     end(block, Arrival::kTooLate);
     return false;
