@@ -10,8 +10,9 @@
 
 namespace holdfast::core {
 
-using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
-                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage>;
+using Message =
+    std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
+                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, Ask, Grant>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {
