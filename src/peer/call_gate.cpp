@@ -95,11 +95,7 @@ std::optional<CallGate::Permit> CallGate::permit_write(const Demand& demand) {
   }
   if (!has_room(lane, bytes)) return std::nullopt;
   const Window::Cost cost = lane == Lane::kBulk ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
-  return Permit{window_.take(cost, destination_of(demand), context_.now),
-                demand.value_bytes,
-                0,
-                {},
-                static_cast<uint32_t>(bytes)};
+  return Permit{window_.take(cost, destination_of(demand), context_.now), demand.value_bytes};
 }
 
 // A read never waits for room for a block. Without that room, a block is offered instead of sent.
@@ -121,8 +117,7 @@ std::optional<CallGate::Permit> CallGate::permit_read(const Demand& demand) {
     credit = std::min<uint64_t>(credit, kLargeValueBytes - 1);
   }
   return Permit{window_.take(cost, destination_of(demand), context_.now),
-                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)), 0, context_.now,
-                static_cast<uint32_t>(bytes)};
+                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)), 0, context_.now};
 }
 
 // With many ranks on a port, even one block from each can be too many for any to finish. So a rank

@@ -31,7 +31,6 @@ class CallGate {
     uint32_t credit = 0;        // As in ReturnPath.
     uint32_t pulled_bytes = 0;  // Of a write whose value is beyond the credit.
     Time given;
-    uint32_t weight = 0;  // As in ReturnPath.
   };
 
   class Caller {

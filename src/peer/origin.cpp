@@ -140,7 +140,6 @@ void Origin::send(uint64_t number, Pending& pending) {
       .value = call.value,
       .argument = call.argument,
       .hold = pending.is_held_wait()};
-  request.path.weight = pending.permit.weight;
   request.path.is_wait = call.op == Op::kWait;
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {

@@ -27,12 +27,8 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
         receiver(context, sender, *this),
         replier(context, sender),
         ranges(context, membership, replier, sender, context.congestion),
-        wallet_(context),
-        grantor_(context),
         origin_(context, router, sender),
-        relay_(context, router, replier, sender, origin_, wallet_) {
-    replier.grant_for = [this](const ReturnPath& path) { return grantor_.on_reply(path); };
-  }
+        relay_(context, router, replier, sender, origin_) {}
 
   void submit(CallId id, Call&& call, Time began) {
     switch (call.op) {
@@ -68,7 +64,6 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     sender.on_link_lost(peer);
     receiver.on_link_lost(peer);
     ranges.on_link_lost(peer);
-    wallet_.on_link_lost(peer.rank);
     relay_.on_link_lost(peer);
     replier.on_link_lost(peer);
     origin_.on_link_lost(peer);
@@ -77,23 +72,14 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   Time flush() {
     membership.on_wake(due_);
     Time next = kNever;
-    bool granted_own = false;
     do {
       deliver_own();
       view_changed_ = false;
       next = std::min({router.tick(), receiver.tick(), relay_.tick(), origin_.tick(),
                        context.stranded ? kNever : ranges.flush(), replier.tick(), sender.tick()});
-      granted_own = false;
-      next = std::min(next, wallet_.tick([&](Rank to, const Ask& ask) {
-        to == context.self.rank ? grantor_.on(to, ask) : context.send(to, ask);
-      }));
-      next = std::min(next, grantor_.tick([&](Rank to, const Grant& grant) {
-        granted_own |= to == context.self.rank;
-        to == context.self.rank ? wallet_.on(to, grant) : context.send(to, grant);
-      }));
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
-    } while (view_changed_ || granted_own || !origin_.own.empty() || !replier.own.empty());
+    } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
     while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
     return due_ = parked_.empty() ? next : std::min(next, parked_.front().expires);
   }
@@ -138,8 +124,6 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     sender.on_view(news);
     ranges.on_view(news);
     receiver.on_view(news);
-    wallet_.on_view(news);
-    grantor_.on_view();
     origin_.on_view(news);
     relay_.on_view(news);
     for (Parked& parked : std::exchange(parked_, {})) {
@@ -149,13 +133,8 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
 
   void deliver_own() {
     while (!origin_.own.empty() || !replier.own.empty()) {
-      for (Request& request : std::exchange(origin_.own, {})) {
-        serve(std::move(request));
-      }
-      for (Reply& reply : std::exchange(replier.own, {})) {
-        wallet_.on(context.self.rank, reply.grant);
-        relay_.on(std::move(reply));
-      }
+      for (Request& request : std::exchange(origin_.own, {})) serve(std::move(request));
+      for (Reply& reply : std::exchange(replier.own, {})) relay_.on(std::move(reply));
     }
   }
 
@@ -186,10 +165,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   void handle(Member from, Epoch /*epoch*/, RoutingMessage&& message) {
     router.on_message(from.rank, message);
   }
-  void handle(Member from, Epoch /*epoch*/, Ask&& ask) { grantor_.on(from.rank, ask); }
-  void handle(Member from, Epoch /*epoch*/, Grant&& grant) { wallet_.on(from.rank, grant); }
-  void handle(Member from, Epoch /*epoch*/, Reply&& reply) {
-    wallet_.on(from.rank, reply.grant);
+  void handle(Member /*from*/, Epoch /*epoch*/, Reply&& reply) {
     if (reply.outcome.value.is_refused()) context.count("answer_without_memory");
     if (is_rank(reply.path.origin.rank)) relay_.on(std::move(reply));
   }
@@ -258,10 +234,12 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     const bool is_target = request.target == context.self.rank;
     if (origin.incarnation > view.state(origin.rank).incarnation ||
         (is_target && request.generation > view.range(request.range).generation)) {
-      return park(from, epoch, std::move(request));
+      park(from, epoch, std::move(request));
+    } else if (is_target) {
+      serve(std::move(request));
+    } else {
+      relay_.forward(std::move(request));
     }
-    if (is_target && !request.path.hops.empty()) grantor_.on_request(from.rank, request);
-    is_target ? serve(std::move(request)) : relay_.forward(std::move(request));
   }
 
   // A range forgets a rank's writes when it sees one from the rank's next process. It must not do
@@ -327,8 +305,6 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     });
   }
 
-  Wallet wallet_;
-  Grantor grantor_;
   Origin origin_;
   Relay relay_;
   std::deque<Parked> parked_;

@@ -81,56 +81,7 @@ void Relay::send_upstream(Group& group) {
   group.overdue_at =
       context_.now + kResendBackstop + (group.upstream.hold ? 2 * kWaitHold : Duration{});
   sweep_at_ = std::min(sweep_at_, group.overdue_at);
-  wallet_.repay(group.debit);
-  group.turn = 0;
-  const Request& request = group.upstream;
-  if (request.path.weight > 0 && !request.value.large()) {
-    const Rank next = router_.next_hop(request.target);
-    const Account account = account_for(next, next != request.target, request.path.weight);
-    const auto debit =
-        lines_.contains(account) ? std::nullopt : wallet_.take(account, request.path.weight);
-    if (!debit) {
-      group.next_hop = next;
-      group.turn = ++last_turn_;
-      // A write must not still be here when its origin would send it again.
-      const Time until = request.op == Op::kGet && request.expires != kNever
-                             ? request.expires
-                             : std::min(request.expires, context_.now + kResendBackstop / 2);
-      lines_[account].emplace(until, group.turn, key_of(request.path));
-      return wallet_.note_waiting(account, 1, request.path.weight);
-    }
-    group.debit = *debit;
-  }
   group.next_hop = send_on(group.upstream);
-}
-
-// A write that gets no credit in time goes on as its own cancellation, which is small. Its origin
-// then learns that it did not happen.
-Time Relay::serve_lines() {
-  Time next = kNever;
-  for (auto& [account, line] : lines_) {
-    for (; !line.empty(); line.erase(line.begin())) {
-      const auto [until, turn, key] = *line.begin();
-      if (const auto found = groups_.find(key);
-          found != groups_.end() && found->second.turn == turn) {
-        Group& group = found->second;
-        if (context_.now >= until) {
-          if (is_write(group.upstream.op)) group.upstream.cancel();
-          group.upstream.path.weight = 0;
-        } else if (const auto debit = wallet_.take(account, group.upstream.path.weight)) {
-          group.debit = *debit;
-        } else {
-          next = std::min(next, until);
-          break;
-        }
-        group.turn = 0;
-        group.next_hop = send_on(group.upstream);
-      }
-      wallet_.note_waiting(account, -1, 0);
-    }
-  }
-  absl::erase_if(lines_, [](const auto& entry) { return entry.second.empty(); });
-  return next;
 }
 
 // Sends one request for all who wait. Their own arrival is then behind it.
@@ -145,7 +96,6 @@ void Relay::send_next(Group& group) {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
     path.is_wait = group.upstream.op == Op::kWait;
-    path.weight = group.sharers.front().weight;
   }
   send_upstream(group);
 }
@@ -168,7 +118,6 @@ void Relay::on(Reply&& reply) {
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
     Group& group = found->second;
-    wallet_.repay(group.debit);
     const bool is_merged = !group.sharers.empty();
     for (const ReturnPath& path : group.sharers) {
       if (is_lost) {
@@ -203,7 +152,6 @@ bool Relay::awaits(const ReturnPath& path) const {
 // The upstream request is over.
 void Relay::move_on(uint64_t key) {
   const auto found = groups_.find(key);
-  wallet_.repay(found->second.debit);
   found->second.sharers.clear();
   found->second.waiting.empty() ? groups_.erase(found) : send_next(found->second);
 }
@@ -238,7 +186,6 @@ void Relay::on_link_lost(Member peer) {
        keys_where([&](const Group& group) { return group.next_hop == peer.rank; })) {
     auto node = groups_.extract(key);
     Group& group = node.mapped();
-    wallet_.repay(group.debit);
     if (group.sharers.empty()) {
       group.upstream.path.hops.pop_back();
       refuse(std::move(group.upstream.path));
@@ -250,14 +197,13 @@ void Relay::on_link_lost(Member peer) {
 
 // The origins of an overdue request try again by themselves. Those who came later need not.
 Time Relay::tick() {
-  if (groups_.empty()) sweep_at_ = kNever;
+  if (groups_.empty()) return sweep_at_ = kNever;
   if (context_.now >= sweep_at_) {
     const auto is_overdue = [&](const Group& group) { return context_.now >= group.overdue_at; };
     for (const uint64_t key : keys_where(is_overdue)) move_on(key);
     sweep_at_ = context_.now + kResendBackstop / 8;
   }
-  const Time line_at = serve_lines();
-  return std::min(sweep_at_, line_at);
+  return sweep_at_;
 }
 
 }  // namespace holdfast::core

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "peer/credits.h"
 #include "peer/origin.h"
 #include "replication/replier.h"
 
@@ -17,13 +16,8 @@ namespace holdfast::core {
 class Relay {
  public:
   Relay(const Context& context, const Router& router, Replier& replier, BlockSender& blocks,
-        Origin& origin, Wallet& wallet)
-      : context_(context),
-        router_(router),
-        replier_(replier),
-        blocks_(blocks),
-        origin_(origin),
-        wallet_(wallet) {}
+        Origin& origin)
+      : context_(context), router_(router), replier_(replier), blocks_(blocks), origin_(origin) {}
 
   void forward(Request&& request);
   // Any reply that reaches this rank, its own included.
@@ -44,8 +38,6 @@ class Relay {
     Time overdue_at;
     std::vector<ReturnPath> sharers;  // Empty if the upstream request is somebody else's own.
     std::vector<ReturnPath> waiting;
-    Wallet::Debit debit;
-    uint64_t turn = 0;  // While it waits for credit.
   };
   using Groups = absl::flat_hash_map<uint64_t, Group>;
 
@@ -53,7 +45,6 @@ class Relay {
   void lose(Reply& reply);
   Rank send_on(Request request);
   void send_upstream(Group& group);
-  Time serve_lines();
   void send_next(Group& group);
   void move_on(uint64_t key);
   [[nodiscard]] std::vector<uint64_t> keys_where(absl::FunctionRef<bool(const Group&)> holds) const;
@@ -63,10 +54,6 @@ class Relay {
   Replier& replier_;
   BlockSender& blocks_;
   Origin& origin_;
-  Wallet& wallet_;
-  // The groups whose requests wait for credit, by when they stop waiting, turn and key.
-  absl::btree_map<Account, absl::btree_set<std::tuple<Time, uint64_t, uint64_t>>> lines_;
-  uint64_t last_turn_ = 0;
   Groups groups_;
   Time sweep_at_ = kNever;
 };

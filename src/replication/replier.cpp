@@ -89,7 +89,6 @@ Time Replier::tick() {
 }
 
 void Replier::pass_back(Reply&& reply) {
-  reply.grant = grant_for(reply.path);
   auto& hops = reply.path.hops;
   if (!hops.empty()) {
     const Rank hop = hops.back();

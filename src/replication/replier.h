@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <vector>
 
 #include "transfer/block_sender.h"
@@ -16,8 +15,6 @@ class Replier {
 
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
-  // A request that gets no answer must not stay in the allowance.
-  void drop(const ReturnPath& path) const { grant_for(path); }
   // Gets a large answer to all of `paths`, sending it only a few times from here.
   void spread(std::vector<ReturnPath> paths, const Outcome& outcome);
   // Tells those whose large answers may have been lost to ask again. They cannot see a failed dial
@@ -27,8 +24,6 @@ class Replier {
 
   // Replies to this rank's own requests, for the peer to pick up.
   std::vector<Reply> own;
-  // Gives the grant that a reply is to carry.
-  std::function<Grant(const ReturnPath&)> grant_for = [](const ReturnPath&) { return Grant{}; };
 
  private:
   // A large value that was sent a moment ago.

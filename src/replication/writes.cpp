@@ -55,7 +55,6 @@ bool Writes::admit(Request& request) {
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
   } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
     context.count("write_stale");
-    services_.replier.drop(request.path);
   } else {
     return true;
   }

@@ -10,9 +10,8 @@
 
 namespace holdfast::core {
 
-using Message =
-    std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
-                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, Ask, Grant>;
+using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
+                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {

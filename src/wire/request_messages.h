@@ -32,24 +32,7 @@ struct ReturnPath {
   // 0, any small value is welcome.
   uint32_t credit = 0;
   bool is_wait = false;  // So its answer may take longer than a call's deadline.
-  uint32_t weight = 0;   // What the call counts for in each allowance on its way.
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait, weight)
-};
-
-// So many calls wait for the receiver's credit. It also says that the last grant has been used.
-struct Ask {
-  uint8_t kind = 0;
-  uint32_t calls = 0;
-  uint32_t bytes_each = 0;
-  HOLDFAST_FIELDS(kind, calls, bytes_each)
-};
-
-struct Grant {
-  uint8_t kind = 0;
-  uint32_t calls = 0;      // These may leave at once, beyond the share.
-  uint64_t share = 0;      // The bytes that the receiver may have out without asking.
-  uint64_t allowance = 0;  // Of all senders together. With 0, this is no grant.
-  HOLDFAST_FIELDS(kind, calls, share, allowance)
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait)
 };
 
 // One attempt at a call, on its way through the buckets to `target`.
@@ -94,8 +77,7 @@ struct Reply {
   Verdict verdict = Verdict::kAnswered;
   Outcome outcome;
   std::vector<ReturnPath> onward;  // Others whom the receiver is to pass a large answer to.
-  Grant grant;
-  HOLDFAST_FIELDS(path, verdict, outcome, onward, grant)
+  HOLDFAST_FIELDS(path, verdict, outcome, onward)
 };
 
 }  // namespace holdfast::core
