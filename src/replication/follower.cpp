@@ -14,9 +14,7 @@ void pass_on(const Services& services, Stage stage) {
   const Member next = stage.onward.front();
   const Time deadline = stage.time_left.from(services.context.now);
   stage.onward.erase(stage.onward.begin());
-  const uint32_t credit = stage.credit;
-  if (stage.value.size() > credit) stage.credit = 0;
-  services.blocks.send(next, std::move(stage), credit, deadline);
+  services.blocks.send(next, std::move(stage), 0, deadline);
 }
 
 Follower::Follower(const Services& services, Replica& replica, Term term, Member primary)
@@ -96,7 +94,6 @@ void Follower::on(Stage&& stage) {
     return services_.context.send(primary_, Staged{term_, stage.id, StageResult::kNoMemory});
   }
   lacks_value_ = false;
-  if (stage.credit > 0) pass_on(services_, stage);
   if (wants(stage)) {
     const Time expires = services_.context.now + kStagedLife;
     staged_[stage.id] = {std::move(stage.value), expires};

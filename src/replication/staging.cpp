@@ -94,17 +94,17 @@ void Staging::send(Pending& pending) {
   stage.value = request.value;
   stage.time_left = TimeLeft::until(request.expires, context.now);
   pending.send_again_at = std::min(pending.send_again_at, context.now + context.backstop());
+  const bool is_chained = !pending.is_whole || request.value.size() > pending.credit;
   std::vector<Member> chain;
   for (const Member follower : std::exchange(stage.onward, {})) {
     // The origin still has the value, and its port is busy with the first link of the chain.
-    if (follower != request.path.origin) {
+    if (is_chained && follower != request.path.origin) {
       chain.push_back(follower);
     } else {
       services_.blocks.send(follower, Stage(stage), pending.credit, request.expires);
     }
   }
   stage.onward = std::move(chain);
-  stage.credit = pending.is_whole ? pending.credit : 0;
   pass_on(services_, std::move(stage));
 }
 

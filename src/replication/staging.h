@@ -11,8 +11,8 @@ namespace holdfast::core {
 // Sends large values to the followers before their writes are ordered. The log then carries only
 // small entries, and a small write never waits behind a block.
 //
-// A value goes through the followers in a chain: whole if the origin's credit covers it, and else
-// piece by piece, from the moment that it begins to arrive here.
+// A value that the origin's credit covers goes to all followers at once. Any other goes through
+// them in a chain, piece by piece, from the moment that it begins to arrive here.
 class Staging {
  public:
   Staging(const Services& services, const Pipeline& pipeline, Term term)

@@ -67,8 +67,7 @@ struct Stage {
   Value value;
   std::vector<Member> onward;  // The followers that are to get it from this one, in a chain.
   TimeLeft time_left;
-  uint32_t credit = 0;  // A value within it goes down the chain whole, and is not pulled.
-  HOLDFAST_FIELDS(term, id, value, onward, time_left, credit)
+  HOLDFAST_FIELDS(term, id, value, onward, time_left)
 };
 
 enum class StageResult : uint8_t { kKept, kNoMemory, kTooLate, kLast = kTooLate };
