@@ -10,6 +10,7 @@ constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 // Receivers pace these writes, but not against each other: more at once would share this rank's
 // port, and all be late. One moves while the other is being committed.
 constexpr uint32_t kMostPulledWrites = 2;
+constexpr uint64_t kRunsPerWindow = 4;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr uint64_t kAnswersRemembered = 8;
@@ -57,10 +58,12 @@ std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
 void CallGate::enqueue(const Demand& demand) {
   Line& line = lines_[kind_of(demand)];
   line.emplace_hint(line.end(), std::pair(demand.deadline, demand.number), demand);
+  by_destination_.emplace(destination_of(demand), std::pair(demand.deadline, demand.number));
 }
 
 void CallGate::withdraw(const Demand& demand) {
   const std::pair place(demand.deadline, demand.number);
+  by_destination_.erase({destination_of(demand), place});
   if (lines_[kind_of(demand)].erase(place) > 0) return;
   const auto parked = parked_.find(destination_of(demand));
   if (parked != parked_.end()) parked->second.erase(place);
@@ -176,25 +179,49 @@ Time CallGate::tick(Time expired, Caller& caller) {
   return std::min(due_at_, window_.review(context_.now));
 }
 
+// The oldest call begins a run, and the others for its range follow, up to a part of the window.
+CallGate::Line::iterator CallGate::next_in(Line& line) {
+  const Demand& oldest = line.begin()->second;
+  Run& run = runs_[kind_of(oldest)];
+  const auto next = by_destination_.lower_bound({run.destination, {Time::min(), 0}});
+  if (run.calls_left > 0 && next != by_destination_.end() && next->first == run.destination &&
+      run.destination % kKinds == kind_of(oldest)) {
+    return line.find(next->second);
+  }
+  const uint64_t bytes = oldest.is_write ? uint64_t{oldest.value_bytes} * context_.layout().copies()
+                                         : small_answer_bytes_ + large_answer_bytes_;
+  const uint64_t calls = window_.size() / kRunsPerWindow / (kCallBytes + bytes);
+  run = {destination_of(oldest), bytes < kHeavyBytes ? calls : 0};
+  return line.begin();
+}
+
+void CallGate::take_out(Line& line, Line::iterator place) {
+  by_destination_.erase({destination_of(place->second), place->first});
+  line.erase(place);
+}
+
 void CallGate::serve(Line& line, bool is_parked, Time expired, Caller& caller) {
   while (!line.empty()) {
-    const Demand demand = line.begin()->second;
+    const Time first_deadline = line.begin()->first.first;
+    const auto place = is_parked || first_deadline <= expired ? line.begin() : next_in(line);
+    const Demand demand = place->second;
     if (demand.deadline <= expired) {
-      line.erase(line.begin());
+      take_out(line, place);
       caller.on_waited_out(demand.number);
       continue;
     }
     const bool held = is_held(demand);
     if (!held && !has_time(demand)) {
-      line.erase(line.begin());
+      take_out(line, place);
       caller.on_too_late(demand.number);
     } else if (const auto given = held ? std::nullopt : permit(demand)) {
-      line.erase(line.begin());
+      take_out(line, place);
+      if (uint64_t& left = runs_[kind_of(demand)].calls_left; !is_parked && left > 0) --left;
       caller.on_admitted(demand.number, *given);
     } else {
-      due_at_ = std::min(due_at_, demand.deadline - (expired - context_.now));
+      due_at_ = std::min(due_at_, first_deadline - (expired - context_.now));
       if (!held || is_parked) return;
-      line.erase(line.begin());
+      take_out(line, place);
       parked_[destination_of(demand)].emplace(std::pair(demand.deadline, demand.number), demand);
     }
   }

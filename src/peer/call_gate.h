@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 
@@ -69,6 +70,12 @@ class CallGate {
 
   enum Kind : uint8_t { kLightWrite, kRead, kHeavyWrite, kKinds };
 
+  // Light calls to one range leave one after the other, and so share packets.
+  struct Run {
+    Window::Destination destination = 0;
+    uint64_t calls_left = 0;
+  };
+
   static Kind kind_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
   [[nodiscard]] bool is_held(const Demand& demand) const;
@@ -76,12 +83,16 @@ class CallGate {
   std::optional<Permit> permit_write(const Demand& demand);
   std::optional<Permit> permit_read(const Demand& demand);
   std::optional<Permit> permit(const Demand& demand);
+  Line::iterator next_in(Line& line);
+  void take_out(Line& line, Line::iterator place);
   bool has_room(Lane lane, uint64_t bytes);
   void serve(Line& line, bool is_parked, Time expired, Caller& caller);
 
   const Context& context_;
   Window window_;
   std::array<Line, kKinds> lines_;
+  absl::btree_set<std::pair<Window::Destination, Line::key_type>> by_destination_;  // Of lines_.
+  std::array<Run, kKinds> runs_;
   // Calls whose turn came while their range was slow, silent or unavailable.
   absl::btree_map<Window::Destination, Line> parked_;
   uint32_t pulled_writes_ = 0;
