@@ -13,7 +13,7 @@ constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 }  // namespace
 
 BlockReceiver::Line::value_type BlockReceiver::place_of(const Block& block) {
-  return {block.deadline == kNever ? block.offered : block.deadline, block.offer.block};
+  return {block.deadline == kNever ? block.offered : block.deadline, block.lot, block.offer.block};
 }
 
 void BlockReceiver::on(Member from, Epoch epoch, Offer&& offer) {
@@ -34,7 +34,11 @@ void BlockReceiver::on(Member from, Epoch epoch, Offer&& offer) {
   const auto [entry, is_new] = blocks_.try_emplace(offer.block);
   Block& block = entry->second;
   if (is_new) {
-    block = {.offer = offer, .source = from, .offered = context_.now, .deadline = deadline};
+    block = {.offer = offer,
+             .source = from,
+             .lot = static_cast<uint32_t>(context_.random()),
+             .offered = context_.now,
+             .deadline = deadline};
   } else {
     context_.count("block_offered_again");
     line_of(block).erase(place_of(block));
@@ -143,8 +147,8 @@ bool BlockReceiver::is_wanted(const Block& block) const {
 
 Time BlockReceiver::tick() {
   if (blocks_.empty()) return sweep_at_ = kNever;
-  while (!calls_.empty() && context_.now >= calls_.begin()->first) {
-    end(blocks_.at(calls_.begin()->second), Arrival::kTooLate);
+  while (!calls_.empty() && context_.now >= std::get<Time>(*calls_.begin())) {
+    end(blocks_.at(std::get<BlockId>(*calls_.begin())), Arrival::kTooLate);
   }
   if (context_.now >= sweep_at_) sweep();
   sweep_at_ = std::min(sweep_at_, context_.now + kResendBackstop);
@@ -157,11 +161,11 @@ Time BlockReceiver::tick() {
     idle_lines = turn == Turn::kMoved ? 0 : idle_lines + 1;
   }
   return std::min({sweep_at_, room_at_, window_.review(context_.now),
-                   calls_.empty() ? kNever : calls_.begin()->first});
+                   calls_.empty() ? kNever : std::get<Time>(*calls_.begin())});
 }
 
 BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
-  for (const auto& [when, id] : line) {
+  for (const auto& [when, lot, id] : line) {
     Block& block = blocks_.at(id);
     if (block.asked >= block.offer.ready || window_.is_stuck(block.source.rank.value)) continue;
     if (!block.has_begun() && filling_bytes_ + block.offer.size > kMostFillingBytes) continue;

@@ -55,6 +55,7 @@ class BlockReceiver {
     std::vector<Held> messages;
     Member source;
     uint32_t offers = 0;  // From the source.
+    uint32_t lot = 0;
     Time offered;
     Time deadline;
     Time heard;
@@ -66,7 +67,8 @@ class BlockReceiver {
 
     [[nodiscard]] bool has_begun() const { return value.size() > 0; }
   };
-  using Line = absl::btree_set<std::pair<Time, BlockId>>;
+  // Blocks of one deadline go in random order, or all receivers would turn to one sender first.
+  using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
   enum class Turn : uint8_t { kMoved, kNothingToPull, kNoRoom };
 
   [[nodiscard]] Line& line_of(const Block& block) {
