@@ -11,6 +11,8 @@ constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 // port, and all be late. One moves while the other is being committed.
 constexpr uint32_t kMostPulledWrites = 2;
 constexpr uint64_t kRunsPerWindow = 4;
+// These keep the window busy while their caller prepares more.
+constexpr size_t kShortQueueCalls = 2048;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr uint64_t kAnswersRemembered = 8;
@@ -164,10 +166,19 @@ void CallGate::abandon(Permit& permit) {
   window_.abandon(permit.ticket);
 }
 
+bool CallGate::is_backed_up() const {
+  return context_.now < overloaded_until_ && by_destination_.size() >= kShortQueueCalls;
+}
+
 Time CallGate::tick(Time expired, Caller& caller) {
   due_at_ = kNever;
   if (parked_.empty() && std::ranges::all_of(lines_, &Line::empty)) return kNever;
   window_.review(context_.now);
+  const auto has_waited_long = [&](const Line& line) {
+    return !line.empty() && context_.now - line.begin()->second.began > kCallDeadline / 2;
+  };
+  if (is_backed_up() || std::ranges::any_of(lines_, has_waited_long))
+    overloaded_until_ = context_.now + kHalfLife;
   for (auto& [destination, line] : parked_) serve(line, true, expired, caller);
   absl::erase_if(parked_, [](const auto& entry) { return entry.second.empty(); });
   // Kinds that share a lane go by whose call is the oldest.

@@ -62,6 +62,10 @@ class CallGate {
     pull_gap_ = {};
   }
 
+  // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
+  // once calls wait for a good part of their time, a short queue counts as full, while it stays so.
+  [[nodiscard]] bool is_backed_up() const;
+
   // Hands back the calls whose deadlines are up to `expired`, and admits what it can.
   Time tick(Time expired, Caller& caller);
 
@@ -103,6 +107,7 @@ class CallGate {
   // What a read's answer is expected to bring, in small values and in large ones.
   uint64_t small_answer_bytes_ = 0;
   uint64_t large_answer_bytes_ = 0;
+  Time overloaded_until_ = Time::min();
   Time due_at_ = kNever;
 };
 

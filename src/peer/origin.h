@@ -31,6 +31,8 @@ class Origin : private CallGate::Caller {
   void on_link_lost(Member peer);
   Time tick();
 
+  [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
+
   // A number that no call of this process has.
   uint64_t draw_number() { return ++last_number_; }
 

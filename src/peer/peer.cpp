@@ -47,6 +47,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     }
   }
 
+  [[nodiscard]] bool is_backed_up() const { return origin_.is_backed_up(); }
   void cancel(CallId id) { origin_.cancel(id); }
 
   void receive(Member from, Envelope&& envelope) {
@@ -331,6 +332,7 @@ Time Peer::flush() { return parts_->flush(); }
 bool Peer::replaced() const { return parts_->context.replaced(); }
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
+bool Peer::is_backed_up() const { return parts_->is_backed_up(); }
 Stats Peer::stats() const { return parts_->stats(); }
 uint64_t Peer::free_budget() const {
   const uint64_t budget = parts_->context.settings.memory_budget;

@@ -40,6 +40,8 @@ class Peer {
   [[nodiscard]] Stats stats() const;
   // What this rank's copies leave of its memory budget.
   [[nodiscard]] uint64_t free_budget() const;
+  // Whether callers that can wait should, before they copy more small calls.
+  [[nodiscard]] bool is_backed_up() const;
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.

@@ -128,6 +128,7 @@ bool Loop::has_room(size_t charge, uint64_t room) const {
   const PendingCalls::Account account = PendingCalls::account_of(charge);
   // Ending more small calls than this at once would hold up the rank.
   if (account == PendingCalls::kSmall) room = std::min(room, kMaxValueBytes);
+  if (account == PendingCalls::kSmall && machine_.is_backed_up()) return false;
   return machine_.calls.charged(account) < room;
 }
 
