@@ -6,6 +6,7 @@ namespace holdfast::core {
 namespace {
 
 // More than this could not be done within one deadline, and expiring it would hold up the rank.
+// Waits last, so they have a count of their own, of the same size, and shut out only other waits.
 constexpr size_t kMaxPending = size_t{1} << 17;
 // So many calls fit in the reserve, or in what is left of it. More need memory to spare.
 constexpr size_t kPendingOnReserve = 4096;
@@ -21,7 +22,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (sent_.size() + unsent_.size() >= kMaxPending) {
+  if (pending_like(op) >= kMaxPending) {
     return context_.host.complete(id, {Status::kUnavailable});
   }
   if (lacks_memory_for(call)) {
@@ -65,13 +66,18 @@ void Origin::cancel(CallId id) {
   if (found != waits_.end()) finish(found->second, {Status::kCancelled});
 }
 
+size_t Origin::pending_like(Op op) const {
+  return op == Op::kWait ? waits_.size() : sent_.size() + unsent_.size() - waits_.size();
+}
+
 bool Origin::lacks_memory_for(const Call& call) const {
   if (call.value.is_refused()) return true;
   const SpareMemory spare = context_.host.spare_memory();
-  const size_t pending = sent_.size() + unsent_.size();
-  if (spare.critical) return call.value.size() > 0 || pending >= kPendingIfCritical;
+  const size_t alike = pending_like(call.op);
+  if (spare.critical) return call.value.size() > 0 || alike >= kPendingIfCritical;
   // A map doubles, and needs both tables while it does.
-  return pending >= kPendingOnReserve && spare.bytes < 4 * sizeof(Pending) * pending;
+  const size_t all = sent_.size() + unsent_.size();
+  return alike >= kPendingOnReserve && spare.bytes < 4 * sizeof(Pending) * all;
 }
 
 CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {

@@ -70,6 +70,7 @@ class Origin : private CallGate::Caller {
   static constexpr bool goes_to_rank(Op op) { return op == Op::kStats || op == Op::kLocate; }
   static constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
 
+  [[nodiscard]] size_t pending_like(Op op) const;
   [[nodiscard]] bool lacks_memory_for(const Call& call) const;
   [[nodiscard]] Duration time_allowed(Call& call) const;
   [[nodiscard]] static CallGate::Demand demand_of(uint64_t number, const Pending& pending);

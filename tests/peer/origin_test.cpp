@@ -104,6 +104,14 @@ TEST_F(Unanswered, OnlyWaitsAreCancelledAndTheyAreNotSentAgain) {
   EXPECT_EQ(std::ranges::count(take_sent(), Op::kWait, &Request::op), 0);
 }
 
+TEST_F(Unanswered, WaitsShutOutOnlyOtherWaits) {
+  constexpr size_t kMost = 131'072;
+  start(Op::kWait, kMost + 7);
+  EXPECT_EQ(ended(Status::kUnavailable), 7);
+  start(Op::kGet, kMost + 1);
+  EXPECT_EQ(ended(Status::kUnavailable), 8);
+}
+
 TEST_F(Unanswered, QueuedCallsLeaveOldestFirstButForThoseWithTooLittleTime) {
   start(Op::kGet, 1000);
   start(Op::kPut, 2000);
