@@ -67,9 +67,7 @@ std::string text_of(const T& item) {
     return '"' + item + '"';
   } else if constexpr (std::is_same_v<T, Value>) {
     return item.size() == 0 ? "0" : fmt::format("{}B#{:04x}", item.size(), item.checksum() >> 16);
-  } else if constexpr (std::is_same_v<T, Member>) {
-    return describe(item);
-  } else if constexpr (std::is_same_v<T, Epoch>) {
+  } else if constexpr (std::is_same_v<T, Member> || std::is_same_v<T, Epoch>) {
     return describe(item);
   } else if constexpr (std::is_same_v<T, Address>) {
     return "{}";

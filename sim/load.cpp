@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kKeysPerRank = 16;
 constexpr uint64_t kOneKeyCheckedIn = 16;
 constexpr Span kPrompt = 100ms;
-constexpr Span kPollInterval = 10ms;
+constexpr Span kLoadPollInterval = 10ms;
 // Longer than any call, so that none which began before it can still turn out badly.
 constexpr Span kProofOfCalm = 3s;
 
@@ -31,7 +31,7 @@ std::optional<Span> Load::await_calm(Instant since, Span limit) {
   const auto is_healthy = [this](Rank rank) { return !is_excused(rank); };
   Instant troubled = since;
   do {
-    cluster_.agenda().run_for(kPollInterval);
+    cluster_.agenda().run_for(kLoadPollInterval);
     const bool suspended = std::ranges::any_of(cluster_.view().suspended(), is_healthy);
     troubled = std::max(troubled, suspended ? cluster_.now() : last_troubled_);
     if (troubled > since + limit) return std::nullopt;

@@ -14,7 +14,7 @@
 namespace holdfast::sim {
 namespace {
 
-constexpr Span kPollInterval = 250ms;
+constexpr Span kScalePollInterval = 250ms;
 constexpr Span kLongestRepair = 3min;
 constexpr Span kPromisedRecovery = 30s;
 constexpr int kMemorySamples = 30;
@@ -96,7 +96,7 @@ class ScaleRun {
     }
     begin_peak();
     while (cluster_.now() < began + length || cluster_.now() < peak_until_ || repairing_) {
-      cluster_.agenda().run_for(kPollInterval);
+      cluster_.agenda().run_for(kScalePollInterval);
       end_peak_if_due();
       if (repairing_) watch_repair();
     }
@@ -119,7 +119,7 @@ class ScaleRun {
 
   // A stall is seen only as sharply as calls come, so the peak outlasts it.
   void end_peak_if_due() {
-    if (probes_ > 0) peak_until_ = std::max(peak_until_, cluster_.now() + 2 * kPollInterval);
+    if (probes_ > 0) peak_until_ = std::max(peak_until_, cluster_.now() + 2 * kScalePollInterval);
     if (cluster_.now() < peak_until_) return;
     load_.set_rate(options_.peak_calls * size_ * options_.calm_share);
   }

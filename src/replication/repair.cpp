@@ -9,8 +9,24 @@ namespace {
 
 constexpr Duration kSkipFullRank = std::chrono::seconds(10);
 
-bool contains(const Members& members, Member member) {
-  return std::ranges::find(members, member) != members.end();
+bool on_new_node(const Layout& layout, const Members& list, Member member) {
+  return std::ranges::none_of(list, [&](Member other) {
+    return layout.node_of(other.rank) == layout.node_of(member.rank);
+  });
+}
+
+// `list`, and those of `wanted` that the floor needs.
+Members filled_to_floor(const View& view, Members list, const Members& wanted) {
+  const size_t kept = list.size();
+  for (const Member member : wanted) {
+    if (on_new_node(view.layout(), list, member)) list.push_back(member);
+  }
+  for (size_t index = list.size(); index-- > kept;) {
+    Members fewer = list;
+    fewer.erase(fewer.begin() + index);
+    if (view.meets_floor(fewer)) list = fewer;
+  }
+  return list;
 }
 
 }  // namespace
@@ -56,11 +72,6 @@ Members Repair::choose_list(const Members& wanted) const {
   Members holders;
   std::ranges::copy_if(view.range(term_.range).holders, std::back_inserter(holders),
                        [&](Member holder) { return view.is_up(holder); });
-  const auto on_new_node = [&](const Members& list, Member member) {
-    return std::ranges::none_of(list, [&](Member other) {
-      return layout.node_of(other.rank) == layout.node_of(member.rank);
-    });
-  };
 
   if (view.serves(term_.range)) {
     // A holder that is no longer wanted stays for as long as nobody takes its place. One that is
@@ -70,7 +81,7 @@ Members Repair::choose_list(const Members& wanted) const {
       if (leaving && view.meets_floor(list)) break;
       for (const Member holder : holders) {
         if (view.is_leaving(holder.rank) == leaving && list.size() < layout.copies() &&
-            on_new_node(list, holder)) {
+            on_new_node(layout, list, holder)) {
           list.push_back(holder);
         }
       }
@@ -79,23 +90,11 @@ Members Repair::choose_list(const Members& wanted) const {
   }
 
   // The range is unavailable until the copies end, so make only those that the floor needs.
-  const auto complete = [&](Members list) {
-    const size_t kept = list.size();
-    for (const Member member : wanted) {
-      if (on_new_node(list, member)) list.push_back(member);
-    }
-    for (size_t index = list.size(); index-- > kept;) {
-      Members fewer = list;
-      fewer.erase(fewer.begin() + index);
-      if (view.meets_floor(fewer)) list = fewer;
-    }
-    return list;
-  };
-  if (Members list = complete(holders); view.meets_floor(list)) return list;
+  if (Members list = filled_to_floor(view, holders, wanted); view.meets_floor(list)) return list;
   // The floor may be lower for a list of ranks that stay.
   const auto leaves = [&](Member holder) { return view.is_leaving(holder.rank); };
   holders.erase(std::remove_if(holders.begin(), holders.end(), leaves), holders.end());
-  return complete(holders);
+  return filled_to_floor(view, holders, wanted);
 }
 
 void Repair::plan() {

@@ -8,10 +8,6 @@ namespace {
 // Each origin's credit may be modest, and a hot range still get far too much from them all.
 constexpr size_t kMostBytesOnCredit = size_t{16} << 20;
 
-bool contains(const Members& members, Member member) {
-  return std::ranges::find(members, member) != members.end();
-}
-
 }  // namespace
 
 void Staging::add(Request&& request, bool is_whole) {

@@ -22,13 +22,13 @@ constexpr int64_t kLongestSweepBytes = int64_t{4} << 20;
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
 
+}  // namespace
+
 // Nearly every comparison is of two numbers, and then a node is quicker to read than to bisect.
 struct CursorOrder {
   using absl_btree_prefer_linear_node_search = std::true_type;
   bool operator()(const Cursor& left, const Cursor& right) const { return left < right; }
 };
-
-}  // namespace
 
 struct Table::State {
   // By where they begin. A tree, because the flat directory of extendible hashing would stall the

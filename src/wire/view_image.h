@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +12,10 @@
 namespace holdfast::core {
 
 using Members = absl::InlinedVector<Member, 5>;
+
+inline bool contains(const Members& members, Member member) {
+  return std::ranges::find(members, member) != members.end();
+}
 
 // Where a rank runs. An empty domain means that none is known.
 struct Site {

@@ -197,15 +197,15 @@ void Recoveries::propose() {
     for (const Member seat : view.council()) incumbents.push_back(seat.rank);
     for (uint32_t index = 0; index < view.layout().size(); ++index) {
       const Member who = view.member({index});
-      if (must_vote(who)) {
-        electorate.voters.push_back(who);
-        if (!view.is_up(who)) change.resumed.push_back(who);
-        // A voter that has missed this rank's restart needs its address, to fetch the view.
-        if (context_.self.incarnation.value > 0) {
-          context_.send(who, Heartbeat{view.state(context_.self.rank).address});
-        }
-      } else {
+      if (!must_vote(who)) {
         electorate.excluded.push_back(who.rank);
+        continue;
+      }
+      electorate.voters.push_back(who);
+      if (!view.is_up(who)) change.resumed.push_back(who);
+      // A voter that has missed this rank's restart needs its address, to fetch the view.
+      if (context_.self.incarnation.value > 0) {
+        context_.send(who, Heartbeat{view.state(context_.self.rank).address});
       }
     }
     electorate.quorum = electorate.voters.size();
