@@ -42,6 +42,20 @@ Six ranks and a guest, with 150 MiB to spare, wrote batches of five sizes from 1
 - **A put just after an erase was still `Full`.** A primary asks its own followers for fresh room, but they had yet to hear that other ranges' erases
   had committed, which an idle range told them after 250 ms. Of 16 MiB blocks, 0 or 1 fitted at once and 3 after a pause. An erase's commit now starts a round.
 
+## Threads that start late
+
+The test of `ulimit -v` failed 3 times in 24. Everything that a new thread needs came from outside the reserve.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `erase_prefix`: "Resource temporarily unavailable" (all three) | No room for a stack of `ulimit -s`, 8 MiB | Every thread of ours has 1 MiB, from the reserve if need be |
+| An abort: "cannot allocate memory for thread-local data" | By reading, not reproduced: in a library loaded at run time, a thread's first `thread_local` or exception calls `malloc` | We have no `thread_local`. Each thread, ours or a caller's, makes room and then has the runtime allocate its record of exceptions. |
+| `MemoryError` | By reading: the erase's thread could not draw on the reserve | It can. While the reserve is in use, a scan holds one page at a time, not 32. |
+| A store that was full at 15 MiB, not 47 to 70 | In 1 of 12 traced runs a rank had 62 MiB more mapped: the size of a heap. A gauge takes up to 100 ms to notice a new limit, and a thread can start sooner. | The limit is read before each thread starts. 0 of 60 runs. |
+
+Stacks come from the reserve's first quarter, or 64 erases at once would use it all. Erases that get no thread take turns on one, which
+may draw on the rest. Running them on the caller's thread was simpler and passed the test, but a call must return within 2 s.
+
 ## Copies that start together
 
 Each learner checked its own range against the room, so after two crashes a lone rank accepted every range and reached 4.6 times its
@@ -62,4 +76,6 @@ budget. A rank now counts what all its copies have still to bring. The same run 
 
 - Strict overcommit is tested against files that stand in for the kernel's, not on a machine that has it.
 - After a failover, a holder may have to take a large value that is already ordered. If it cannot, the range waits for its memory.
+- A thread that takes every free page can still win the room that was made for another's record of exceptions.
+- A page of a scan is a value that can be refused. With over a quarter of the reserve gone for 30 s, `erase_prefix` can end `Unavailable`.
 - An application that installs a `new` handler after `open` displaces ours. Values and leaves still draw on the reserve; the heap does not.

@@ -18,6 +18,7 @@ namespace holdfast::core {
 // Runs the body of a C function, so that no exception leaves it. A body with no result is OK.
 template <class Body>
 holdfast_result guarded(const Body& body) {
+  if (!prepare_to_throw()) return result_of(HOLDFAST_FAILED);
   const InsideLibrary inside;
   const ReserveAccess access(Need::kOptional);
   try {

@@ -75,7 +75,8 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
     auto job = [&session, text = checked_prefix(prefix, prefix_size)] {
       return erase_prefix(session.endpoint(), session.size(), text);
     };
-    return new holdfast_task{store->session, start_job(session, job)};
+    const ReserveAccess access(Need::kVital);
+    return new holdfast_task{store->session, start_job(session, Need::kVital, job)};
   });
 }
 
@@ -89,7 +90,7 @@ holdfast_result holdfast_snapshot(holdfast_store* store, const char* path, holdf
     auto job = [&session, directory = std::filesystem::absolute(path)] {
       return static_cast<int64_t>(take_snapshot(session.endpoint(), directory).keys);
     };
-    return new holdfast_task{store->session, start_job(session, job)};
+    return new holdfast_task{store->session, start_job(session, Need::kOptional, job)};
   });
 }
 

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstdio>
+#include <cstdlib>
 #include <new>
 
 #include "base/errors.h"
+#include "base/thread_slot.h"
 
 namespace holdfast::core {
 namespace {
@@ -36,9 +38,17 @@ constexpr std::array<Words, HOLDFAST_INTERRUPTED + 1> kWords{{
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {
-  thread_local std::array<char, 2048> message;
-  std::snprintf(message.data(), message.size(), "%s", error.what());
-  return result_of(status, message.data());
+  constexpr size_t kMessageBytes = 2048;
+  static ThreadSlot<char> messages(std::free);
+  if (messages.get() == nullptr) {
+    auto* room = static_cast<char*>(std::malloc(kMessageBytes));
+    if (room == nullptr || !messages.set(room)) {
+      std::free(room);
+      return result_of(status);
+    }
+  }
+  std::snprintf(messages.get(), kMessageBytes, "%s", error.what());
+  return result_of(status, messages.get());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "api/process_exit.h"
 
+#include "base/thread_slot.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -9,11 +11,15 @@ struct Opened {
   const Opened* earlier;
 };
 std::atomic<const Opened*> last_opened;
-thread_local int depth_inside = 0;
+
+ThreadSlot<const InsideLibrary>& innermost_call() {
+  static ThreadSlot<const InsideLibrary> slot;
+  return slot;
+}
 
 // Unlike an atexit handler, this runs after all of the program's own, which may still make calls.
 [[gnu::destructor]] void hand_over_all() {
-  if (depth_inside > 0) return;
+  if (innermost_call().get() != nullptr) return;
   for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
     const std::shared_ptr<Session> session = opened->session.lock();
     if (session && !session->forked()) session->hand_over(/*interruptible=*/false);
@@ -27,7 +33,7 @@ void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   while (!last_opened.compare_exchange_weak(opened->earlier, opened)) continue;
 }
 
-InsideLibrary::InsideLibrary() { ++depth_inside; }
-InsideLibrary::~InsideLibrary() { --depth_inside; }
+InsideLibrary::InsideLibrary() : outer_(innermost_call().get()) { innermost_call().set(this); }
+InsideLibrary::~InsideLibrary() { innermost_call().set(outer_); }
 
 }  // namespace holdfast::core

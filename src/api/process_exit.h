@@ -15,6 +15,9 @@ class InsideLibrary {
   InsideLibrary(const InsideLibrary&) = delete;
   InsideLibrary& operator=(const InsideLibrary&) = delete;
   ~InsideLibrary();
+
+ private:
+  const InsideLibrary* outer_;
 };
 
 }  // namespace holdfast::core

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/memory_reserve.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -34,7 +35,8 @@ Status Scanner::step(std::vector<Item>& items) {
 }
 
 void Scanner::ask_more() {
-  for (; asked_ < kWindowPages && !unread_.empty(); ++asked_) {
+  const size_t window = reserve::is_drawn_on() ? 1 : kWindowPages;
+  for (; asked_ < window && !unread_.empty(); ++asked_) {
     const Position position = unread_.front();
     endpoint_.start({.op = Op::kScan,
                      .key = prefix_,
@@ -58,6 +60,11 @@ void Scanner::take_arrivals(std::vector<Item>& items) {
       kStepTimeout);
   for (const auto& [position, outcome] : arrived) {
     --asked_;
+    // The reserve has room for one page. The others are read again.
+    if (!items.empty() && reserve::is_drawn_on()) {
+      unread_.push_back(position);
+      continue;
+    }
     auto page = outcome.status == Status::kOk ? decode_value<Page>(outcome.value) : std::nullopt;
     if (!page) {
       failure_ = outcome.status == Status::kClosed ? Status::kClosed : Status::kUnavailable;

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "api/failure.h"
-#include "runtime/signals_blocked.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -74,22 +73,34 @@ bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for
   return true;
 }
 
-std::shared_future<int64_t> Session::spawn(std::function<int64_t()> job) {
+std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> job) {
   check_not_forked();
+  const ReserveAccess access(need);
   const std::scoped_lock lock(mutex_);
-  auto work = std::make_unique<Work>(*this);
+  const auto task = std::make_shared<std::packaged_task<int64_t()>>(
+      [need, job = std::move(job), work = std::make_unique<Work>(*this)]() mutable {
+        const auto until_the_job_ends = std::move(work);
+        const ReserveAccess for_the_job(need);
+        return job();
+      });
   jobs_.remove_if(
-      [](const auto& ended) { return ended.wait_for(0s) == std::future_status::ready; });
+      [](const Job& old) { return old.result.wait_for(0s) == std::future_status::ready; });
   if (jobs_.size() >= kMaxJobs) {
     throw Failure(HOLDFAST_UNAVAILABLE,
                   "64 snapshots and prefix erases are already running; wait for one to end");
   }
-  const SignalsBlocked blocked;
-  return jobs_.emplace_back(
-      std::async(std::launch::async, [job = std::move(job), work = std::move(work)]() mutable {
-        const auto until_the_job_ends = std::move(work);
-        return job();
-      }));
+  std::shared_future<int64_t> result = task->get_future();
+  std::list<Job> started;  // Allocated first, so that nothing fails once the job runs.
+  started.push_back({result});
+  const auto run = [task] { (*task)(); };
+  try {
+    started.front().thread = Thread("holdfast-job", run);
+  } catch (const std::exception&) {
+    if (need == Need::kOptional) throw;
+    without_threads_.post_vital(run);
+  }
+  jobs_.splice(jobs_.end(), started);
+  return result;
 }
 
 void Session::close(Duration timeout) {
@@ -158,7 +169,8 @@ void Session::stop() {
   if (stopped_.exchange(true)) return;
   endpoint_->shutdown();
   if (writer_) writer_->stop();
-  for (const auto& job : jobs_) job.wait();
+  for (const Job& job : jobs_) job.result.wait();
+  jobs_.clear();
 }
 
 }  // namespace holdfast::core

@@ -11,8 +11,11 @@
 #include <mutex>
 #include <vector>
 
+#include "base/memory_reserve.h"
 #include "holdfast/holdfast.h"
 #include "rank/rank.h"
+#include "runtime/background_tasks.h"
+#include "runtime/thread.h"
 #include "snapshot/writer.h"
 
 namespace holdfast::core {
@@ -57,7 +60,8 @@ class Session {
   // Failure if the user interrupts between slices.
   bool block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const;
   // Runs `job` on a thread of its own, as Work. It must end once its calls end kClosed.
-  std::shared_future<int64_t> spawn(std::function<int64_t()> job);
+  // If the system refuses a thread, vital jobs take turns on one from the reserve.
+  std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
 
   // If it fails, the rank goes on to hand its copies over, and leave() waits for that.
   void close(Duration timeout);
@@ -67,6 +71,11 @@ class Session {
   void hand_over(bool interruptible);
 
  private:
+  struct Job {
+    std::shared_future<int64_t> result;
+    Thread thread;
+  };
+
   [[nodiscard]] bool finish_work(Duration timeout) const;
   bool wait_for_other_ranks(Clock::time_point deadline);
   void begin_hand_over();
@@ -86,7 +95,8 @@ class Session {
   std::atomic<bool> handed_over_ = false;  // Or given up on that.
   std::atomic<bool> stopped_ = false;
   std::mutex mutex_;  // For jobs_, and held while stopping.
-  std::list<std::shared_future<int64_t>> jobs_;
+  std::list<Job> jobs_;
+  BackgroundTasks without_threads_;
 };
 
 }  // namespace holdfast::core

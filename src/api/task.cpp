@@ -60,8 +60,8 @@ std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
   return std::make_unique<BatchTask>(std::move(session), calls, conversion);
 }
 
-std::unique_ptr<Task> start_job(Session& session, std::function<int64_t()> job) {
-  return std::make_unique<JobTask>(session.spawn(std::move(job)));
+std::unique_ptr<Task> start_job(Session& session, Need need, std::function<int64_t()> job) {
+  return std::make_unique<JobTask>(session.spawn(need, std::move(job)));
 }
 
 }  // namespace holdfast::core

@@ -25,6 +25,6 @@ class Task {
 std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
                                   std::span<const holdfast_call> calls,
                                   holdfast_conversion conversion);
-std::unique_ptr<Task> start_job(Session& session, std::function<int64_t()> job);
+std::unique_ptr<Task> start_job(Session& session, Need need, std::function<int64_t()> job);
 
 }  // namespace holdfast::core

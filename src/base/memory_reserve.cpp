@@ -1,11 +1,14 @@
 #include "base/memory_reserve.h"
 
-#include <pthread.h>
 #include <sys/mman.h>
 
 #include <array>
 #include <atomic>
+#include <cstdlib>
+#include <exception>
 #include <new>
+
+#include "base/thread_slot.h"
 
 namespace holdfast::core {
 namespace {
@@ -19,15 +22,9 @@ std::array<std::atomic<void*>, kReserveSlices> reserve_slices;
 std::atomic<int> slices_held = 0;
 std::atomic<bool> ever_filled = false;
 
-// Holds the thread's innermost ReserveAccess. A thread_local would not do: in a library that was
-// loaded at run time, a thread's first use of a thread_local allocates, and aborts if that fails.
-pthread_key_t access_key() {
-  static const pthread_key_t key = [] {
-    pthread_key_t made{};
-    pthread_key_create(&made, nullptr);
-    return made;
-  }();
-  return key;
+ThreadSlot<const ReserveAccess>& innermost_access() {
+  static ThreadSlot<const ReserveAccess> slot;
+  return slot;
 }
 
 bool give_up_slice() {
@@ -67,17 +64,33 @@ class NewHandler {
 }  // namespace
 
 ReserveAccess::ReserveAccess(Need need, const std::function<bool()>* wait)
-    : need_(need), wait_(wait), outer_(pthread_getspecific(access_key())) {
-  pthread_setspecific(access_key(), this);
+    : need_(need), wait_(wait), outer_(innermost_access().get()) {
+  innermost_access().set(this);
 }
 
-ReserveAccess::~ReserveAccess() { pthread_setspecific(access_key(), outer_); }
+ReserveAccess::~ReserveAccess() { innermost_access().set(outer_); }
 
 bool ReserveAccess::make_room() {
-  const auto* access = static_cast<const ReserveAccess*>(pthread_getspecific(access_key()));
+  const auto* access = innermost_access().get();
   if (access == nullptr) return false;
   if (access->need_ == Need::kOptional && slices_held <= kReserveSlices / 4 * 3) return false;
   return give_up_slice() || (access->wait_ != nullptr && (*access->wait_)());
+}
+
+bool prepare_to_throw() noexcept {
+  static ThreadSlot<const void> prepared;
+  if (prepared.get() != nullptr) return true;
+  // The runtime calls malloc, which no handler can help, so room is made and freed just before.
+  constexpr size_t kRoomBytes = size_t{16} << 10;
+  void* volatile room = std::malloc(kRoomBytes);
+  while (room == nullptr) {
+    if (!give_up_slice()) return false;
+    room = std::malloc(kRoomBytes);
+  }
+  std::free(room);
+  [[maybe_unused]] const volatile int pending = std::uncaught_exceptions();
+  prepared.set(&prepared);
+  return true;
 }
 
 void reserve::refill(uint64_t bytes) {
@@ -100,6 +113,7 @@ void reserve::refill(uint64_t bytes) {
 }
 
 bool reserve::is_whole() { return slices_held == kReserveSlices; }
+bool reserve::is_drawn_on() { return !is_whole() && ever_filled; }
 bool reserve::is_critical() { return slices_held < kReserveSlices / 2 && ever_filled; }
 
 }  // namespace holdfast::core

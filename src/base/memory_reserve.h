@@ -36,8 +36,12 @@ class ReserveAccess {
  private:
   Need need_;
   const std::function<bool()>* wait_;
-  const void* outer_;
+  const ReserveAccess* outer_;
 };
+
+// A thread's first exception allocates the runtime's record of it, and aborts if that fails. This
+// allocates it now, from the reserve if need be. If it returns false, the thread must not throw.
+[[nodiscard]] bool prepare_to_throw() noexcept;
 
 namespace reserve {
 
@@ -46,6 +50,7 @@ inline constexpr size_t kBytes = size_t{32} << 20;
 // Takes back up to `bytes` of what is missing. The reserve is empty until the first call.
 void refill(uint64_t bytes);
 bool is_whole();
+bool is_drawn_on();  // Filled, and no longer whole.
 bool is_critical();
 
 }  // namespace reserve

@@ -1,12 +1,9 @@
 #include "runtime/background_tasks.h"
 
-#include <pthread.h>
-
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-
-#include "runtime/signals_blocked.h"
+#include <system_error>
 
 namespace holdfast::core {
 namespace {
@@ -15,14 +12,6 @@ constexpr size_t kMaxTasks = 1024;
 constexpr std::chrono::seconds kLastWait(2);
 
 }  // namespace
-
-std::thread start_thread(const char* name, std::function<void()> body) {
-  const SignalsBlocked blocked;
-  return std::thread([name, body = std::move(body)] {
-    pthread_setname_np(pthread_self(), name);
-    body();
-  });
-}
 
 struct BackgroundTasks::Queue {
   std::mutex mutex;
@@ -51,12 +40,7 @@ struct BackgroundTasks::Queue {
 BackgroundTasks::BackgroundTasks() : queue_(std::make_shared<Queue>()) {}
 
 BackgroundTasks::~BackgroundTasks() {
-  if (!thread_.joinable()) return;
-  if (finish()) {
-    thread_.join();
-  } else {
-    thread_.detach();
-  }
+  if (!finish()) thread_.detach();
 }
 
 bool BackgroundTasks::finish() {
@@ -68,14 +52,25 @@ void BackgroundTasks::post(std::function<void()> task) {
   const std::lock_guard lock(queue_->mutex);
   if (queue_->tasks.size() >= kMaxTasks) return;
   queue_->tasks.push_back(std::move(task));
-  if (queue_->running) return;
-  if (thread_.joinable()) thread_.join();
   try {
-    thread_ = start_thread("holdfast-tasks", [queue = queue_] { queue->run(); });
-    queue_->running = true;
+    keep_running(Need::kOptional);
   } catch (const std::system_error&) {
     // At the limit of threads, the task waits for the next one to be posted.
   }
+}
+
+void BackgroundTasks::post_vital(std::function<void()> task) {
+  const std::lock_guard lock(queue_->mutex);
+  keep_running(Need::kVital);
+  queue_->tasks.push_back(std::move(task));
+}
+
+void BackgroundTasks::keep_running(Need need) {
+  if (queue_->running) return;
+  thread_.join();
+  thread_ = Thread(
+      "holdfast-tasks", [queue = queue_] { queue->run(); }, need);
+  queue_->running = true;
 }
 
 }  // namespace holdfast::core

@@ -2,12 +2,10 @@
 
 #include <functional>
 #include <memory>
-#include <thread>
+
+#include "runtime/thread.h"
 
 namespace holdfast::core {
-
-// Starts a thread that takes none of the application's signals. Throws std::system_error.
-std::thread start_thread(const char* name, std::function<void()> body);
 
 // Does, in order and on a thread of its own, what may block: the log and the shared file system.
 // The thread exists only while there is something to do.
@@ -19,13 +17,17 @@ class BackgroundTasks {
 
   // Drops the task if too many wait.
   void post(std::function<void()> task);
+  // For a task that must not be dropped or delayed. Throws if the thread cannot start.
+  void post_vital(std::function<void()> task);
   // Waits briefly for all that has been posted, and returns whether it is done.
   bool finish();
 
  private:
   struct Queue;
+  void keep_running(Need need);
+
   std::shared_ptr<Queue> queue_;
-  std::thread thread_;
+  Thread thread_;
 };
 
 }  // namespace holdfast::core

@@ -5,7 +5,6 @@
 
 #include "base/errors.h"
 #include "flow/deadlines.h"
-#include "runtime/background_tasks.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,11 +15,6 @@ constexpr Duration kPollInterval = 200us;
 constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
 constexpr Duration kLongestWaitForMemory = 1500ms;
-
-// A thread's first exception allocates the runtime's record of it, and aborts if that fails.
-void prepare_to_throw() {
-  [[maybe_unused]] const volatile int pending = std::uncaught_exceptions();
-}
 
 }  // namespace
 
@@ -39,11 +33,10 @@ Loop::Loop(Reactor& reactor, Machine& machine)
     : reactor_(reactor),
       machine_(machine),
       watchdog_([] { return timerfd_create(kClock, TFD_CLOEXEC); }) {
-  prepare_to_throw();
   try {
     if (!watchdog_) throw std::system_error(errno, std::generic_category());
     reactor_.wake();
-    background_ = start_thread("holdfast", [this] { serve_in_background(); });
+    background_ = Thread("holdfast", [this] { serve_in_background(); });
   } catch (const std::system_error& error) {
     throw StartError("cannot start the background thread (" + error.code().message() +
                      "); raise `ulimit -u` and `ulimit -n`");
@@ -155,7 +148,6 @@ void Loop::hand_over() {
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
 // waiter. The thread parks only if it is woken all the same.
 void Loop::serve_in_background() {
-  prepare_to_throw();
   const ReserveAccess access(Need::kVital, &wait_for_memory_);
   const std::lock_guard lock(mutex_);
   while (!stopped_) {

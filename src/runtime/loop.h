@@ -12,6 +12,7 @@
 #include "runtime/memory_gauge.h"
 #include "runtime/pending_calls.h"
 #include "runtime/reactor.h"
+#include "runtime/thread.h"
 
 namespace holdfast::core {
 
@@ -140,7 +141,7 @@ class Loop {
   Descriptor watchdog_;
   Time watchdog_at_;
   std::once_flag joined_;
-  std::thread background_;
+  Thread background_;
 };
 
 }  // namespace holdfast::core

@@ -65,6 +65,15 @@ void share_heaps_if_short([[maybe_unused]] uint64_t addresses_left) {
 
 }  // namespace
 
+void share_heaps_if_short() {
+  rlimit addresses{};
+  getrlimit(RLIMIT_AS, &addresses);
+  if (addresses.rlim_cur == RLIM_INFINITY) return;
+  FileText text;
+  std::string_view usage = read_afresh(open_for_reading("/proc/self/statm"), text);
+  share_heaps_if_short(left_of(addresses.rlim_cur, take_number(usage) * BlockPool::page_bytes()));
+}
+
 MemoryGauge::MemoryGauge(const std::filesystem::path& root)
     : usage_(open_for_reading(root / "proc/self/statm")) {
   int mode = 0;

@@ -30,4 +30,7 @@ class MemoryGauge {
   Time reviewed_ = Time::min();
 };
 
+// Comes before a thread starts. Its heap could take most of a limit that no gauge has noticed yet.
+void share_heaps_if_short();
+
 }  // namespace holdfast::core

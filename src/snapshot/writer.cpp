@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <random>
 
-#include "runtime/signals_blocked.h"
 #include "snapshot/retrier.h"
 #include "wire/codec.h"
 
@@ -49,23 +48,22 @@ void SnapshotWriter::start(Endpoint& endpoint) {
 }
 
 void SnapshotWriter::stop() {
-  std::thread thread;
+  Thread thread;
   {
     const std::scoped_lock lock(mutex_);
     stopped_ = true;
-    thread.swap(thread_);
+    thread = std::move(thread_);
   }
   stop_requested_.notify_all();
-  if (thread.joinable()) thread.join();
+  thread.join();
 }
 
 void SnapshotWriter::wake() {
   if (working_ || stopped_ || endpoint_ == nullptr) return;
-  if (thread_.joinable()) thread_.join();
-  // The thread takes none of the application's signals, and no SIGXFSZ from a limit on file size.
-  const SignalsBlocked blocked;
+  thread_.join();
   try {
-    thread_ = std::thread([this] { work(); });
+    // It takes no signals, so no SIGXFSZ from a limit on file size either.
+    thread_ = Thread("holdfast-save", [this] { work(); });
     working_ = true;
   } catch (const std::system_error& error) {
     for (Task& task : tasks_) {

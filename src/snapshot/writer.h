@@ -5,9 +5,9 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <thread>
 
 #include "runtime/endpoint.h"
+#include "runtime/thread.h"
 #include "snapshot/format.h"
 
 namespace holdfast::core {
@@ -60,7 +60,7 @@ class SnapshotWriter {
   std::condition_variable stop_requested_;
   std::list<Task> tasks_;  // Oldest first.
   Endpoint* endpoint_ = nullptr;
-  std::thread thread_;
+  Thread thread_;
   bool working_ = false;
   bool stopped_ = false;
 };

@@ -163,6 +163,17 @@ class MemoryLimits(JobTest):
             self.assertEqual(self.ask(caller, "lost()"), [])
         self.assert_all_answer(4)
 
+    def test_a_caller_without_memory_can_still_erase_prefixes(self):
+        ranks = self.launch()
+        for caller in (ranks[0], self.start_program(PROGRAM, **ASKED)):
+            for prefix in range(20):
+                self.assertEqual(self.ask(ranks[1], f"put('old/{prefix}', 10, 2000)"), {"ok"})
+            self.ask(caller, "limit('AS', 0)")
+            # More at once than the reserve gives stacks to.
+            tasks = "[store.erase_prefix(f'old/{prefix}/') for prefix in range(20)]"
+            self.assertEqual(self.ask(caller, f"[task.wait() for task in {tasks}]"), [2000] * 20)
+        self.assert_all_answer()
+
     def test_a_learner_without_memory_leaves_the_copy_to_another_rank(self):
         ranks = self.launch(5)
         for size, count in BATCHES:

@@ -1,0 +1,89 @@
+#include "runtime/thread.h"
+
+#include <link.h>
+
+#include <cerrno>
+#include <chrono>
+#include <memory>
+#include <system_error>
+#include <thread>
+
+#include "runtime/memory_gauge.h"
+#include "runtime/signals_blocked.h"
+
+namespace holdfast::core {
+namespace {
+
+// The default follows `ulimit -s`, which can exceed the whole reserve, and glibc keeps it mapped
+// after the thread has ended.
+constexpr size_t kStackBytes = size_t{1} << 20;
+
+// glibc takes the program's thread-local data out of every thread's stack.
+size_t thread_local_bytes() {
+  size_t total = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t /*size*/, void* sum) {
+        for (size_t index = 0; index < object->dlpi_phnum; ++index) {
+          const auto& segment = object->dlpi_phdr[index];
+          if (segment.p_type != PT_TLS) continue;
+          *static_cast<size_t*>(sum) += segment.p_memsz + segment.p_align;
+        }
+        return 0;
+      },
+      &total);
+  return total;
+}
+
+struct Launch {
+  const char* name;
+  std::function<void()> body;
+};
+
+void* run_launch(void* argument) noexcept {
+  const std::unique_ptr<Launch> launch(static_cast<Launch*>(argument));
+  pthread_setname_np(pthread_self(), launch->name);
+  while (!prepare_to_throw()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  const ReserveAccess access(Need::kOptional);
+  launch->body();
+  return nullptr;
+}
+
+}  // namespace
+
+Thread::Thread(const char* name, std::function<void()> body, Need need) {
+  static const size_t stack_bytes = kStackBytes + thread_local_bytes();
+  const SignalsBlocked blocked;
+  const ReserveAccess access(need);
+  share_heaps_if_short();
+  auto launch = std::make_unique<Launch>(Launch{name, std::move(body)});
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, stack_bytes);
+  pthread_t handle{};
+  int error = 0;
+  // The result is EAGAIN for want of memory and at the limit of threads. Only errno tells which.
+  do {
+    errno = 0;
+    error = pthread_create(&handle, &attributes, run_launch, launch.get());
+  } while (error != 0 && errno == ENOMEM && ReserveAccess::make_room());
+  pthread_attr_destroy(&attributes);
+  if (error != 0) throw std::system_error(error, std::generic_category());
+  [[maybe_unused]] const Launch* const now_the_threads = launch.release();
+  handle_ = handle;
+}
+
+Thread& Thread::operator=(Thread&& other) noexcept {
+  join();
+  handle_ = std::exchange(other.handle_, {});
+  return *this;
+}
+
+void Thread::join() {
+  if (const auto handle = std::exchange(handle_, {})) pthread_join(*handle, nullptr);
+}
+
+void Thread::detach() {
+  if (const auto handle = std::exchange(handle_, {})) pthread_detach(*handle);
+}
+
+}  // namespace holdfast::core

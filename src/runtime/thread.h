@@ -1,0 +1,32 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "base/memory_reserve.h"
+
+namespace holdfast::core {
+
+// A thread of the library's own. It takes none of the application's signals, and its body
+// may draw on the optional part of the reserve.
+class Thread {
+ public:
+  Thread() = default;
+  // Takes its stack from the reserve if `need` allows. Throws std::system_error. `body` must not.
+  Thread(const char* name, std::function<void()> body, Need need = Need::kOptional);
+  Thread(Thread&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Thread& operator=(Thread&& other) noexcept;
+  ~Thread() { join(); }
+
+  // Both do nothing if there is no thread.
+  void join();
+  void detach();
+
+ private:
+  std::optional<pthread_t> handle_;
+};
+
+}  // namespace holdfast::core
