@@ -49,7 +49,7 @@ void Troupe::Actor::step() {
     router.on_link_lost(peer.rank);
     membership.on_link_lost(peer, loss);
   }
-  membership.on_wake(due_);
+  membership.on_wake(due_ == Time::min() ? kNever : due_);
   due_ = std::min({router.tick(), membership.tick()});
 }
 
