@@ -115,7 +115,8 @@ p99, and leave the origin's port unguarded. But two parts of them beat the windo
 1. **Credit between hop and primary** ends the outage under skew, and halves the stall after a failure. It costs 1 to 4% of the goodput
    of even loads, and 13% for small puts on links that count packets. It does nothing for a job without hops.
    With `--skew 2` on 100 Mbit/s it still leaves thousands of writes unknown, and we have not found why.
-2. **Calls to one primary leave together.** A grant releases a run of them, which share packets. We had expected the extra messages to make credits lose where
+   It is commit `fdcdfb4`, and was removed in the next, untested on real processes.
+2. **Calls to one primary leave together**, as they do since `bd1f4c0`. A grant releases a run of them, which share packets. We had expected the extra messages to make credits lose where
    packets are the limit. The window can do the same: the oldest call goes, and the others for its range follow, up to a quarter of the window. The burst of
    8-byte puts at 8 x 8 on 20 kpps then rose from 88,684 to 358,140 a second in the simulator, and from 66,000 to 283,000 or more on real processes. At 64 x 16 it gained 2%.
 

@@ -89,3 +89,14 @@ now drops them unanswered, and they move on as after a death.
 Witnesses were drawn only from those most independent of both ends. With three nodes, each survivor's one such witness was the other
 dead rank, for ever. After four rounds any rank is asked. The new faults then found the last case, a council of one seat that
 outlives every witness; it judges alone.
+
+## What a larger search found
+
+With connections, queues and overload in the simulator, 730,000 seeds gave 15 failures, none in steady replication. Those of restarts and recovery:
+
+| Seen | Cause | Now |
+|---|---|---|
+| `close` returned while a running rank had not called it | A claim that the rank was gone arrived 11 s late, after the rank had come back, and marked it dead | A claim carries the epoch that it was made in |
+| `recover` never ended | A voter had missed the proposer's restart, and had no address to fetch the view from | The proposer sends a heartbeat with its ballots |
+| The same, among 48 to 60 ranks | Seats of the dead council outbid it, and its dials to voters waited behind dials to the dead | Seats back off for up to 3 s, and a first dial goes first |
+| Old values after `recover`, twice | The store had asked for `--accept-old-values`. The simulated operator gave it, as a replaced process knew the last view. | Only processes that can vote count as knowing it |

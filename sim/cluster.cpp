@@ -142,7 +142,9 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
 const View& Cluster::surviving_view() const {
   const View* latest = nullptr;
   for (const Process& process : processes_) {
-    if (process.live() && (latest == nullptr || process.peer().view().epoch() > latest->epoch())) {
+    // A process that knows itself replaced has no say in a recovery.
+    if (!process.live() || process.peer().replaced()) continue;
+    if (latest == nullptr || process.peer().view().epoch() > latest->epoch()) {
       latest = &process.peer().view();
     }
   }

@@ -31,7 +31,8 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
             .address = *address,
             .site = site_in(*view, checks.node(*address)),
             .nonce = nonce_,
-            .gone = gone};
+            .gone = gone,
+            .epoch = view->epoch()};
   const Admission admission = view->admission_of(join);
   if (admission == Admission::kLastCopy) {
     start_.obstacle = fmt::format(

@@ -149,7 +149,7 @@ void LinkPolicy::dial(LinkId id, Link& link) {
   }
   if (now_ < dials_.next_at()) {
     count("dial_waited_for_budget");
-    return set_timer(id, link, dials_.next_at());
+    return set_timer(id, link, dials_.next_at() + link.handicap());
   }
   dials_.on_dial(now_);
   link.next_dial = now_ + kFirstBackoff * (1 << link.dials);
@@ -168,7 +168,7 @@ void LinkPolicy::on_opened(LinkId id) {
 void LinkPolicy::on_dial_answered() {
   if (!dials_.on_answered()) return;
   for (const auto& [when, id] : Timers(timers_)) {
-    if (Link& link = links_.at(id); !link.current) set_timer(id, link, now_);
+    if (Link& link = links_.at(id); !link.current) set_timer(id, link, now_ + link.handicap());
   }
 }
 

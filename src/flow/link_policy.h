@@ -71,6 +71,8 @@ class LinkPolicy {
     Stage stage = Stage::kDialing;  // Of `current`.
     bool overflowed = false;
 
+    // When dials are scarce, a first one goes before those to peers that have just not answered.
+    [[nodiscard]] Duration handicap() const { return Duration(dials > 0 ? 1 : 0); }
     [[nodiscard]] bool is_open() const { return current && stage != Stage::kDialing; }
   };
 

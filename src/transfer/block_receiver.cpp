@@ -192,13 +192,18 @@ BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
   return Turn::kNothingToPull;
 }
 
+bool BlockReceiver::has_time(const Block& block) const {
+  const uint64_t each_round = std::max(window_.size(), kLargeValueBytes);
+  const Duration needs = std::min(window_.overdue_after(), kWayBack) +
+                         2 * window_.delay() * block.offer.size / each_round;
+  return can_finish(needs, block.offered, block.deadline, context_.now);
+}
+
 // Ends the block instead, if it cannot be had in time or there is no memory for it.
 bool BlockReceiver::begin(Block& block) {
   const Offer& offer = block.offer;
-  const Duration needs =
-      std::min(window_.overdue_after(), kWayBack) +
-      2 * window_.delay() * offer.size / std::max(window_.size(), kLargeValueBytes);
-  if (!can_finish(needs, block.offered, block.deadline, context_.now)) {
+  // The estimate may be too gloomy, so a block gives way only to one that has a better chance.
+  if (!has_time(block) && has_time(blocks_.at(std::get<BlockId>(*calls_.rbegin())))) {
     end(block, Arrival::kTooLate);
     return false;
   }

@@ -78,6 +78,7 @@ class BlockReceiver {
   [[nodiscard]] bool is_wanted(const Block& block) const;
   void take_up(Block& block, Member from, const Offer& offer);
   Turn pull_next(const Line& line);
+  [[nodiscard]] bool has_time(const Block& block) const;
   bool begin(Block& block);
   void announce(const Block& block, const Held& held);
   void rewind(Block& block);

@@ -97,8 +97,9 @@ struct Join {
   uint32_t nonce = 0;      // Not 0.
   bool gone = false;       // The old process's port refuses connections.
   bool confirmed = false;  // The claim has been granted.
+  Epoch epoch;             // Of the rank that passed the request on.
   bool operator==(const Join&) const = default;
-  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed)
+  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed, epoch)
 };
 
 // A rank's request to take its next step in leaving.

@@ -239,6 +239,16 @@ TEST_F(Policy, UnansweredDialsSpaceTheNextOutInTheOrderAsked) {
   EXPECT_EQ(streams.back().link.peer, member(7));
 }
 
+TEST_F(Policy, AFirstDialGoesBeforeThoseToPeersThatDidNotAnswer) {
+  spend_dial_budget();
+  for (uint32_t rank = 100; rank < 140; ++rank) send(rank, 0);
+  pass(100ms);
+  const size_t before = streams.size();
+  send(1, 0);
+  pass(250ms);
+  EXPECT_EQ(streams.at(before).link.peer, member(1));
+}
+
 TEST_F(Policy, ABusyLinkKeepsItsTurnToDial) {
   spend_dial_budget();
   for (const uint32_t rank : {1, 2, 1}) send(rank, 0);

@@ -6,8 +6,10 @@ namespace holdfast::core {
 
 // The claim of a process that is started for `old`'s rank, by default at the same site.
 inline Join claim_on(const View& view, Member old, uint32_t nonce, bool gone = true) {
-  return {old, view.next_incarnation(old.rank), {.port = 1}, view.layout().site_of(old.rank), nonce,
-          gone};
+  return {old,         view.next_incarnation(old.rank),
+          {.port = 1}, view.layout().site_of(old.rank),
+          nonce,       gone,
+          false,       view.epoch()};
 }
 
 inline Join confirmed(Join claim) {

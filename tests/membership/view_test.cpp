@@ -163,6 +163,17 @@ TEST(View, RanksRestartedOnOneSpareCountAsOneNode) {
   EXPECT_THAT(View::advance(view, restarts({home}))->layout().moves(), testing::SizeIs(2));
 }
 
+TEST(View, ALateWordThatARankIsGoneDoesNotOutliveItsReturn) {
+  ViewPtr view = launch(9, 1, 3);
+  const Member old = view->member({3});
+  const Join claim = claim_on(*view, old, 1);
+  view = View::advance(view, {.joins = {claim}});
+  ASSERT_TRUE(view->is_dead(old));
+  view = View::advance(view, {.resumed = {old}});
+  EXPECT_TRUE(View::advance(view, {.joins = {claim}})->is_up(old));
+  EXPECT_TRUE(View::advance(view, {.joins = {claim_on(*view, old, 2)}})->is_dead(old));
+}
+
 TEST(View, AJoinReplacesOnlyARankThatHasStayedSuspendedSinceItsClaim) {
   ViewPtr view = launch(9, 1, 3);
   const Member old{{2}};

@@ -100,7 +100,9 @@ void Proposer::on_vote(Member from, MembershipMessage&& vote) {
     context_.count("ballot_outbid");
     highest_round_ = std::max(highest_round_, outbid->by.round);
     enter(Phase::kYielding);
-    const Duration yield = doubled(kYield, defeats_++, kSlowestRepeat);
+    // The seats of a dead council can only get in the way of a recovery, which needs every vote.
+    const bool recovers = !electorate_.excluded.empty();
+    const Duration yield = doubled(kYield, defeats_++, recovers ? 4 * kYield : kCallDeadline);
     due_ += yield + Duration(context_.random() % yield.count());
   }
 }

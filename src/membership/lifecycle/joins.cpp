@@ -13,10 +13,11 @@ constexpr size_t kMaxPending = 1024;
 }  // namespace
 
 void Joins::on_call(CallId id, const Call& call) {
-  const std::optional<Join> join = decode_value<Join>(call.value);
+  std::optional<Join> join = decode_value<Join>(call.value);
   if (!join || join->nonce == 0 || join->replaces.rank.value >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
+  join->epoch = context_.view->epoch();
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
   council_client_.request({.joins = {*join}});

@@ -140,7 +140,9 @@ Admission View::admission_of(const Join& join) const {
       (join.confirmed && state(old.rank).claimant != join.nonce)) {
     return Admission::kOutdated;
   }
-  if (is_dead(old) || (join.gone && !join.confirmed)) return Admission::kAllowed;
+  // A process that has come back since has outlived the word that it was gone.
+  const bool came_back = is_up(old) && state(old.rank).since > join.epoch;
+  if (is_dead(old) || (join.gone && !join.confirmed && !came_back)) return Admission::kAllowed;
   if (is_up(old)) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
 }
