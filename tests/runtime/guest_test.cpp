@@ -74,6 +74,7 @@ TEST(Guest, ItsWaitsEndWhenItCancelsThemOrGoes) {
       if (goes || !guest) guest = attach({job.dir(), Rank{0}});
       start(*guest, waits, outcomes);
       ASSERT_TRUE(stores(*guest, "key", "sent after the waits"));
+      ASSERT_EQ(guest->run({.op = Op::kWait, .key = "key", .timeout = kLong}).status, Status::kOk);
       goes ? guest->shutdown() : guest->cancel_waits(nullptr);
     }
     EXPECT_EQ(count(outcomes, goes ? Status::kClosed : Status::kCancelled), outcomes.size());
