@@ -193,9 +193,12 @@ BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
 }
 
 bool BlockReceiver::has_time(const Block& block) const {
+  // The window knows the present, but one hiccup shrinks it. Whole blocks say what that has cost.
   const uint64_t each_round = std::max(window_.size(), kLargeValueBytes);
-  const Duration needs = std::min(window_.overdue_after(), kWayBack) +
-                         2 * window_.delay() * block.offer.size / each_round;
+  const Duration pulling =
+      std::min<Duration>(window_.delay() * block.offer.size / each_round,
+                         Duration(static_cast<int64_t>(microseconds_per_byte_ * block.offer.size)));
+  const Duration needs = std::min(window_.overdue_after(), kWayBack) + 2 * pulling;
   return can_finish(needs, block.offered, block.deadline, context_.now);
 }
 
@@ -214,6 +217,7 @@ bool BlockReceiver::begin(Block& block) {
     return false;
   }
   block.value = std::move(value);
+  block.began = context_.now;
   block.hash = std::make_unique<RunningHash>();
   filling_bytes_ += offer.size;
   sender_.on_filling(offer.block, block.value);
@@ -235,6 +239,10 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
     context_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
   for (auto& [end, ticket] : block.pulls) window_.abandon(ticket);
   filling_bytes_ -= block.value.size();
+  if (block.received > 0 && arrival != Arrival::kLost) {
+    const double took = static_cast<double>((context_.now - block.began).count());
+    microseconds_per_byte_ = (microseconds_per_byte_ + took / block.received) / 2;
+  }
   if (block.has_begun() && arrival != Arrival::kWhole) sender_.on_abandoned(id);
   context_.send(block.source, Release{id, block.offers});
   line_of(block).erase(place_of(block));

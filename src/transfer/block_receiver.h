@@ -57,6 +57,7 @@ class BlockReceiver {
     uint32_t offers = 0;  // From the source.
     uint32_t lot = 0;
     Time offered;
+    Time began;  // To arrive.
     Time deadline;
     Time heard;
     Value value;  // From the first pull on.
@@ -94,6 +95,7 @@ class BlockReceiver {
   Line copies_;  // And all else that has no deadline.
   bool copies_turn_ = false;
   size_t filling_bytes_ = 0;
+  double microseconds_per_byte_ = 0;  // Of recent blocks.
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;
 };
