@@ -62,13 +62,13 @@ Value::~Value() {
 
 Value Value::copy_of(std::string_view bytes) {
   if (bytes.size() <= kCacheStepBytes) {
-    return written_by(bytes.size(), [&](char* out) { std::ranges::copy(bytes, out); });
+    return written_by(bytes.size(), [&](char* out) { bytes.copy(out, bytes.size()); });
   }
   Value value = uninitialized(bytes.size(), 0);
   RunningHash hash;
   for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
     const std::string_view step = bytes.substr(done, kCacheStepBytes);
-    std::ranges::copy(step, value.block_->data + done);
+    step.copy(value.block_->data + done, step.size());
     hash.add(step);
   }
   value.block_->checksum = static_cast<uint32_t>(hash.result());
@@ -108,7 +108,7 @@ Value Value::slice(size_t offset, size_t size) const {
 Value Value::hollow(std::string_view head, size_t size) {
   if (size <= head.size()) return copy_of(head);
   Value value = Block::make(size, head.size(), checksum_of(head));
-  std::ranges::copy(head, value.block_->data);
+  head.copy(value.block_->data, head.size());
   return value;
 }
 

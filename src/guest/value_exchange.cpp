@@ -83,7 +83,7 @@ std::optional<Value> ValueExchange::add(Incoming& incoming, Value&& piece) {
     if (incoming.value.is_refused()) return incoming.value;
     incoming.hash = std::make_unique<RunningHash>();
   }
-  std::ranges::copy(bytes, incoming.value.writable().subspan(incoming.filled).data());
+  bytes.copy(incoming.value.writable().subspan(incoming.filled).data(), bytes.size());
   incoming.hash->add(bytes);
   incoming.filled += bytes.size();
   if (incoming.filled < offer.size) return std::nullopt;

@@ -100,7 +100,7 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   Value room = block.value.slice(block.received, reach - block.received);
   const Value fresh = piece.bytes.slice(block.received - piece.offset, room.bytes().size());
   if (fresh.bytes().data() != room.bytes().data())
-    std::ranges::copy(fresh.bytes(), room.writable().data());
+    fresh.bytes().copy(room.writable().data(), room.bytes().size());
   block.hash->add(room.bytes());
   block.received = reach;
   block.asked = std::max(block.asked, block.received);
