@@ -59,7 +59,7 @@ A late write needed no new kind of answer: the primary orders it as its own sett
 | Seen | Cause | Now |
 |---|---|---|
 | Real: one put of 64 MiB in four took 1.28 s | Its origin was also a follower, and pulled its own value back | It is left out of the chain |
-| 64 ranks, 8 MB puts: goodput 8 a second of 28, and 12 unknown | Two blocks from each origin are too many for any to finish | A rank whose block was late spaces the next out: 22 a second, none unknown |
+| 64 ranks, 8 MB puts: goodput 8 a second of 28, and 12 unknown | Two blocks from each origin are too many for any to finish | A rank whose block was late spaces the next out: 18 to 22 a second, none unknown |
 | That gap then shut large puts out for 493 s, after one late put of 40 kB | It was kept for each byte, and never faded. An independent check found it. | It is a time, at most 10 s, and a quick success closes it |
 | A long wait for a large value failed after 1.6 s | Every offer had a call's deadline | A wait's has the wait's |
 | Real: a huge batch of gets took 1.9 times as long as small batches | Equal deadlines were ordered by sender, so all receivers turned to one sender | Random order: 0.9 times |
@@ -67,9 +67,27 @@ A late write needed no new kind of answer: the primary orders it as its own sett
 | Real: 8-byte puts at twice the capacity on loopback kept 34 to 37% | 131,072 queued calls miss the cache. The profile was flat. | Under lasting overload the queue is short, and callers wait: 70% |
 | Seeds: transfers that never ended | A lost pull on a link that stayed open; a source that had been replaced | The answer to an empty pull rewinds; four silent backstops end it |
 | Seeds: reads refused in a calm job | Estimates outlived their overload, or were too gloomy on long paths | They fade, and a block gives way only to one with a better chance |
+| Real: 2 of about 630 calm puts of 8 MiB failed in one run, with every core busy | Not reproduced. Probably one hiccup shrank a follower's window, and it judged the block hopeless. | The time that whole blocks have taken caps that estimate |
 
 Two ideas for the slower large puts on loopback changed nothing that three runs could show: shrinking only after two late rounds, and
 smaller pieces. They use about 10% more processor time than fan-out of whole values did.
+
+## What a calm job pays
+
+`holdfast bench --seconds 1.5` with 32 ranks, alternating with `ebc0968` on a quiet 32-core machine; calls a second, lowest, median and highest of three. The goal was at most 5% slower.
+
+| Calls | `ebc0968` | `6834fdc` | Medians |
+|---|---|---|---|
+| Small, one at a time | 161,867, 195,748, 208,726 | 190,784, 201,873, 206,185 | +3% |
+| Batches of 32 | 919,262, 948,189, 993,352 | 957,300, 997,624, 1,015,737 | +5% |
+| The same on 64 ranks | 328,059, 349,580, 350,461 | 329,249, 337,935, 345,928 | -3% |
+| Batches of 256 | 1,675,420, 2,252,397, 2,722,466 | 2,529,041, 2,602,310, 2,864,556 | +16%, within the noise |
+| Puts of 64 KiB | 52,196, 52,299, 54,211 | 51,330, 53,105, 55,268 | +2% |
+| Gets of 64 KiB | 174,699, 187,185, 187,768 | 179,200, 184,889, 188,434 | -1% |
+| Puts of 1 MiB | 3,811, 3,822, 3,976 | 3,614, 3,629, 3,701 | **-5.1%** |
+| Gets of 1 MiB | 18,138, 18,199, 18,503 | 15,989, 16,955, 18,010 | **-7%** |
+| Puts of 8 MiB | 419, 424, 442 | 412, 420, 448 | -1% |
+| Gets of 8 MiB | 1,777, 1,834, 1,865 | 1,656, 1,759, 1,863 | -4% |
 
 ## What was not built
 
@@ -78,12 +96,12 @@ smaller pieces. They use about 10% more processor time than fan-out of whole val
 - **Exactly-once records and view images** still go unpaced on the small lane, and repair keeps its set rates above its window.
 - **Fewer constants.** The retry budget, the origin's round-trip estimate, the margin for expiries, the hold on copies and
   the staging's lifetimes are gone, and the resend timers of origin, hop, staging and copy are one backstop. But the library grew by
-  about 1,500 lines for the window and transfers, and as much again for callers and guests. The detector's and council's estimators are untouched.
+  about 1,750 lines for the window and transfers, and 1,100 for callers, guests and memory. The detector's and council's estimators are untouched.
 
 ## Open
 
 1. **Healthy ranks are still suspended on very narrow links.** `holdfast sim --overload-alone` failed 14 of 3,000 seeds, 12 of them by a
-   suspension. The seven that we read had links of 5 to 20 Mbit/s, most shared by two or three ranks. Either all ranks' first windows met at one node, or links
+   suspension. Its links carry 5 to 100 Mbit/s. In the seven that we read, most nodes had two or three ranks, and either all ranks' first windows met at one node, or links
    slowed fourfold at once. A quarter of the first window gave 13 failures; with a quarter of the target's scale too, 8; with a longer wait before
    accusing a follower that is heard from, 12. So it is not tuning. Next we would have a watcher remember how late each
    rank's heartbeats have lately been. That search is therefore not part of the default one. On real links of 100 Mbit/s with a 500 ms queue, a burst of gets suspended a rank in 3 runs of 5.
