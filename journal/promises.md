@@ -7,7 +7,7 @@ requirements, the public header and the manual.
 
 ## The runs
 
-`tests/promises/run.py` was run once at each of two commits, on 32 shared cores. The latest checked is **ef05a26**.
+`tests/promises/run.py` was run once at each of two commits, on 32 shared cores. The latest checked is [6834fdc](#with-flow-control-6834fdc).
 The sources of 6ba64a0 are those of cb48326.
 
 | Commit | `--jobs` | Took | Load | Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
@@ -40,6 +40,23 @@ values, as the record had three gaps:
 `shaped_blocks`, `refused_blocks` and `leaving_blocks` kept every promise with seeds 1 to 4. In seeds 2 to 4, 668 puts ended
 `Unavailable` and 22 were settled as never; none of them was ever read. How many had left their origin was not counted.
 `refused_blocks` tries each key once, since a later write would hide one that landed late.
+
+### With flow control (6834fdc)
+
+`run.py --seed 7193 --jobs 3`, confined to 8 cores, at a load of 17 to 46: 53 scenarios, 1,120,267 calls, 370 kills and 266 pauses.
+**No answer was wrong, but 4 scenarios broke.** Three of them pass at ebc0968 with that seed.
+
+| Scenario | Load | Seen | Finding |
+|---|---|---|---|
+| `always_fits` | 22 | One rank's batches all ended `Unavailable`, for the 45 s that were left | F15 |
+| `full_memory` | 18 | The same on all four auditing ranks, so 2,268 keys went unread | F15 |
+| `starved_queues` | 26 | Three calls of 2.02 to 2.05 s, in a rank whose other thread was submitting 2^17 calls | F16 |
+| `wanted_block` | 23 | 1 of 8 ranks read the block, as at ebc0968 | F14 |
+
+The scenarios of F12 and F13 now pass. So do 17 separate reproductions of faults of 0.1.0 in restarts, recovery, memory and sites.
+
+F15 showed only by luck. These jobs are short, and only a full store has so little room that a few hundred puts use it up.
+In a copy that took each charge before the move, both scenarios passed, and so did the restore and the 10,000 puts of 20 kB.
 
 ### Can the wait for a later view block `recover`?
 
@@ -127,9 +144,11 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F9 | 4 | A process that submits 2^17 calls at a time on a crowded core has calls of over 2 s | Not seen since [8552e6a](overload.md#pythons-share). A flood still expires in one turn, which the guarantees state as a limit |
 | F10 | 12 | A rank's write ended `Unknown`, and its `settle` at once said `InvalidArgument`. 22a3b3f spread a flood's expiry over several ticks, so a caller could reach its backstop first and leave with no ticket | Fixed in 3947613; never released. Starvation showed it by chance. `paused_in_a_flood` showed it in 2 of 2 runs before the fix |
 | F11 | 4, 5, 32 | In the authors' [runs of 16,000 ranks](scale.md#five-runs-of-16000-ranks) on full links, a chassis came back. Run 3 had 89 calls of up to 4.06 s and a stall of 29.8 s, and its audit could not read 7,425 keys, so nothing shows that those survived | **Open.** The README states the late calls and the stall. No scenario here reproduces it |
-| F12 | 5, 32 | At 1cfbcb4, one put of 40 kB that ran out of time kept its rank from putting 8 MiB: for the 30 s tried on real processes, and for 493 s simulated. The gap between pulled writes was learned for each byte, and only a success closed it. ebc0968 passes | **Open** at 1cfbcb4. Found by reading. The first two reproductions failed, as a lost link or a view just before the deadline leaves nothing to learn from |
-| F13 | 16 | At 1cfbcb4, 7 of 8 waits of 60 s for 16 MiB at 200 Mbit/s ended `Unavailable` after 1.6 s. ebc0968 passes | **Open** at 1cfbcb4 |
-| F14 | 32 | Seven ranks that repeat a get of that value all fail for 30 s, though the link carries it in 0.7 s. ebc0968 does the same | **Open** at 1cfbcb4 |
+| F12 | 5, 32 | At 1cfbcb4, one put of 40 kB that ran out of time kept its rank from putting 8 MiB: for the 30 s tried on real processes, and for 493 s simulated. The gap between pulled writes was learned for each byte, and only a success closed it. ebc0968 passes | Not seen at 6834fdc. Found by reading. The first two reproductions failed, as a lost link or a view just before the deadline leaves nothing to learn from |
+| F13 | 16 | At 1cfbcb4, 7 of 8 waits of 60 s for 16 MiB at 200 Mbit/s ended `Unavailable` after 1.6 s. ebc0968 passes | Not seen at 6834fdc |
+| F14 | 32 | Seven ranks that repeat a get of that value all fail for 30 s, though the link carries it in 0.7 s. ebc0968 does the same | **Open** at 6834fdc |
+| F15 | 5, 18, 19 | Since 8128527, a call from `with_source_of` is charged in full, but its refund is worked out after it was moved from. On a calm rank, 3,400 single puts of 20 kB, or 664,500 of 100 B, make every later batch of small calls end `Unavailable`, for good. So does restoring one value of 40 kB, whose refund goes to the other account. ebc0968 passes | **Open** at 6834fdc |
+| F16 | 4 | The slowest call of `starved_queues` was 2.05, 2.15, 1.98 and 2.00 s at a load of about 25, against 1.85, 1.67 and 1.64 s for ebc0968 on the next core. With F15 mended it was 1.88 and 2.22 s, at a load of up to 55. The share of the interpreter's lock was not measured | **Open** at 6834fdc |
 
 ### F9: full queues on a crowded core
 
@@ -248,3 +267,17 @@ Reviewed from eb9fe79 to 6ba64a0.
 | The chaos observer asks its rank up to five times | It asks about the job's state and not about keys, and still fails after the fifth |
 
 No other test of 0.1.0 had a limit, timing, workload or seed eased.
+
+### From 8128527 to 6834fdc
+
+| Change | Verdict |
+|---|---|
+| `surviving_view` skips replaced processes | Right. In both seeds the store refused to recover, and gave old values only once it had the flag. A run that is now excused still has its history checked, but is not audited. Of seeds 1 to 10,000, 7 are excused so, against 10 shortly before |
+| `claim_on` gives its claim the view's epoch | As strict: a fresh claim is judged as before, and the late one has a new test |
+| The lag of 20 ms left `AFollowerThatIsAViewBehindStillPassesItOn` | **Eased.** With it the put succeeds, but takes 0.53 s against a limit of 0.4 s; at 50 ms, 1.05 s (simulated) |
+| The default search no longer draws overload alone | **Eased.** 6 of its first 739 seeds fail, and `docs/testing.md` at 6834fdc did not say so |
+| The settle that is shed became one that is never sent | Waits no longer shed a settle. Behind 8,000 stuck puts, a settle ended `Unknown` with its ticket in a batch, a task and a queue, on a rank and a guest |
+| Python's slices, and the limit of 1 GiB | Both are gone from the product. A submit of 17 values of 64 MiB and 5,000 adds returned in 1.4 s, with the counter right. `Slow` followed the limit on converting from 0.4 to 0.3 s |
+| `test_skipped_calls_count_as_in_flight` | It no longer checks the tag's value, as a refused submit now uses up tags. The manual never promised them in sequence |
+| The bound on `LinkCredit`'s queue | A new test. It fails with the rejected horizon (87 ms) and with a doubled one (78 ms). On the long path it allows 100 ms where 36 ms is measured, and catches neither there |
+| `test_every_option_on_every_page_exists`, `test_memory_limits.py` | The first looked in the wrong help. The second only gained a test |
