@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <span>
@@ -37,10 +38,11 @@ struct CallSource {
 
 // Calls `use` with a source that moves from `calls`.
 inline void with_source_of(std::span<Call> calls, absl::FunctionRef<void(const CallSource&)> use) {
-  const auto charge = [&](size_t index) {
-    const Call& call = calls[index];
-    return charge_for(call.op == Op::kWait, call.key.size(), call.value.size());
-  };
+  // A charge is asked for again after its call has been moved from.
+  absl::InlinedVector<size_t, 1> charges;
+  for (const Call& call : calls)
+    charges.push_back(charge_for(call.op == Op::kWait, call.key.size(), call.value.size()));
+  const auto charge = [&](size_t index) { return charges[index]; };
   const auto copy = [&](size_t index) { return std::move(calls[index]); };
   use({calls.size(), charge, copy});
 }

@@ -49,6 +49,21 @@ TEST(Loop, CallersLeaveEvenIfTheMachineForgetsTheirCalls) {
   EXPECT_EQ(machine.failure, std::bad_alloc().what());
 }
 
+TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
+  Reactor reactor;
+  FaultyMachine machine;
+  machine.refuses = true;
+  Loop loop(reactor, machine);
+  for (const size_t size : {size_t{100}, kLargeValueBytes}) {
+    Call put{Op::kPut, std::string(100, 'k'), Value::copy_of(std::string(size, 'v'))};
+    Outcome outcome;
+    loop.run({&put, 1}, {&outcome, 1});
+    EXPECT_EQ(machine.calls.charged(PendingCalls::kSmall), 0) << size;
+    EXPECT_EQ(machine.calls.charged(PendingCalls::kLarge), 0) << size;
+  }
+  loop.shutdown();
+}
+
 // Ends each call at once, but takes 300 ms over every turn that has any.
 class SlowMachine : public FaultyMachine {
  public:

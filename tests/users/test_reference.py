@@ -69,6 +69,11 @@ class Examples(JobTest):
         self.type(script, {"4000000": "4000", "/tmp/": "", "build/bin/": ""})
         self.assertTrue((self.scratch / "saved/manifest").exists())
 
+    def test_overload(self):
+        (script,) = blocks("overload.md", "sh")
+        cases = self.type(script.strip() + " --list", {"bench/": f"{SOURCE}/bench/"})
+        self.assertIn("burst link=100m", cases)
+
     def test_topology(self):
         ((command, shown),) = sessions("topology.md")
         self.assertEqual(self.type(command)[: len(shown)], shown)
