@@ -65,6 +65,7 @@ A late write needed no new kind of answer: the primary orders it as its own sett
 | Real: a huge batch of gets took 1.9 times as long as small batches | Equal deadlines were ordered by sender, so all receivers turned to one sender | Random order: 0.9 times |
 | Real: 8 MiB gets on loopback were 10% slower than before | Pieces of 1 MiB had left the cache when they were hashed | 256 KiB: 1,733 a second against 1,598, and 1,766 before |
 | Real: 8-byte puts at twice the capacity on loopback kept 34 to 37% | 131,072 queued calls miss the cache. The profile was flat. | Under lasting overload the queue is short, and callers wait: 70% |
+| Real: calls of 2.05 to 2.29 s on 18 ranks that share a core, beside a submit of 131,072 calls | We had removed the margin for expiries, which had covered this. An independent check found it. | A rank with a crowd of unsent calls gives up 0.4 s sooner: at most 1.65 s in six runs |
 | Seeds: transfers that never ended | A lost pull on a link that stayed open; a source that had been replaced | The answer to an empty pull rewinds; four silent backstops end it |
 | Seeds: reads refused in a calm job | Estimates outlived their overload, or were too gloomy on long paths | They fade, and a block gives way only to one with a better chance |
 | Real: 2 of about 630 calm puts of 8 MiB failed in one run, with every core busy | Not reproduced. Probably one hiccup shrank a follower's window, and it judged the block hopeless. | The time that whole blocks have taken caps that estimate |

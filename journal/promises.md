@@ -147,8 +147,8 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F12 | 5, 32 | At 1cfbcb4, one put of 40 kB that ran out of time kept its rank from putting 8 MiB: for the 30 s tried on real processes, and for 493 s simulated. The gap between pulled writes was learned for each byte, and only a success closed it. ebc0968 passes | Not seen at 6834fdc. Found by reading. The first two reproductions failed, as a lost link or a view just before the deadline leaves nothing to learn from |
 | F13 | 16 | At 1cfbcb4, 7 of 8 waits of 60 s for 16 MiB at 200 Mbit/s ended `Unavailable` after 1.6 s. ebc0968 passes | Not seen at 6834fdc |
 | F14 | 32 | Seven ranks that repeat a get of that value all fail for 30 s, though the link carries it in 0.7 s. ebc0968 does the same | **Open** at 6834fdc |
-| F15 | 5, 18, 19 | Since 8128527, a call from `with_source_of` is charged in full, but its refund is worked out after it was moved from. On a calm rank, 3,400 single puts of 20 kB, or 664,500 of 100 B, make every later batch of small calls end `Unavailable`, for good. So does restoring one value of 40 kB, whose refund goes to the other account. ebc0968 passes | **Open** at 6834fdc |
-| F16 | 4 | The slowest call of `starved_queues` was 2.05, 2.15, 1.98 and 2.00 s at a load of about 25, against 1.85, 1.67 and 1.64 s for ebc0968 on the next core. With F15 mended it was 1.88 and 2.22 s, at a load of up to 55. The share of the interpreter's lock was not measured | **Open** at 6834fdc |
+| F15 | 5, 18, 19 | Since 8128527, a call from `with_source_of` is charged in full, but its refund is worked out after it was moved from. On a calm rank, 3,400 single puts of 20 kB, or 664,500 of 100 B, make every later batch of small calls end `Unavailable`, for good. So does restoring one value of 40 kB, whose refund goes to the other account. ebc0968 passes | Fixed: the charge is taken before the move |
+| F16 | 4 | The slowest call of `starved_queues` was 2.05, 2.15, 1.98 and 2.00 s at a load of about 25, against 1.85, 1.67 and 1.64 s for ebc0968 on the next core. With F15 mended it was 1.88 and 2.22 s, at a load of up to 55. The share of the interpreter's lock was not measured | Fixed by its author: a rank with a crowd of unsent calls gives up sooner |
 
 ### F9: full queues on a crowded core
 

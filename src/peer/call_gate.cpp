@@ -38,13 +38,13 @@ bool CallGate::is_held(const Demand& demand) const {
          window_.has_its_share(destination_of(demand));
 }
 
-bool CallGate::has_time(const Demand& demand) const {
+bool CallGate::has_time(const Demand& demand, Duration margin) const {
   const double pulling = demand.value_bytes >= kLargeValueBytes ? pull_time_ : 0;
   // A read that is too late after all only wastes its bytes, but a write ends as unknown.
   const Duration spare = demand.is_write ? kWayBack : std::min(window_.overdue_after(), kWayBack);
   const Duration needs = spare + std::min(2 * window_.delay(), kWayBack) +
                          Duration(static_cast<int64_t>(2 * pulling * demand.value_bytes));
-  return demand.must_try || can_finish(needs, demand.began, demand.deadline, context_.now);
+  return demand.must_try || can_finish(needs, demand.began, demand.deadline - margin, context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
@@ -222,7 +222,7 @@ void CallGate::serve(Line& line, bool is_parked, Time expired, Caller& caller) {
       continue;
     }
     const bool held = is_held(demand);
-    if (!held && !has_time(demand)) {
+    if (!held && !has_time(demand, expired - context_.now)) {
       take_out(line, place);
       caller.on_too_late(demand.number);
     } else if (const auto given = held ? std::nullopt : permit(demand)) {

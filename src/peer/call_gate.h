@@ -83,7 +83,7 @@ class CallGate {
   static Kind kind_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
   [[nodiscard]] bool is_held(const Demand& demand) const;
-  [[nodiscard]] bool has_time(const Demand& demand) const;
+  [[nodiscard]] bool has_time(const Demand& demand, Duration margin) const;
   std::optional<Permit> permit_write(const Demand& demand);
   std::optional<Permit> permit_read(const Demand& demand);
   std::optional<Permit> permit(const Demand& demand);

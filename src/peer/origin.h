@@ -90,6 +90,7 @@ class Origin : private CallGate::Caller {
   void queue_again(uint64_t number, Pending& pending);
   void on_too_late(uint64_t number) override;
   void on_waited_out(uint64_t number) override;
+  Duration review_margin();
   void run_due();
   void expire(uint64_t number, Pending& pending);
 
@@ -99,6 +100,7 @@ class Origin : private CallGate::Caller {
   Tickets tickets_;
   CallGate gate_;
   Duration margin_{};  // How much sooner than their deadlines calls end.
+  Time crowded_until_ = Time::min();
   uint64_t last_number_ = 0;
   // By number. A call gets a new one when it is first sent, so numbers rise in that order.
   absl::flat_hash_map<uint64_t, Pending> sent_;

@@ -6,6 +6,7 @@ namespace {
 
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
+constexpr size_t kCrowdCalls = size_t{1} << 14;
 // Each look at the timers visits every call that has been sent.
 constexpr Duration kTimerGrain = milliseconds(2);
 
@@ -82,9 +83,18 @@ void Origin::on_link_lost(Member peer) {
   for (const uint64_t number : lost) note_setback(sent_.at(number));
 }
 
+// Ending a crowd of calls and handing them over keeps a starved process busy for longer than the
+// usual margin, and no late timer need warn of it.
+Duration Origin::review_margin() {
+  if (unsent_.size() >= kCrowdCalls) crowded_until_ = context_.now + kPromisedBound;
+  const Duration least =
+      context_.now < crowded_until_ ? kPromisedBound - kCallDeadline : Duration{};
+  return std::max(least, context_.lateness.margin(context_.now));
+}
+
 Time Origin::tick() {
   const Time now = context_.now;
-  const Duration margin = context_.lateness.margin(now);
+  const Duration margin = review_margin();
   if (sent_.empty()) due_at_ = kNever;
   if (std::exchange(margin_, margin) < margin || now >= due_at_) run_due();
   const Time admit_at = gate_.tick(context_.replaced() ? kNever : now + margin, *this);
