@@ -41,7 +41,10 @@ std::optional<Record> unseal(std::string_view bytes) {
 // Files are opened outside the lock on descriptors, so that a stalled file system never holds up a
 // fork or a socket.
 Descriptor adopt_opened(int opened) {
-  return Descriptor([&] { return opened; });
+  return Descriptor([opened, error = errno] {
+    errno = error;  // Waiting for the lock may have changed it.
+    return opened;
+  });
 }
 
 Descriptor open_path(const char* path, int flags) {
