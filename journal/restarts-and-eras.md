@@ -100,3 +100,19 @@ With connections, queues and overload in the simulator, 730,000 seeds gave 15 fa
 | `recover` never ended | A voter had missed the proposer's restart, and had no address to fetch the view from | The proposer sends a heartbeat with its ballots |
 | The same, among 48 to 60 ranks | Seats of the dead council outbid it, and its dials to voters waited behind dials to the dead | Seats back off for up to 3 s, and a first dial goes first |
 | Old values after `recover`, twice | The store had asked for `--accept-old-values`. The simulated operator gave it, as a replaced process knew the last view. | Only processes that can vote count as knowing it |
+| A rank decided views for ever, within one step | Its forced join began an era, which made the join's incarnation outdated | The attempt ends, and the process asks anew |
+
+The last row is from the next million, at `7edfb55`. Its two seeds, 40287757 and 40444635, showed only as searches that never ended: the simulator has no check for a step that does not return.
+
+## What still fails
+
+Those seeds, 40,000,001 to 41,000,000, leave six failures. They replay at the commit that added this section.
+
+| Seed | Violation | What we know |
+|---|---|---|
+| 40132110 | A listed holder lacks an acknowledged write | The store refused to recover without `--accept-old-values`, and the simulated operator gave it, as a live restarted rank held the newest view. The recovery did not hear from that rank. Either it should ask the restarts on record, or the operator is too sure. |
+| 40186359 | A get of a healthy range is unavailable | Two offers to a restarted rank never arrived, and no link broke. Probably the dial waited for the dial budget. |
+| 40461285 | The same | Answers on links that had been delayed by 2.7 s did not arrive 3 s after the delay ended. Probably stale links. |
+| 40502298 | Released results are kept | Not traced. In an earlier seed a settle was still pending, 4 s after healing. |
+| 40841113 | A spare copy is kept | A holder was dropped 0.1 s before the check, and was a learner. Why it was dropped is not traced. |
+| 40801154 | A leaving rank has not left after 120 s | Not traced. |

@@ -46,7 +46,7 @@ class Guest final : public Machine {
     uint64_t answer_bytes = 0;      // If the gateway has said so.
     std::optional<Outcome> answer;  // While its value is on the way.
   };
-  // Filled by an errand, as reading the file may block.
+  // Filled by a background task, as reading the file may block.
   struct LatestRecord {
     std::mutex mutex;
     std::optional<JobRecord> job;

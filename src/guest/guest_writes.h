@@ -16,10 +16,10 @@ class GuestWrites {
   void take(const WriteIdGrant& grant);
   void drop_grant();
 
-  Authorship name_next();  // Needs a pass.
+  Authorship name_next();  // Needs a grant.
   // The write's outcome has been heard, so its range may forget it.
   void release(const WriteId& id);
-  // Returns a ticket. The pass is dropped, as its next write would release this one's result.
+  // Returns a ticket. The grant is dropped, as its next write would release this one's result.
   uint64_t doubt(const WriteId& id, std::string key);
   // The call that settles a ticket, unless that is another process's or long forgotten.
   [[nodiscard]] std::optional<Call> settlement(uint64_t ticket) const;
@@ -31,7 +31,7 @@ class GuestWrites {
   };
 
   std::optional<WriteId> next_;
-  absl::btree_set<WriteId> open_;  // Of the current pass.
+  absl::btree_set<WriteId> open_;  // Of the current grant.
   absl::btree_map<uint64_t, Doubt> doubts_;
   uint64_t last_ticket_ = random_number() >> 2;  // Apart from those of other processes.
 };

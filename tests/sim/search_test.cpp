@@ -75,6 +75,11 @@ TEST(Search, ARecoveryWaitsForAViewThatARestartedRankHolds) {
   EXPECT_EQ(run_trial(43368).violation, "");
 }
 
+// A forced join begins an era, in which its incarnation is no longer the next.
+TEST(Search, AJoinThatCanNeverApplyIsNotDecidedForEver) {
+  for (const uint64_t seed : {40287757, 40444635}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
+}
+
 TEST(Search, ASeedReplaysExactly) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     EXPECT_EQ(run_trial(seed).digest, run_trial(seed).digest) << "seed " << seed;

@@ -33,7 +33,9 @@ class Install(PageTest):
 
     def test_only_the_c_api_is_exported(self):
         symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")
-        header = (SOURCE / "include/holdfast/holdfast.h").read_text()
+        header = "".join(
+            (SOURCE / "include/holdfast" / name).read_text() for name in ("holdfast.h", "binding.h")
+        )
         self.assertEqual(
             set(symbols.split()), set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))
         )

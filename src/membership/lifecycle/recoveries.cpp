@@ -98,6 +98,11 @@ void Recoveries::on_view() {
                            : !view.is_current(wanted.joins.front().replaces)) {
     return end(Status::kOk);
   }
+  // A new era changes the next incarnation. The join can then never apply, and its process asks
+  // anew.
+  if (!wanted.joins.empty() && view.admission_of(wanted.joins.front()) == Admission::kOutdated) {
+    return end(Status::kConflict);
+  }
   if (risks_old_values()) return end(Status::kCancelled);
   // The user declared the processes that were probed dead, not their replacements.
   for (const Member who : to_probe_) {
