@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/memory_reserve.h"
+#include "wire/message.h"
+
+namespace holdfast::core {
+
+// Everything that leaves the protocol. No method may call back into it.
+class Host {
+ public:
+  virtual ~Host() = default;
+  // Queues a message on lane_of(it), connecting if need be. `to` is never the sender itself.
+  virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
+  virtual void complete(CallId call, Outcome&& outcome) = 0;
+  // Logs an event of the whole job. Only one rank logs each event.
+  virtual void log(std::string_view line) = 0;
+  // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
+  virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
+  [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
+  // Whether the job's record said that it has ended, when it was last read. Does not block.
+  virtual bool job_has_ended() { return false; }
+};
+
+}  // namespace holdfast::core

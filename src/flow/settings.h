@@ -1,0 +1,25 @@
+#pragma once
+
+#include "flow/deadlines.h"
+
+namespace holdfast::core {
+
+enum class ReadMode : uint8_t {
+  kConfirmed,  // Every holder confirms each read. Right whatever clocks do.
+  kLeased,     // A confirmation lasts a while. Wrong if a paused primary's clock stops.
+};
+
+struct Settings {
+  ReadMode reads = ReadMode::kConfirmed;
+  uint32_t link_budget = 384;
+  uint64_t memory_budget = uint64_t{1} << 30;
+  Duration call_deadline = kCallDeadline;
+  // How long a range that still serves waits for a silent holder before copying elsewhere.
+  Duration repair_delay = std::chrono::seconds(30);
+  // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.
+  uint64_t repair_rate = uint64_t{128} << 20;
+  // All nodes share the job's directory, so a Recovery lists every restart.
+  bool restarts_on_record = true;
+};
+
+}  // namespace holdfast::core
