@@ -10,9 +10,7 @@ constexpr size_t kAppendBytes = size_t{256} << 10;
 constexpr Sequence kEntriesWorthOwnRound = 256;
 // Followers learn of a commit with the next round. An idle range tells them after this.
 constexpr Duration kAnnounceDelay = milliseconds(250);
-constexpr Duration kChaseInterval = milliseconds(100);
-constexpr Duration kChaseAfterLinkLoss = milliseconds(10);
-constexpr Duration kComplainAfter = milliseconds(400);
+constexpr Duration kRestageAfterLinkLoss = milliseconds(100);
 
 }  // namespace
 
@@ -104,7 +102,7 @@ void Pipeline::on(Member from, const Appended& appended) {
   link->lacks_value = appended.lack == Lack::kValue;
   if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
-    waiting_since_ = chase_at_ = kNever;
+    chaser_.on_progress();
   }
 }
 
@@ -117,8 +115,8 @@ void Pipeline::on_value_restaged(Member from) {
 
 void Pipeline::on_link_lost(Member peer) {
   if (Link* link = link_to(peer); link != nullptr && owes(*link)) {
-    link->restage_at = std::min(link->restage_at, services_.context.now + kChaseInterval);
-    chase_at_ = std::min(chase_at_, services_.context.now + kChaseAfterLinkLoss);
+    link->restage_at = std::min(link->restage_at, services_.context.now + kRestageAfterLinkLoss);
+    chaser_.on_link_lost();
   }
 }
 
@@ -156,29 +154,8 @@ Time Pipeline::flush() {
     begin_round();
   }
 
-  if (std::ranges::none_of(links_, [&](const Link& link) { return owes(link); })) {
-    waiting_since_ = chase_at_ = kNever;
-    return announce_at_;
-  }
-  waiting_since_ = std::min(waiting_since_, now);
-  if (now >= chase_at_) chase();
-  chase_at_ = std::min(chase_at_, now + kChaseInterval + services_.context.slack());
-  return chase_at_;
-}
-
-// Something was lost, or a follower is slow. An empty Append finds out which, and costs little.
-void Pipeline::chase() {
-  const Time now = services_.context.now;
-  // A rank that was itself held up has no grounds to blame others.
-  if (now - chase_at_ > kChaseInterval) waiting_since_ = now;
-  chase_at_ = kNever;
-  for (Link& link : links_) {
-    if (!owes(link)) continue;
-    if (link.round < round_ && now - waiting_since_ >= kComplainAfter + services_.context.slack()) {
-      services_.membership.complain(link.member);
-    }
-    ship(link);
-  }
+  const Time chase_at = chaser_.poll(*this);
+  return chase_at == kNever ? announce_at_ : chase_at;
 }
 
 void Pipeline::begin_round() {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/chaser.h"
 #include "replication/lease.h"
 #include "replication/replica.h"
 #include "replication/services.h"
@@ -33,6 +34,11 @@ class Pipeline {
   void remove_learner(Member member);
   [[nodiscard]] const std::vector<Link>& links() const { return links_; }
   [[nodiscard]] const Link* find(Member member) const;
+  // Whether the follower has yet to confirm the newest round, or something that it was sent.
+  [[nodiscard]] bool owes(const Link& link) const;
+  // Sends the newest round to one follower again.
+  void repeat_to(Member member) { ship(*link_to(member)); }
+  [[nodiscard]] uint64_t round() const { return round_; }
 
   // The number of a round that begins after this call.
   uint64_t want_round();
@@ -57,12 +63,10 @@ class Pipeline {
 
  private:
   [[nodiscard]] Link* link_to(Member member) { return const_cast<Link*>(find(member)); }
-  [[nodiscard]] bool owes(const Link& link) const;
   void begin_round();
   void ship(Link& link);
   void rewind(Link& link);
   void restage(Link& link);
-  void chase();
 
   const Services& services_;
   const Replica& replica_;
@@ -76,8 +80,7 @@ class Pipeline {
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.
   Time announce_at_ = kNever;
-  Time waiting_since_ = kNever;  // For a follower, with no progress meanwhile.
-  Time chase_at_ = kNever;
+  Chaser chaser_{services_};
 };
 
 }  // namespace holdfast::core
