@@ -43,6 +43,11 @@ void gather(const RunFiles& files, const Script& script, std::span<const core::R
   load(files.directory, evidence.history);
   if (fs::exists(files.views())) timeline.views = read_entries<ViewNote>(files.views());
   for (const core::Rank rank : ranks) {
+    const auto note_last = [&](std::string_view stage, Duration& last) {
+      last = std::max(last, files.marked(rank, stage).value_or(Time{}) - Time(timeline.start));
+    };
+    note_last("audited", timeline.audited);
+    note_last("closed", timeline.closed);
     const auto deaths = std::ranges::count_if(script.faults, [&](const PlannedFault& planned) {
       return planned.loses_memory() && std::ranges::binary_search(planned.ranks, rank);
     });

@@ -14,7 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 20ms;
-constexpr Duration kEndPatience = 15min;  // For the audit and close, which have their own limits.
+constexpr Duration kAuditPatience = 15min;  // Each of its calls has a shorter limit.
+constexpr Duration kExitPatience = 5s;
 
 class ChaosRun {
  public:
@@ -30,8 +31,13 @@ class ChaosRun {
   Evidence run() {
     launch();
     await_start();
-    play_script();
-    await_end();
+    try {
+      play_script();
+      await_end();
+    } catch (const tools::Interrupted&) {
+      timeline().troubles.push_back(fmt::format("interrupted after {:.1f} s", elapsed()));
+    }
+    std::ranges::copy(director_->incidents(), std::back_inserter(evidence_.history.incidents));
     director_.reset();
     machine_.progress("gathering the records");
     gather(files_, script_, ranks_, evidence_);
@@ -119,15 +125,26 @@ class ChaosRun {
     });
     while (director_->faults_remain() || wall_time() < start_ + plan_.length()) poll();
     director_->stop_computing();
-    std::ranges::copy(director_->incidents(), std::back_inserter(evidence_.history.incidents));
   }
 
   void await_end() {
     machine_.progress(fmt::format("{:6.2f} s  auditing", elapsed()));
-    const Time give_up = wall_time() + kEndPatience;
+    await_all_living("audited", kAuditPatience);
+    machine_.progress(fmt::format("{:6.2f} s  closing", elapsed()));
+    const Time give_up = wall_time() + kClosePatience + kExitPatience;
     while (!director_->living().empty() && wall_time() < give_up) poll();
     for (const core::Rank rank : director_->living()) {
       timeline().troubles.push_back(fmt::format("rank {} hung", rank.value));
+    }
+  }
+
+  void await_all_living(std::string_view stage, Duration patience) {
+    const Time give_up = wall_time() + patience;
+    for (const core::Rank rank : ranks_) {
+      while (director_->living().contains(rank) && !files_.marked(rank, stage) &&
+             wall_time() < give_up) {
+        poll();
+      }
     }
   }
 

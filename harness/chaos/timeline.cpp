@@ -58,6 +58,8 @@ void Timeline::merge(const Timeline& other) {
   append(nodes, other.nodes);
   opening = std::max(opening, other.opening);
   loading = std::max(loading, other.loading);
+  audited = std::max(audited, other.audited);
+  closed = std::max(closed, other.closed);
   ticks.resize(std::max(ticks.size(), other.ticks.size()));
   for (size_t index = 0; index < other.ticks.size(); ++index)
     ticks[index].merge(other.ticks[index]);

@@ -81,6 +81,8 @@ struct Timeline {
   bool drops_packets = false;
   Duration opening{};  // From launch until the last rank had opened, and had stored its data.
   Duration loading{};
+  Duration audited{};  // From the start until the last rank had audited, and had closed.
+  Duration closed{};
   std::vector<Tick> ticks;
   std::vector<ViewNote> views;
   Findings findings;
@@ -92,8 +94,8 @@ struct Timeline {
 
   void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
   void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);
-  HOLDFAST_FIELDS(plan, start, machines, nodes, drops_packets, opening, loading, ticks, views,
-                  findings, held_bytes, lost_bytes, events, troubles, costs)
+  HOLDFAST_FIELDS(plan, start, machines, nodes, drops_packets, opening, loading, audited, closed,
+                  ticks, views, findings, held_bytes, lost_bytes, events, troubles, costs)
 };
 
 inline constexpr std::string_view kTimelineExtension = ".timeline";

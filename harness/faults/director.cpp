@@ -114,7 +114,7 @@ void Director::end(const PlannedFault& planned, Incident& incident) {
 }
 
 void Director::reap(Duration timeout) {
-  if (interrupts_.take() != 0) throw std::runtime_error("interrupted");
+  if (interrupts_.take() != 0) throw tools::Interrupted();
   for (const tools::Exit& exit : job_->reap(timeout)) {
     if (living_.erase(exit.rank) > 0) exits_.push_back(exit);
   }

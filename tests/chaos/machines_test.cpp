@@ -74,6 +74,21 @@ TEST_F(Machines, CostsAreMergedFromEveryMachine) {
   }
 }
 
+TEST_F(Machines, AnInterruptedRunKeepsItsRecords) {
+  const auto ran = shell(fmt::format(
+      "cd {} && {{ holdfast chaos --nodes 5 --ranks-per-node 1 --ledger 10 --blocks 0 --loopback "
+      "--seconds 600 --fault pause:node=1@1+0.1 --out kept >output 2>&1 & }} && "
+      "until grep -q 'is over' output || ! kill -0 $!; do sleep 0.1; done; kill -TERM $!; wait $!",
+      scratch_.path().string()));
+  EXPECT_EQ(ran.code, 1) << output();
+
+  EXPECT_EQ(holdfast("check kept --json"), 1);
+  const auto report = nlohmann::json::parse(output());
+  EXPECT_THAT(report["troubles"][0].get<std::string>(), HasSubstr("interrupted"));
+  EXPECT_GT(report["keys_checked"], 50);
+  EXPECT_TRUE(report["closing_ms"].is_null());
+}
+
 TEST_F(Machines, APlanThatCannotBeCarriedOutIsRefusedAtOnce) {
   EXPECT_EQ(holdfast("chaos --loopback --fault partition:node=1@1"), 1);
   EXPECT_THAT(output(), HasSubstr("drops packets, which cannot be done here"));

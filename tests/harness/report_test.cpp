@@ -34,6 +34,27 @@ TEST(Report, ComparesTheStormWithTheCalm) {
   EXPECT_EQ(report.healthy_suspensions, 1);
 }
 
+TEST(Report, GivesEachEventItsOwnFigures) {
+  Timeline timeline = clean_run();
+  timeline.plan = to_json_text({.faults = {"kill:node=1@5+2"}, .seconds = 10});
+  timeline.ticks[19].stall = 10ms;
+  timeline.ticks[20].stall = 300ms;
+  timeline.ticks[28].errors = 7;
+  timeline.views[1].epoch = {2};
+  timeline.views[2].epoch = {5};
+  timeline.views[2].newly_suspended = {{9}};
+  const std::vector<Phase> phases = Report({}, timeline).phases;
+  ASSERT_EQ(phases.size(), 3);
+  EXPECT_EQ(phases[0].load.stall, 10ms);
+  EXPECT_EQ(phases[1].load.stall, 300ms);
+  EXPECT_EQ(phases[1].load.errors + phases[1].healthy_suspensions, 0);
+  EXPECT_EQ(phases[1].views, 2);
+  EXPECT_EQ(phases[2].event, "kill:node=1@5+2 ends");
+  EXPECT_EQ(phases[2].load.errors, 7);
+  EXPECT_EQ(phases[2].views, 3);
+  EXPECT_EQ(phases[2].healthy_suspensions, 1);
+}
+
 TEST(Report, TellsRepairAfterTheFailoverFromRepairDuringIt) {
   Timeline timeline = clean_run();
   timeline.views[1].unavailable_ranges = 1;

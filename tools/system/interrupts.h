@@ -1,8 +1,13 @@
 #pragma once
 
 #include <csignal>
+#include <stdexcept>
 
 namespace holdfast::tools {
+
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
 
 // While one exists, Ctrl-C and its kin wait to be taken, so that a launcher can clean up.
 class Interrupts {

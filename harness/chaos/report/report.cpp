@@ -63,10 +63,34 @@ uint64_t estimate_missed(const Incident& absence, const Report& report) {
 
 Report::Report(const History& history, Timeline merged)
     : timeline(std::move(merged)), plan(plan_from_json_text(timeline.plan)), script(plan) {
+  list_phases();
   measure_load();
   measure_absences(history);
   measure_views();
   judge(history);
+}
+
+std::optional<Duration> Report::closing() const {
+  if (timeline.closed == Duration{}) return std::nullopt;
+  return timeline.closed - timeline.audited;
+}
+
+void Report::list_phases() {
+  std::map<Duration, std::vector<std::string>> events{{Duration{}, {"the load starts"}}};
+  for (const PlannedFault& planned : script.faults) {
+    const Fault& fault = planned.fault;
+    events[fault.at].push_back(to_string(fault));
+    if (!planned.is_for_good())
+      events[fault.at + fault.length].push_back(to_string(fault) + " ends");
+  }
+  for (const auto& [begin, names] : events) {
+    phases.push_back({fmt::format("{}", fmt::join(names, ", ")), begin});
+  }
+}
+
+Phase& Report::phase_at(Duration time) {
+  return *std::prev(
+      std::ranges::upper_bound(phases, std::max(time, Duration{}), {}, &Phase::begin));
 }
 
 void Report::measure_load() {
@@ -82,6 +106,7 @@ void Report::measure_load() {
     const Tick& tick = timeline.ticks[index];
     const Time begin(step * index);
     whole.merge(tick);
+    phase_at(step * (index + 1) - 1us).load.merge(tick);
     if (tick.repair_bytes > 0) repair.merge(tick);
     if (tick.repair_bytes > 0 && !fails_over(timeline.views, step * index, step * (index + 1))) {
       settled_repair.merge(tick);
@@ -117,6 +142,7 @@ void Report::measure_views() {
   const IncidentIndex incident_index(incidents, Limits{}.grace);
   const Duration last_fault = script.faults.empty() ? Duration{} : script.faults.back().fault.at;
   fewest_copies = timeline.views.empty() ? 0 : script.copies;
+  core::Epoch epoch;
   for (const ViewNote& view : timeline.views) {
     fewest_copies = std::min(fewest_copies, view.fewest_copies);
     if (view.short_ranges > 0) {
@@ -124,9 +150,13 @@ void Report::measure_views() {
     } else if (!full_copies) {
       full_copies = std::max(view.at - last_fault, Duration{});
     }
-    healthy_suspensions += std::ranges::count_if(view.newly_suspended, [&](core::Rank rank) {
+    const auto healthy = std::ranges::count_if(view.newly_suspended, [&](core::Rank rank) {
       return incident_index.is_healthy(rank, Time(view.at), Time(view.at));
     });
+    healthy_suspensions += healthy;
+    Phase& phase = phase_at(view.at);
+    phase.healthy_suspensions += healthy;
+    phase.views += view.epoch.value - std::exchange(epoch, view.epoch).value;
   }
 }
 

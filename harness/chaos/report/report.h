@@ -9,6 +9,16 @@
 
 namespace holdfast::harness {
 
+// The time from one event of the script (the load's start, or a fault's start or end) to the next.
+// A stall counts in the phase in which it ends.
+struct Phase {
+  std::string event;
+  Duration begin{};
+  Tick load;
+  uint64_t views = 0;
+  uint64_t healthy_suspensions = 0;
+};
+
 // The verdict on a chaos run, and what its faults cost. "Calm" is the time before the first fault,
 // less the first second, in which links are still being made.
 struct Report {
@@ -19,6 +29,7 @@ struct Report {
   Script script;
   Verdict verdict;
 
+  std::vector<Phase> phases;
   Tick whole;
   Tick calm;
   Tick struck;  // From the first fault on.
@@ -36,7 +47,12 @@ struct Report {
 
   [[nodiscard]] bool ok() const { return verdict.ok() && timeline.troubles.empty(); }
 
+  // From the end of the audit, if any rank closed.
+  [[nodiscard]] std::optional<Duration> closing() const;
+
  private:
+  void list_phases();
+  Phase& phase_at(Duration time);
   void measure_load();
   void measure_absences(const History& history);
   void measure_views();

@@ -51,6 +51,18 @@ std::string copies_line(const Report& report) {
                      last.fewest_domains);
 }
 
+std::string phase_table(const Report& report) {
+  constexpr std::string_view kRow = "{:>9} {:>9} {:>9} {:>8} {:>6} {:>9}  {}\n";
+  std::string text =
+      fmt::format(kRow, "From", "Stall", "No blocks", "Errors", "Views", "Suspended", "Event");
+  for (const Phase& phase : report.phases) {
+    text += fmt::format(kRow, to_text(phase.begin), to_text(phase.load.stall),
+                        to_text(phase.load.small_stall), phase.load.errors, phase.views,
+                        phase.healthy_suspensions, phase.event);
+  }
+  return text;
+}
+
 std::string usage_text(const Usage& usage) {
   return fmt::format("{:.0f} messages/s, {:.1f} KB/s, {:.2f}% of a core",
                      usage.per_second(usage.messages), usage.per_second(usage.bytes) / 1e3,
@@ -142,6 +154,7 @@ std::string to_text(const Report& report) {
   row("Copies", copies_line(report));
   row("Suspended", fmt::format("{} healthy ranks, in {} views", report.healthy_suspensions,
                                timeline.views.empty() ? 0 : timeline.views.back().epoch.value));
+  row("Close", report.closing() ? "took " + to_text(*report.closing()) : "never returned");
   if (plan.sample > 1) {
     row("Sample", fmt::format("one key in {} recorded; {} of the {} other writes audited",
                               plan.sample, findings.audited_writes, findings.unrecorded_writes));
@@ -151,7 +164,7 @@ std::string to_text(const Report& report) {
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
     row("TROUBLE", fmt::format("{:?}", trouble));
   }
-  return text + "\n" + to_text(report.verdict);
+  return fmt::format("{}\n{}\n{}", text, phase_table(report), to_text(report.verdict));
 }
 
 void to_json(Json& json, const Report& report) {
@@ -186,6 +199,16 @@ void to_json(Json& json, const Report& report) {
   json["full_copies_ms"] = report.full_copies ? Json(milliseconds(*report.full_copies)) : Json();
   json["fewest_copies"] = report.fewest_copies;
   json["healthy_suspensions"] = report.healthy_suspensions;
+  json["closing_ms"] = report.closing() ? Json(milliseconds(*report.closing())) : Json();
+  for (const Phase& phase : report.phases) {
+    json["phases"].push_back({{"event", phase.event},
+                              {"at_ms", milliseconds(phase.begin)},
+                              {"stall_ms", milliseconds(phase.load.stall)},
+                              {"small_stall_ms", milliseconds(phase.load.small_stall)},
+                              {"errors", phase.load.errors},
+                              {"views", phase.views},
+                              {"healthy_suspensions", phase.healthy_suspensions}});
+  }
   if (report.plan.costs) json["costs"] = costs_json(timeline.costs);
   json["events"] = Json::object();
   for (const auto& [name, count] : timeline.events) json["events"][name] = count;

@@ -14,7 +14,6 @@ using core::Op;
 
 constexpr Duration kStoringPatience = 120s;
 constexpr Duration kStartPatience = 1h;
-constexpr Duration kClosePatience = 120s;
 
 void require_success(const core::Call& call, const Response& response) {
   if (response.status == core::Status::kOk) return;
@@ -69,7 +68,9 @@ void Worker::run(uint64_t opening_bytes) {
   self_ == core::Member{script_.observer} ? offer_load_and_observe() : offer_load();
   audit();
   write_sample(Sample::kNoTick);
+  files_.mark(self_.rank, "audited", wall_time());
   const Result closed = store_.close(kClosePatience);
+  if (closed.ok()) files_.mark(self_.rank, "closed", wall_time());
   if (!plan_.beyond_promises) closed.check();
 }
 

@@ -18,13 +18,13 @@ struct RunFiles {
   // Add an extension to get one of the process's files.
   [[nodiscard]] std::string stem(core::Member process) const;
 
-  // Records when a rank reached a stage of its start, for the launcher and for a restart of the
-  // rank.
+  // Records when a rank reached a stage of the run, for the launcher and for a restart of the rank.
   void mark(core::Rank rank, std::string_view stage, Time time) const;
   [[nodiscard]] std::optional<Time> marked(core::Rank rank, std::string_view stage) const;
 };
 
 inline constexpr std::string_view kSamplesExtension = ".samples";
+inline constexpr Duration kClosePatience = std::chrono::seconds(120);
 
 // One rank of a chaos run: stores its share of the data, offers the load, and helps to audit.
 class Worker {
