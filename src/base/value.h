@@ -11,6 +11,8 @@ namespace holdfast::core {
 
 // From this size on a value travels on the bulk lane, and is shared instead of copied.
 inline constexpr size_t kLargeValueBytes = size_t{32} << 10;
+// A value up to this size is written whole, in the log. A larger one is a block, which is pulled.
+inline constexpr size_t kMostLoggedBytes = size_t{128} << 10;
 
 // Immutable bytes with their end-to-end checksum. Copies share the bytes, across threads too.
 class Value {
@@ -48,6 +50,7 @@ class Value {
   [[nodiscard]] bool intact() const;
   [[nodiscard]] bool is_refused() const;
   [[nodiscard]] bool large() const { return size() >= kLargeValueBytes; }
+  [[nodiscard]] bool is_block() const { return size() > kMostLoggedBytes; }
 
  private:
   struct Block;

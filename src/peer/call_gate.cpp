@@ -39,7 +39,7 @@ bool CallGate::is_held(const Demand& demand) const {
 }
 
 bool CallGate::has_time(const Demand& demand, Duration margin) const {
-  const double pulling = demand.value_bytes >= kLargeValueBytes ? pull_time_ : 0;
+  const double pulling = demand.value_bytes > kMostLoggedBytes ? pull_time_ : 0;
   // A read that is too late after all only wastes its bytes, but a write ends as unknown.
   const Duration spare = demand.is_write ? kWayBack : std::min(window_.overdue_after(), kWayBack);
   const Duration needs = spare + std::min(2 * window_.delay(), kWayBack) +
@@ -86,7 +86,7 @@ std::optional<CallGate::Permit> CallGate::permit_write(const Demand& demand) {
   const Lane lane = kind_of(demand) == kHeavyWrite ? Lane::kBulk : Lane::kSmall;
   const uint64_t bytes =
       kCallBytes + uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
-  if (demand.value_bytes >= kLargeValueBytes && bytes > window_.size() / 2) {
+  if (demand.value_bytes > kMostLoggedBytes) {
     if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
     const Time start_at =
         last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;

@@ -34,13 +34,13 @@ void Primary::on(Request&& request) {
   const WriteId id = request.write_id();
   if (!writes_.admit(request)) return staging_.on_missed(id);
   if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
-  if (!request.value.large() && (writes_.is_backed_up() || !backlog_.empty())) {
+  if (!request.value.is_block() && (writes_.is_backed_up() || !backlog_.empty())) {
     add_to_backlog(std::move(request));
-  } else if (request.value.large() && !request.value.is_refused() && !pipeline_.links().empty() &&
-             !writes_.would_conflict(request)) {
+  } else if (request.value.is_block() && !request.value.is_refused() &&
+             !pipeline_.links().empty() && !writes_.would_conflict(request)) {
     staging_.add(std::move(request), /*is_whole=*/true);
   } else {
-    if (request.value.large()) staging_.on_missed(id);
+    if (request.value.is_block()) staging_.on_missed(id);
     order(std::move(request));
   }
 }

@@ -3,28 +3,16 @@
 #include "replication/follower.h"
 
 namespace holdfast::core {
-namespace {
-
-// Each origin's credit may be modest, and a hot range still get far too much from them all.
-constexpr size_t kMostBytesOnCredit = size_t{16} << 20;
-
-}  // namespace
 
 void Staging::add(Request&& request, bool is_whole) {
   const auto [entry, is_new] = pending_.try_emplace(request.write_id());
   Pending& pending = entry->second;
-  if (is_new) {
-    pending.credit = bytes_ < kMostBytesOnCredit ? request.path.credit : 0;
-    bytes_ += request.value.size();
-  } else if (pending.has_failed || (pending.is_whole && !is_whole)) {
-    return;
-  }
+  if (!is_new && (pending.has_failed || (pending.is_whole && !is_whole))) return;
   pending.request = std::move(request);
   pending.is_whole = is_whole;
 }
 
 void Staging::erase(absl::btree_map<WriteId, Pending>::iterator& entry) {
-  bytes_ -= entry->second.request.value.size();
   entry = pending_.erase(entry);
 }
 
@@ -90,14 +78,13 @@ void Staging::send(Pending& pending) {
   stage.value = request.value;
   stage.time_left = TimeLeft::until(request.expires, context.now);
   pending.send_again_at = std::min(pending.send_again_at, context.now + context.backstop());
-  const bool is_chained = !pending.is_whole || request.value.size() > pending.credit;
   std::vector<Member> chain;
   for (const Member follower : std::exchange(stage.onward, {})) {
     // The origin still has the value, and its port is busy with the first link of the chain.
-    if (is_chained && follower != request.path.origin) {
+    if (follower != request.path.origin) {
       chain.push_back(follower);
     } else {
-      services_.blocks.send(follower, Stage(stage), pending.credit, request.expires);
+      services_.blocks.send(follower, Stage(stage), 0, request.expires);
     }
   }
   stage.onward = std::move(chain);
@@ -111,7 +98,6 @@ Time Staging::tick() {
     if (services_.context.now >= pending.send_again_at) {
       pending.sent_to = pending.kept_by;
       pending.send_again_at = kNever;
-      pending.credit = 0;
     }
     send(pending);
     next = std::min({next, pending.send_again_at, pending.request.expires});

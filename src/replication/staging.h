@@ -37,7 +37,6 @@ class Staging {
     Members sent_to;  // Since send_again_at last came.
     Members kept_by;
     Time send_again_at = kNever;
-    uint32_t credit = 0;
   };
 
   void send(Pending& pending);
@@ -47,7 +46,6 @@ class Staging {
   const Pipeline& pipeline_;
   Term term_;
   absl::btree_map<WriteId, Pending> pending_;
-  size_t bytes_ = 0;
 };
 
 }  // namespace holdfast::core

@@ -9,7 +9,7 @@ constexpr size_t kMaxInlineBytes = reserve::kBytes / 32;
 constexpr size_t kRowOverheadBytes = 32;
 
 size_t inline_bytes_of(const Entry& entry) {
-  return sizeof(Entry) + entry.key.size() + inline_size(entry.value);
+  return sizeof(Entry) + entry.key.size() + (entry.value.is_block() ? 0 : entry.value.size());
 }
 
 Outcome outcome_of(const WriteResult& result) {

@@ -5,8 +5,10 @@ namespace holdfast::core {
 bool BlockSender::send(Member to, Carrier&& carrier, size_t credit, Time deadline) {
   Value* payload = payload_of(carrier);
   const bool large = payload != nullptr && payload->large();
+  if (std::holds_alternative<Request>(carrier)) credit = kMostLoggedBytes;
   const auto known = large ? ids_.find(payload->bytes().data()) : ids_.end();
-  if (!large || (known == ids_.end() && payload->size() <= credit)) {
+  if (!large || (payload->size() <= credit &&
+                 (known == ids_.end() || std::holds_alternative<Request>(carrier)))) {
     std::visit([&](auto& message) { context_.send(to, std::move(message)); }, carrier);
     return false;
   }

@@ -55,9 +55,19 @@ class Decoder {
       return read(present) && (!present || read(item.emplace()));
     } else if constexpr (shapes::kIsInstance<T, std::variant>) {
       return read_variant(item, std::make_index_sequence<std::variant_size_v<T>>());
+    } else if constexpr (requires { T::kCannotBeRefused; }) {
+      cannot_refuse_ = true;
+      const bool is_read = read_fields(item);
+      cannot_refuse_ = false;
+      return is_read;
     } else {
-      return std::apply([&](auto&... field) { return (this->read(field) && ...); }, item.fields());
+      return read_fields(item);
     }
+  }
+
+  template <class T>
+  bool read_fields(T& item) {
+    return std::apply([&](auto&... field) { return (this->read(field) && ...); }, item.fields());
   }
 
   bool read(Duration& duration) {
@@ -83,8 +93,9 @@ class Decoder {
     if (!read_raw(&checksum, sizeof checksum)) return false;
     const bool attached = attachments_ != nullptr && size >= kLargeValueBytes;
     if (size > (attached ? attachment_room_ : rest_.size())) return false;
+    if (cannot_refuse_ && size > kMostLoggedBytes) return false;
     const auto make = [&] { return Value::uninitialized(size, checksum); };
-    value = attached ? Value::or_refused(size, make) : make();
+    value = attached && !cannot_refuse_ ? Value::or_refused(size, make) : make();
     if (!attached) return read_raw(value.writable().data(), size) && value.intact();
     attachment_room_ -= size;
     attachments_->push_back(value);
@@ -141,6 +152,7 @@ class Decoder {
   std::string_view rest_;
   std::vector<Value>* attachments_ = nullptr;
   size_t attachment_room_ = 0;
+  bool cannot_refuse_ = false;
 };
 
 }  // namespace holdfast::core

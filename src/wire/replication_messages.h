@@ -25,6 +25,10 @@ enum class Effect : uint8_t { kNone, kStore, kStoreStaged, kStoreAll, kErase, kL
 
 // An ordered write. It holds the effect, not the operation, so applying it needs no earlier state.
 struct Entry {
+  // It is ordered already, so a follower takes the memory for its value from the reserve if need
+  // be.
+  static constexpr bool kCannotBeRefused = true;
+
   Generation generation;  // In which it was ordered. With the sequence, this identifies it.
   WriteId id;
   uint64_t released = 0;
@@ -60,7 +64,7 @@ struct Appended {
   HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib)
 };
 
-// A large value goes to the followers before it is ordered, so that it holds up no other write.
+// A block goes to the followers before it is ordered, so that it holds up no other write.
 struct Stage {
   Term term;
   WriteId id;

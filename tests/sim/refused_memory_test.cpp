@@ -6,8 +6,8 @@
 namespace holdfast::sim {
 namespace {
 
-std::string block_of(char byte) {
-  std::string block(2 * kLargeValueBytes, byte);
+std::string block_of(char byte, size_t bytes = 2 * kLargeValueBytes) {
+  std::string block(bytes, byte);
   return block;
 }
 
@@ -18,7 +18,7 @@ TEST(RefusedMemory, ABlockIsFullWhereverItIsRefusedAndFitsOnceMemoryIsBack) {
   ASSERT_EQ(job.put("before").status, Status::kOk);
   for (const Rank rank : {job.client(), job.primary(), job.holder(1), job.holder(2)}) {
     memory_of(job, rank).limit(kLargeValueBytes);
-    EXPECT_EQ(job.put(block_of('a')).status, Status::kFull) << rank.value;
+    EXPECT_EQ(job.put(block_of('a', 2 * kMostLoggedBytes)).status, Status::kFull) << rank.value;
     EXPECT_EQ(job.get(job.client()), "before");
     memory_of(job, rank).lift();
   }
@@ -26,6 +26,20 @@ TEST(RefusedMemory, ABlockIsFullWhereverItIsRefusedAndFitsOnceMemoryIsBack) {
   EXPECT_EQ(job.count("stage_refused"), 2);
   EXPECT_EQ(job.put(block_of('b')).status, Status::kOk);
   EXPECT_EQ(job.get(job.client()), block_of('b'));
+}
+
+TEST(RefusedMemory, AValueThatGoesInTheLogIsFullWhereverThereIsNoRoomForIt) {
+  Script job(Script::job(6, 3));
+  for (const Rank rank : {job.client(), job.primary(), job.holder(1), job.holder(2)}) {
+    memory_of(job, rank).limit(kLargeValueBytes);
+    ASSERT_EQ(job.put("before").status, Status::kOk);
+    EXPECT_EQ(job.put(std::string(kMostLoggedBytes, 'a')).status, Status::kFull) << rank.value;
+    EXPECT_EQ(job.get(job.client()), "before");
+    memory_of(job, rank).lift();
+    ASSERT_EQ(job.put("before").status, Status::kOk);
+  }
+  EXPECT_EQ(job.put(std::string(kMostLoggedBytes, 'b')).status, Status::kOk);
+  EXPECT_EQ(job.count("block_offered"), 0);
 }
 
 TEST(RefusedMemory, AHolderWithNothingLeftStillReadsAndErases) {
