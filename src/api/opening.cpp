@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <filesystem>
 
 #include "api/failure.h"
 #include "config/options.h"
@@ -57,6 +58,27 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
+// So that a job which could never save fails now, and not hours later.
+void prepare_series(const SeriesOptions& series) {
+  std::error_code error;
+  if (!series.directory.empty()) std::filesystem::create_directories(series.directory, error);
+  if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
+}
+
+// HOLDFAST_RESTORE names a snapshot or a directory of them. Empty if the job is to start empty.
+std::string snapshot_to_restore(const RankOptions& options) {
+  constexpr size_t kMostFileChecks = size_t{1} << 16;  // By all ranks together.
+  const std::filesystem::path named = options.restore;
+  std::error_code ignored;
+  if (named.empty() || exists(named / kManifestName, ignored) || !is_directory(named, ignored)) {
+    return named;
+  }
+  if (const auto newest = newest_in_series(named, kMostFileChecks / options.config.size)) {
+    return *newest;
+  }
+  return equivalent(named, options.series.directory, ignored) ? "" : named;
+}
+
 std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& restore) {
   config.first_generation = restore.first_generation();
   config.snapshot_id = restore.snapshot_id();
@@ -84,14 +106,23 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   };
   config.log = options.log ? log_to_stderr : +[](std::string_view /*event*/) {};
 
+  prepare_series(options.series);
+  const std::string snapshot = snapshot_to_restore(options);
   const std::function<bool()> interrupted = config.interrupted;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
-    return options.restore.empty() ? open_rank(config)
-                                   : open_restoring(config, Restore(options.restore));
+    return snapshot.empty() ? open_rank(config) : open_restoring(config, Restore(snapshot));
   });
-  if (config.rank == 0 && !rank->rejoined()) config.log(describe_survival(*rank->layout()));
+  if (config.rank == 0 && !rank->rejoined()) {
+    config.log(describe_survival(*rank->layout()));
+    if (snapshot != options.restore) {
+      config.log(snapshot.empty() ? quoted_path(options.restore) +
+                                        " has no snapshot yet, so the job starts empty"
+                                  : "the job resumes from " + quoted_path(snapshot));
+    }
+  }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
   writer->start(session->endpoint());
+  if (!options.series.directory.empty()) session->start_saving(options.series, config.log);
   return session;
 }
 

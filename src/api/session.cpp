@@ -1,5 +1,6 @@
 #include "api/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -114,7 +115,11 @@ void Session::close(Duration timeout) {
     begin_hand_over();
     throw;
   }
-  if (closed) return stop();
+  if (closed) {
+    const absl::Cleanup stopping = [this] { stop(); };
+    if (autosaver_) autosaver_->check_last_snapshot();
+    return;
+  }
   begin_hand_over();
   throw Failure(HOLDFAST_TIMEOUT,
                 "not every rank called close in time, so this one is leaving; give close a longer "
@@ -129,6 +134,8 @@ bool Session::finish_work(Duration timeout) const {
 }
 
 bool Session::wait_for_other_ranks(Clock::time_point deadline) {
+  const auto is_saved = [&](Duration slice) { return autosaver_->may_close(slice); };
+  if (autosaver_ && !block(time_until(deadline), is_saved)) return false;
   // Shared with the callback, as an interruption leaves the call behind.
   const auto answer = std::make_shared<std::optional<Status>>();
   const Duration timeout = std::max(time_until(deadline), Duration(1));
@@ -169,6 +176,7 @@ void Session::stop() {
   if (stopped_.exchange(true)) return;
   endpoint_->shutdown();
   if (writer_) writer_->stop();
+  if (autosaver_) autosaver_->stop();
   for (const Job& job : jobs_) job.result.wait();
   jobs_.clear();
 }

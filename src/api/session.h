@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "api/autosaver.h"
 #include "base/memory_reserve.h"
 #include "holdfast/holdfast.h"
 #include "rank/rank.h"
@@ -46,6 +47,10 @@ class Session {
   Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
           std::function<bool()> interrupted);
   ~Session() { leave(); }
+
+  void start_saving(const SeriesOptions& series, Autosaver::Log log) {
+    autosaver_ = std::make_unique<Autosaver>(*local_, series, std::move(log));
+  }
 
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] int rank() const { return rank_; }
@@ -97,6 +102,7 @@ class Session {
   std::mutex mutex_;  // For jobs_, and held while stopping.
   std::list<Job> jobs_;
   BackgroundTasks without_threads_;
+  std::unique_ptr<Autosaver> autosaver_;
 };
 
 }  // namespace holdfast::core

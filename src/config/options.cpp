@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "config/memory.h"
 #include "config/site.h"
 #include "config/sources.h"
@@ -11,6 +13,7 @@ namespace {
 
 constexpr uint64_t kLeastMemory = 1 << 20;
 constexpr uint32_t kMostRequeues = 1 << 30;
+constexpr uint32_t kMostSnapshotsKept = 1'000'000;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
 
 std::string directory(const holdfast_options& options, const Sources& sources) {
@@ -118,7 +121,23 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
   return {std::move(config), sources.text("restore", options.restore).text,
-          sources.text("log", options.log).as_choice({"stderr", "off"}) == 0};
+          sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
+          series_options(environment)};
+}
+
+SeriesOptions series_options(const Environment& environment) {
+  const Sources sources(environment);
+  const Setting directory = sources.text("snapshot_dir", nullptr);
+  const Setting every = sources.text("snapshot_every", nullptr);
+  const Setting keep = sources.text("snapshot_keep", nullptr);
+  if (!directory.given()) {
+    if (!every.given() && !keep.given()) return {};
+    (every.given() ? every : keep).refuse("set HOLDFAST_SNAPSHOT_DIR too, to say where to save");
+  }
+  SeriesOptions series{std::filesystem::absolute(directory.text)};
+  if (every.given()) series.every = every.as_seconds();
+  if (keep.given()) series.keep = keep.as_number(1, kMostSnapshotsKept);
+  return series;
 }
 
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment) {

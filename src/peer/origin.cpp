@@ -39,8 +39,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (op == Op::kWait) pending.queued_until = began + context_.settings.call_deadline;
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
-  if (goes_to_rank(op)) {
-    permit.emplace();  // These must work while the job is overloaded, to say so.
+  if (goes_to_rank(op) || is_of_cut(op)) {
+    permit.emplace();  // These must work while the job is overloaded.
   } else if (context_.now < give_up_at(pending)) {
     permit = gate_.request(demand_of(number, pending));
   } else {

@@ -21,7 +21,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       pipeline_(services, replica, term),
       writes_(services, replica, pipeline_, term.generation),
       staging_(services, pipeline_, term),
-      reads_(services, replica.table),
+      reads_(services, replica, term.generation),
       repair_(services, replica, pipeline_, term, awaited),
       leases_end_(leases_end) {}
 
@@ -94,10 +94,16 @@ void Primary::on_link_lost(Member peer) {
   repair_.on_link_lost(peer);
 }
 
+// A snapshot's cut holds commits, but not those that an earlier primary may have acknowledged.
+Sequence Primary::committable() {
+  if (replica_.cuts.allow_commits(services_.context.now)) return pipeline_.matched();
+  return std::min(pipeline_.matched(), pipeline_.inherited());
+}
+
 void Primary::advance() {
   // With too few holders up, a write on all of them is still not on every listed holder.
   if (!serves_) return;
-  for (const Sequence matched = pipeline_.matched(); replica_.committed() < matched;) {
+  for (const Sequence matched = committable(); replica_.committed() < matched;) {
     reads_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
   }
@@ -130,9 +136,9 @@ Time Primary::flush() {
   advance();
   Time pipeline_at = pipeline_.flush();
   // With no follower to wait for, a round is confirmed as it begins.
-  while (serves_ && pipeline_.links().empty() &&
-         (!unconfirmed_.empty() || !short_of_room_.empty() ||
-          replica_.committed() < replica_.last())) {
+  while (
+      serves_ && pipeline_.links().empty() &&
+      (!unconfirmed_.empty() || !short_of_room_.empty() || replica_.committed() < committable())) {
     advance();
     pipeline_at = pipeline_.flush();
   }

@@ -41,6 +41,7 @@ class Primary {
   void shed(Request&& request);
   void add_to_backlog(Request&& request);
   [[nodiscard]] size_t queue_limit() const;
+  [[nodiscard]] Sequence committable();
   void advance();
 
   const Services& services_;

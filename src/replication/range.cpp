@@ -36,6 +36,7 @@ void Range::begin_generation(const RangeState& state) {
 
   const std::optional<Member> primary = context.view->primary(id_);
   const Term term{id_, state.generation};
+  if (primary != context.self) replica_.cuts = {};
   if (primary == context.self) {
     primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_, leases_end_);
   } else if (primary && is_listed(context.self)) {

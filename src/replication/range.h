@@ -33,6 +33,7 @@ class Range {
 
   [[nodiscard]] RangeId id() const { return id_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
   [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }
 

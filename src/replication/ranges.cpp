@@ -48,7 +48,7 @@ void Ranges::on_view(const ViewNews& news) {
 }
 
 void Ranges::on(Request&& request) {
-  const Range* range = find(request.range);
+  Range* range = find(request.range);
   Primary* primary = range != nullptr ? range->primary() : nullptr;
   // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
   const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
@@ -57,6 +57,7 @@ void Ranges::on(Request&& request) {
     services_.context.count("request_refused");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else if (request.op == Op::kSnapshot) {
+    range->cuts().keep(request.key, services_.context.now);
     services_.replier.answer(std::move(request.path),
                              services_.context.host.snapshot(request.range, request.key));
   } else {

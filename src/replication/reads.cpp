@@ -16,10 +16,13 @@ constexpr Duration kSweepInterval = kWaitHold / 8;
 void Reads::answer(Request&& request) {
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
-    const Page found = page(request);
-    outcome.value = Value::or_refused(encoded_size(found), [&] { return encode_value(found); });
-    if (outcome.value.is_refused()) outcome = {Status::kUnavailable};
-  } else if (const auto row = table_.find(request.key);
+    outcome = page(request);
+  } else if (request.op == Op::kCut) {
+    outcome = replica_.cuts.take(request, make_version(generation_, replica_.committed()),
+                                 services_.context.now);
+  } else if (request.op == Op::kCheckCut) {
+    outcome = replica_.cuts.check(request);
+  } else if (const auto row = replica_.table.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
     outcome.version = row->version();
     outcome.value = row->value();
@@ -39,26 +42,38 @@ void Reads::answer(Request&& request) {
   services_.replier.answer(std::move(request.path), std::move(outcome));
 }
 
-Page Reads::page(const Request& request) const {
+Outcome Reads::page(const Request& request) {
+  const bool exports = request.op == Op::kExport;
   Page page{.last = true};
   size_t rows = 0;
   size_t bytes = 0;
   const Cursor from{request.argument, request.value.bytes()};
-  table_.walk(from, [&](uint64_t position, const Row& row) {
+  const auto add = [&](uint64_t position, const Row& row) {
     if (rows >= kPageRows || bytes >= kPageBytes) {
       page.next = position;
       page.next_key = row.key();
       return page.last = false;
     }
     ++rows;
-    if (row.key().starts_with(request.key)) {
-      Value value = request.op == Op::kExport ? row.value() : Value{};
+    if (exports || row.key().starts_with(request.key)) {
+      Value value = exports ? row.value() : Value{};
       bytes += row.key().size() + value.size();
       page.items.push_back({std::string(row.key()), row.version(), std::move(value)});
     }
     return true;
-  });
-  return page;
+  };
+  Outcome outcome;
+  if (!exports || request.key.empty()) {
+    replica_.table.walk(from, add);
+  } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
+    outcome.version = *version;
+  } else {
+    return {Status::kConflict};
+  }
+  outcome.value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
+  if (outcome.value.is_refused()) return {Status::kUnavailable};
+  if (exports && page.last) replica_.cuts.drop(request.key);
+  return outcome;
 }
 
 void Reads::release(std::vector<Waiter>& waiters, const Outcome& outcome,
@@ -73,6 +88,7 @@ void Reads::release(std::vector<Waiter>& waiters, const Outcome& outcome,
 // A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
 // this value was the newest at some later moment of it.
 void Reads::on_commit(const Entry& entry) {
+  replica_.cuts.before_commit(entry, replica_.table);
   if (waiters_.empty() || !stores(entry.effect)) return;
   const auto found = waiters_.find(entry.key);
   if (found == waiters_.end()) return;
@@ -82,6 +98,12 @@ void Reads::on_commit(const Entry& entry) {
 }
 
 Time Reads::tick() {
+  if (replica_.cuts.is_idle()) return expire_waiters();
+  const Time cuts_at = replica_.cuts.tick(services_.context.now, services_.spare_memory().critical);
+  return std::min(cuts_at, expire_waiters());
+}
+
+Time Reads::expire_waiters() {
   const Time now = services_.context.now;
   if (now < sweep_at_) return sweep_at_;
   Time earliest = kNever;

@@ -13,11 +13,12 @@ namespace holdfast::core {
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
  public:
-  Reads(const Services& services, const Table& table) : services_(services), table_(table) {}
+  Reads(const Services& services, Replica& replica, Generation generation)
+      : services_(services), replica_(replica), generation_(generation) {}
 
   // Every follower has confirmed the generation since `request` arrived.
   void answer(Request&& request);
-  void on_commit(const Entry& entry);
+  void on_commit(const Entry& entry);  // Before it is applied.
   Time tick();
 
  private:
@@ -27,13 +28,15 @@ class Reads {
     Time expires;
   };
 
-  [[nodiscard]] Page page(const Request& request) const;
+  [[nodiscard]] Outcome page(const Request& request);
+  Time expire_waiters();
   // Answers and removes the waiters for which `due` holds.
   void release(std::vector<Waiter>& waiters, const Outcome& outcome,
                absl::FunctionRef<bool(const Waiter&)> due);
 
   const Services& services_;
-  const Table& table_;
+  Replica& replica_;
+  Generation generation_;
   absl::btree_map<std::string, std::vector<Waiter>> waiters_;
   size_t waiter_count_ = 0;
   Time sweep_at_ = kNever;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "replication/cuts.h"
 #include "replication/records.h"
 #include "storage/table.h"
 #include "wire/codec.h"
@@ -26,6 +27,7 @@ class Replica {
  public:
   Table table;
   Records records;
+  Cuts cuts;  // Only while this rank is the primary.
 
   [[nodiscard]] Sequence committed() const { return committed_; }
   [[nodiscard]] Sequence last() const { return committed_ + tail_.size(); }

@@ -65,6 +65,9 @@ struct Services {
     if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
       limit = std::min(limit, capacity / context.layout().size() * ranges_kept);
     }
+    // A full store has overshot the limit a little, and its keys may now fall differently. So a
+    // restore may also use the part of the budget that is kept for repair.
+    if (context.view->restoring()) limit += limit / 4;
     return limit - std::min(limit, used);
   }
 };

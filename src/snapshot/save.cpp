@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "snapshot/cut.h"
 #include "snapshot/retrier.h"
 #include "snapshot/writer.h"
 #include "wire/codec.h"
@@ -18,11 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kPollWindow = 1024;
-
-void refuse_if_closed(const Outcome& outcome) {
-  if (outcome.status != Status::kClosed) return;
-  throw SnapshotError("the job closed before the snapshot was complete; wait for it before close");
-}
+constexpr int kMaxCutsLost = 32;
 
 void refuse_if_taken(const fs::path& target) {
   std::error_code ignored;
@@ -65,27 +62,30 @@ size_t count_ranges(Endpoint& endpoint, Retrier retrier) {
   }
 }
 
-// Polls each range's primary until it has written the range. A poll that reaches a new primary
-// starts it afresh, so a failover needs no case of its own.
+// Takes a cut, and polls each range's primary until it has written its part of it.
 class Collector {
  public:
-  Collector(Endpoint& endpoint, std::string staging, Duration patience)
-      : endpoint_(endpoint), staging_(std::move(staging)) {
-    manifest_.parts.resize(count_ranges(endpoint, Retrier(patience)));
-    for (uint32_t range = 0; range < manifest_.parts.size(); ++range) {
+  Collector(Endpoint& endpoint, const std::string& staging, size_t ranges, Duration patience)
+      : endpoint_(endpoint), staging_(staging), cut_(endpoint, staging, ranges) {
+    cut_.take(patience);
+    manifest_.parts.resize(ranges);
+    for (uint32_t range = 0; range < ranges; ++range) {
       pending_.push_back({{range}, Retrier(patience)});
     }
   }
 
-  SnapshotManifest collect() {
+  // Returns nothing if a range lost its cut, as it does with its primary, before it was written.
+  std::optional<SnapshotManifest> collect() {
     for (Retrier pace(Duration::max()); !pace.exhausted();) {
       for (size_t first = 0; first < pending_.size(); first += kPollWindow) {
         poll(std::span(pending_).subspan(first, std::min(kPollWindow, pending_.size() - first)));
       }
+      if (cut_lost_) return std::nullopt;
       std::erase_if(pending_, [](const Pending& pending) { return pending.written; });
       if (pending_.empty()) break;
       std::this_thread::sleep_for(pace.rest());
     }
+    cut_.forget();
     return std::move(manifest_);
   }
 
@@ -117,7 +117,11 @@ class Collector {
     if (report->state == PartState::kFailed) {
       throw SnapshotError(fmt::format("saving range {}: {}", pending.range.value, report->error));
     }
-    if (report->state != PartState::kWritten) return;
+    if (report->state == PartState::kWriting) return;
+    if (report->state == PartState::kCutLost || report->cut != cut_.version_of(pending.range)) {
+      cut_lost_ = true;
+      return;
+    }
     pending.written = true;
     manifest_.generation = std::max(manifest_.generation, report->generation);
     manifest_.parts[pending.range.value] = std::move(report->part);
@@ -125,11 +129,13 @@ class Collector {
 
   Endpoint& endpoint_;
   std::string staging_;
+  StoreCut cut_;
+  bool cut_lost_ = false;
   std::vector<Pending> pending_;
   SnapshotManifest manifest_;
 };
 
-// Removes what deposed primaries left, and makes sure that this node sees every listed file.
+// Removes what deposed primaries wrote, and makes sure that this node sees every listed file.
 void sweep(const fs::path& staging, const SnapshotManifest& manifest) {
   std::set<std::string> unseen;
   for (const SnapshotPart& part : manifest.parts) unseen.insert(part.name);
@@ -165,23 +171,34 @@ void discard(const fs::path& staging) {
   remove_all(error ? staging : doomed, error);
 }
 
-}  // namespace
-
-SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience) {
-  const fs::path target = target_of(path);
-  const fs::path staging = make_staging(target);
-  absl::Cleanup abandon = [&] { discard(staging); };
-  const SnapshotManifest manifest = Collector(endpoint, staging, patience).collect();
-  sweep(staging, manifest);
-  publish(staging, target, manifest);
-  std::move(abandon).Cancel();
-
+SnapshotSummary summary_of(const fs::path& target, const SnapshotManifest& manifest) {
   SnapshotSummary summary{target};
   for (const SnapshotPart& part : manifest.parts) {
     summary.keys += part.keys;
     summary.bytes += part.bytes;
   }
   return summary;
+}
+
+}  // namespace
+
+SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience) {
+  const fs::path target = target_of(path);
+  for (int cuts = 0; cuts < kMaxCutsLost; ++cuts) {
+    const fs::path staging = make_staging(target);
+    absl::Cleanup abandon = [&] { discard(staging); };
+    const size_t ranges = count_ranges(endpoint, Retrier(patience));
+    const auto manifest = Collector(endpoint, staging, ranges, patience).collect();
+    if (!manifest) continue;
+    sweep(staging, *manifest);
+    publish(staging, target, *manifest);
+    std::move(abandon).Cancel();
+    return summary_of(target, *manifest);
+  }
+  throw SnapshotError(fmt::format(
+      "the snapshot began again {} times, as primaries kept changing or ran out of memory while "
+      "they wrote it; see `holdfast status`",
+      kMaxCutsLost));
 }
 
 }  // namespace holdfast::core

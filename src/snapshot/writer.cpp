@@ -83,9 +83,7 @@ void SnapshotWriter::work() {
     lock.unlock();
     std::optional<PartReport> report;
     try {
-      if (const auto part = write_range(task->range, task->directory)) {
-        report = {.state = PartState::kWritten, .part = *part};
-      }
+      report = write_range(task->range, task->directory);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }
@@ -100,15 +98,15 @@ void SnapshotWriter::work() {
 }
 
 // Returns nothing if this rank is stopping, which is no failure: its successor will be asked.
-std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
-                                                        const std::string& directory) {
+std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::string& directory) {
   // A deposed primary may still be writing this range, so each attempt has a name of its own.
   const auto path =
       std::filesystem::path(directory) / fmt::format("range-{}-{}", range.value, unique_suffix());
   SnapshotFileWriter file(path);
   Retrier retrier(kExportPatience);
   Clock::time_point next_check = Clock::now();
-  for (Call next{.op = Op::kExport, .target = range.value};;) {
+  std::optional<Version> cut;
+  for (Call next{.op = Op::kExport, .key = directory, .target = range.value};;) {
     const Clock::time_point began = Clock::now();
     if (began >= next_check) {
       // The asker deletes the directory when it gives up, and renames it when it is done.
@@ -116,18 +114,21 @@ std::optional<SnapshotPart> SnapshotWriter::write_range(RangeId range,
       if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
       next_check = began + std::chrono::seconds(1);
     }
-    // A confirmed read, so it is right even if this rank has stopped being the primary.
     const Outcome outcome = endpoint_->run(Call(next));
     if (outcome.status == Status::kClosed) return std::nullopt;
+    if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
     if (outcome.status != Status::kOk) {
       if (retrier.exhausted()) throw unavailable_range(range);
       if (!rest_until(Clock::now() + retrier.rest())) return std::nullopt;
       continue;
     }
+    if (cut.value_or(outcome.version) != outcome.version) return PartReport{PartState::kCutLost};
+    cut = outcome.version;
     std::optional<Page> page = decode_value<Page>(outcome.value);
     if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
     file.add(page->items);
-    if (page->last) return file.finish();
+    if (page->last)
+      return PartReport{.state = PartState::kWritten, .part = file.finish(), .cut = *cut};
     next.argument = page->next;
     next.value = Value::copy_of(page->next_key);
     retrier.renew();

@@ -12,7 +12,7 @@
 
 namespace holdfast::core {
 
-enum class PartState : uint8_t { kWriting, kWritten, kFailed, kLast = kFailed };
+enum class PartState : uint8_t { kWriting, kWritten, kCutLost, kFailed, kLast = kFailed };
 
 // The answer to Op::kSnapshot.
 struct PartReport {
@@ -20,15 +20,16 @@ struct PartReport {
   SnapshotPart part;
   Generation generation;  // Bounds the versions of erased keys too, which the file does not show.
   std::string error;
-  HOLDFAST_FIELDS(state, part, generation, error)
+  Version cut = 0;  // The version of the cut that was written.
+  HOLDFAST_FIELDS(state, part, generation, error, cut)
 };
 
 // For names that no other process picks.
 std::string unique_suffix();
 SnapshotError unavailable_range(RangeId range);
 
-// Writes the ranges that this rank is asked to save, one at a time. It has a thread only while it
-// has work. All methods are thread-safe.
+// Writes the ranges that this rank is asked to save, one at a time, each from the cut that is named
+// after the directory. It has a thread only while it has work. All methods are thread-safe.
 class SnapshotWriter {
  public:
   static constexpr uint64_t kBytesPerSecond = uint64_t{128} << 20;
@@ -53,7 +54,7 @@ class SnapshotWriter {
 
   void wake();
   void work();
-  std::optional<SnapshotPart> write_range(RangeId range, const std::string& directory);
+  std::optional<PartReport> write_range(RangeId range, const std::string& directory);
   bool rest_until(std::chrono::steady_clock::time_point time);
 
   std::mutex mutex_;

@@ -27,8 +27,13 @@ enum class Op : uint8_t {
   kSettle,  // The outcome of the write whose ticket is `argument`, or kCancelled.
   // Reads of range `target`, from the position in `argument` and the key in `value`, which the
   // last Page gave (0 and none at first). They return a Page.
-  kScan,    // Keys that start with `key`, and their versions.
-  kExport,  // The same, with values.
+  kScan,  // Keys that start with `key`, and their versions.
+  // All keys with their values: as they are now, or if `key` names a cut, as they were then.
+  // Outcome::version is the cut's. kConflict if the primary no longer has it.
+  kExport,
+  // Attempt `argument` at the cut named `key`, of range `target`. See replication/cuts.h.
+  kCut,
+  kCheckCut,
   // Asks the host of range `target`'s primary about the snapshot described by `key`.
   kSnapshot,
   // Questions about the job.
@@ -45,6 +50,7 @@ enum class Op : uint8_t {
 };
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }
+constexpr bool is_of_cut(Op op) { return op == Op::kCut || op == Op::kCheckCut; }
 constexpr bool names_key(Op op) { return op <= Op::kRestore; }
 
 enum class Status : uint8_t {

@@ -3,6 +3,7 @@
 
 #include "fake_job.h"
 #include "snapshot/save.h"
+#include "snapshot/series.h"
 
 namespace holdfast::core {
 namespace {
@@ -39,6 +40,37 @@ TEST_F(Save, ANewPrimaryStartsAfreshAndTheOldOnesFilesGo) {
   EXPECT_FALSE(std::ranges::any_of(fs::directory_iterator(path), [](const fs::path& file) {
     return file_size(file) < 100;
   })) << "the half-written file is still there";
+}
+
+TEST_F(Save, BeginsAgainIfARangeChangesBetweenThePassesOrLosesItsCut) {
+  for (const Op op : {Op::kCheckCut, Op::kExport}) {
+    FakeJob job(sample_contents(100));
+    int cuts = 0;
+    job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+      if (call.target != 3) return std::nullopt;
+      if (call.op == Op::kCut) ++cuts;
+      return call.op == op && cuts == 1 ? std::optional(Outcome{Status::kConflict}) : std::nullopt;
+    };
+    take_snapshot(job, path);
+    EXPECT_EQ(cuts, 2);
+    EXPECT_TRUE(contents_of(path) == job.contents());
+    EXPECT_EQ(count_files(root), 1);
+    remove_all(path);
+  }
+}
+
+TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
+  FakeJob job(sample_contents(100));
+  EXPECT_EQ(newest_in_series(path), std::nullopt);
+  create_directories(path / "snapshot-000001.partial-1234");
+  create_directories(path / "notes");
+  for (int count = 0; count < 3; ++count) extend_series(job, {.directory = path, .keep = 2});
+  EXPECT_EQ(count_files(path), 3);
+  for (const char* name : {"snapshot-000004", "snapshot-000003"}) {
+    ASSERT_EQ(newest_in_series(path), path / name);
+    resize_file(path / name / read_manifest(path / name).parts[2].name, 20);
+  }
+  EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("has the wrong length"));
 }
 
 TEST_F(Save, RecordsGenerationsThatNoSurvivingKeyShows) {

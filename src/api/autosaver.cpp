@@ -1,0 +1,132 @@
+#include "api/autosaver.h"
+
+#include <fmt/format.h>
+
+#include "flow/timing.h"
+#include "peer/peer.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kSurveyInterval = seconds(1);
+constexpr Duration kClosingSurveyInterval = milliseconds(20);
+
+}  // namespace
+
+Autosaver::Autosaver(LocalRank& rank, SeriesOptions series, Log log)
+    : rank_(rank),
+      series_(std::move(series)),
+      log_(std::move(log)),
+      thread_("holdfast-saver", [this] { work(); }) {}
+
+void Autosaver::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopped_ = true;
+  }
+  changed_.notify_all();
+  thread_.join();
+}
+
+Autosaver::Survey Autosaver::survey() {
+  Survey found;
+  const Rank self = rank_.self().rank;
+  const Instant now = std::chrono::steady_clock::now();
+  rank_.inspect([&](const Peer& peer) {
+    const View& view = peer.view();
+    found.is_lowest = !peer.replaced() && !view.state(self).is_down();
+    for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+      const RankState& state = view.state(rank);
+      if (rank < self && !state.is_down()) found.is_lowest = false;
+      if (state.finished) continue;
+      if (!found.lowest_open && (rank == self ? !peer.replaced() : !state.is_down())) {
+        found.lowest_open = rank;
+      }
+      if (rank == self) continue;
+      if (found.lowest_open.value_or(self) < self) break;
+      if (state.standing == Standing::kSilent && state.since > last_silence_) {
+        last_silence_ = state.since;
+        silent_until_ = now + kExpectedBack;
+      }
+      // A paused rank may still write, so it is waited for as close waits for it.
+      found.others_are_open |=
+          !state.is_down() || (state.standing == Standing::kSilent && now < silent_until_);
+    }
+  });
+  return found;
+}
+
+std::string Autosaver::save() {
+  const Instant began = std::chrono::steady_clock::now();
+  try {
+    const SnapshotSummary saved = extend_series(rank_, series_);
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+    log_(fmt::format("saved {} keys in {} ({:.1f} MB, {:.1f} s)", saved.keys,
+                     quoted_path(saved.path), static_cast<double>(saved.bytes) / 1e6,
+                     took.count()));
+    return {};
+  } catch (const std::exception& error) {
+    log_(fmt::format("the job could not save itself: {}", error.what()));
+    return error.what();
+  }
+}
+
+void Autosaver::work() {
+  const bool is_periodic = series_.every > Duration{};
+  const Duration rest = is_periodic ? std::min(series_.every, kSurveyInterval) : kSurveyInterval;
+  Instant due = std::chrono::steady_clock::now() + series_.every;
+  std::unique_lock lock(mutex_);
+  while (!stopped_ && !last_save_) {
+    const bool holds_close = closing_ && !may_close_;
+    lock.unlock();
+    const Survey found = survey();
+    const bool saves_last = found.lowest_open == rank_.self().rank;
+    std::optional<std::string> last;
+    if (holds_close && saves_last && !found.others_are_open) {
+      last = save();
+    } else if (is_periodic && found.is_lowest && std::chrono::steady_clock::now() >= due) {
+      save();
+      due = std::chrono::steady_clock::now() + series_.every;
+    }
+    lock.lock();
+    last_save_ = last;
+    if (holds_close && (last || !saves_last)) {
+      may_close_ = true;
+      awaited_ = found.lowest_open;
+    }
+    changed_.notify_all();
+    if (last) break;
+    changed_.wait_for(lock, holds_close && !may_close_ ? kClosingSurveyInterval : rest,
+                      [&] { return stopped_ || (closing_ && !may_close_ && !holds_close); });
+  }
+}
+
+bool Autosaver::may_close(Duration wait) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(closing_, true)) changed_.notify_all();
+  return changed_.wait_for(lock, wait, [this] { return may_close_; });
+}
+
+void Autosaver::check_last_snapshot() {
+  const std::scoped_lock lock(mutex_);
+  if (last_save_ && !last_save_->empty()) {
+    throw SnapshotError("the job has closed, but without its last snapshot: " + *last_save_);
+  }
+  if (last_save_ || !awaited_) return;
+  bool was_lost = false;
+  rank_.inspect([&](const Peer& peer) {
+    const View& view = peer.view();
+    const RankState& saver = view.state(*awaited_);
+    was_lost = view.closing() && saver.is_down() && !saver.finished;
+    // Only one rank need say so.
+    for (Rank rank; was_lost && rank < rank_.self().rank; rank = rank.next()) {
+      was_lost = view.state(rank).is_down();
+    }
+  });
+  if (!was_lost) return;
+  throw SnapshotError(fmt::format(
+      "the job has closed, but rank {} failed and may not have saved the last snapshot; see {}",
+      awaited_->value, quoted_path(series_.directory)));
+}
+
+}  // namespace holdfast::core

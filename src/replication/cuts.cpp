@@ -1,0 +1,128 @@
+#include "replication/cuts.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "flow/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxCuts = 64;
+constexpr Duration kCutLife = seconds(30);  // After the last word from its asker.
+constexpr Duration kUsualHold = milliseconds(200);
+constexpr Duration kLongestHold = kCallDeadline / 2;
+constexpr uint64_t kAttemptsPerDoubling = 8;
+
+}  // namespace
+
+Duration Cuts::hold_for(uint64_t attempt) {
+  return doubled(kUsualHold, static_cast<uint32_t>(attempt / kAttemptsPerDoubling), kLongestHold);
+}
+
+Cuts::Cut* Cuts::find(std::string_view name) {
+  const auto found = std::ranges::find(cuts_, name, &Cut::name);
+  return found != cuts_.end() ? &*found : nullptr;
+}
+
+Outcome Cuts::take(const Request& request, Version last, Time now) {
+  if (const Cut* known = find(request.key);
+      known != nullptr && known->attempt >= request.argument) {
+    return {.version = known->last};
+  }
+  drop(request.key);
+  if (cuts_.size() == kMaxCuts) return {Status::kFull};
+  cuts_.push_back({request.key, request.argument, last, now + kCutLife});
+  // Cuts that overlap share one hold, so no write waits for more than one.
+  owes_turn_ = true;
+  hold_ends_ = std::min(hold_ends_, now + hold_for(request.argument));
+  return {.version = last};
+}
+
+Outcome Cuts::check(const Request& request) {
+  Cut* cut = find(request.key);
+  if (cut != nullptr && cut->attempt == request.argument && cut->stage != Stage::kSpoilt) {
+    cut->stage = Stage::kChecked;
+    return {.version = cut->last};
+  }
+  if (cut != nullptr && cut->attempt <= request.argument) drop(request.key);
+  return {Status::kConflict};
+}
+
+void Cuts::keep(std::string_view name, Time now) {
+  if (Cut* cut = find(name)) cut->expires = now + kCutLife;
+}
+
+void Cuts::drop(std::string_view name) {
+  std::erase_if(cuts_, [&](const Cut& cut) { return cut.name == name; });
+}
+
+bool Cuts::holds(Time now) const {
+  return now < hold_ends_ && std::ranges::count(cuts_, Stage::kTaken, &Cut::stage) > 0;
+}
+
+bool Cuts::allow_commits(Time now) {
+  if (hold_ends_ != kNever && holds(now)) return false;
+  hold_ends_ = kNever;
+  return true;
+}
+
+void Cuts::before_commit(const Entry& entry, const Table& table) {
+  if (cuts_.empty() || entry.effect == Effect::kNone) return;
+  const std::optional<Row> row = table.find(entry.key);
+  for (Cut& cut : cuts_) {
+    if (cut.stage != Stage::kChecked) {
+      cut.stage = Stage::kSpoilt;
+    } else if (row && row->version() <= cut.last && Cursor::at(entry.key) >= cut.next()) {
+      cut.replaced.store(entry.key, row->version(), row->value());
+    }
+  }
+}
+
+std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cursor from,
+                                  Table::Visitor visit) {
+  Cut* cut = find(name);
+  if (cut == nullptr || cut->stage != Stage::kChecked || from < cut->next()) return std::nullopt;
+  std::vector<std::string> saved;
+  cut->replaced.walk(Cursor(), [&](uint64_t position, const Row& row) {
+    if (Cursor{position, row.key()} >= from) return false;
+    saved.emplace_back(row.key());
+    return true;
+  });
+  for (const std::string& key : saved) cut->replaced.erase(key);
+  cut->next_position = from.position;
+  cut->next_key = from.key;
+
+  // Merges the two tables. A key of `replaced` is either absent from `table` or newer there.
+  bool wants_more = true;
+  std::optional<Cursor> pending = from;  // No replaced row is before this. Nothing at their end.
+  const auto visit_replaced_until = [&](std::optional<Cursor> end) {
+    if (!pending || (end && *end < *pending)) return;
+    cut->replaced.walk(*std::exchange(pending, std::nullopt),
+                       [&](uint64_t position, const Row& row) {
+                         const Cursor at{position, row.key()};
+                         if (!end || at < *end) return wants_more = visit(position, row);
+                         pending = at;
+                         return false;
+                       });
+  };
+  table.walk(from, [&](uint64_t position, const Row& row) {
+    visit_replaced_until(Cursor{position, row.key()});
+    return wants_more = wants_more && (row.version() > cut->last || visit(position, row));
+  });
+  if (wants_more) visit_replaced_until(std::nullopt);
+  return cut->last;
+}
+
+Time Cuts::tick(Time now, bool is_short_of_memory) {
+  std::erase_if(cuts_, [&](const Cut& cut) {
+    return now >= cut.expires || (is_short_of_memory && cut.replaced.size() > 0);
+  });
+  // A hold that has just ended needs one more turn for its commits.
+  Time next = holds(now) ? hold_ends_ : kNever;
+  if (next == kNever && std::exchange(owes_turn_, false)) next = now;
+  for (const Cut& cut : cuts_) next = std::min(next, cut.expires);
+  return next;
+}
+
+}  // namespace holdfast::core

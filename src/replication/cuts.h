@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "storage/table.h"
+#include "wire/replication_messages.h"
+
+namespace holdfast::core {
+
+// The states of a range that its primary keeps for snapshots, while writes go on.
+//
+// A snapshot's asker reads every range twice: Op::kCut, and once all have answered, Op::kCheckCut.
+// If no range changed between its two reads, all the cuts show the store as it was between the two
+// passes. Commits are held in between so that this succeeds under load. Only success depends on
+// the hold and on the clock, not safety.
+class Cuts {
+ public:
+  // How long an attempt may hold commits. Only a job whose passes keep taking longer gets more.
+  static Duration hold_for(uint64_t attempt);
+
+  // These answer confirmed reads. `last` is the version of the last committed entry.
+  Outcome take(const Request& request, Version last, Time now);
+  Outcome check(const Request& request);
+  // Visits the rows of the cut `name` from `from` on, and forgets those before. Returns the cut's
+  // version, or nothing if the rows are no longer kept.
+  std::optional<Version> walk(std::string_view name, const Table& table, Cursor from,
+                              Table::Visitor visit);
+  void keep(std::string_view name, Time now);  // Its asker is still there.
+  void drop(std::string_view name);
+
+  [[nodiscard]] bool allow_commits(Time now);
+  void before_commit(const Entry& entry, const Table& table);
+  [[nodiscard]] bool is_idle() const { return cuts_.empty() && hold_ends_ == kNever; }
+  Time tick(Time now, bool is_short_of_memory);
+
+ private:
+  enum class Stage : uint8_t { kTaken, kSpoilt, kChecked };
+  struct Cut {
+    std::string name;
+    uint64_t attempt = 0;
+    Version last = 0;  // Rows above it were stored after the cut.
+    Time expires;
+    Stage stage = Stage::kTaken;
+    Table replaced;              // The cut's rows that have since been overwritten or erased.
+    uint64_t next_position = 0;  // With `next_key`, the first row that has yet to be saved.
+    std::string next_key;
+
+    [[nodiscard]] Cursor next() const { return {next_position, next_key}; }
+  };
+
+  [[nodiscard]] Cut* find(std::string_view name);
+  [[nodiscard]] bool holds(Time now) const;
+
+  std::list<Cut> cuts_;
+  Time hold_ends_ = kNever;  // kNever once commits have been allowed again.
+  bool owes_turn_ = false;
+};
+
+}  // namespace holdfast::core

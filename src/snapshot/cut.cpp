@@ -1,0 +1,90 @@
+#include "snapshot/cut.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "snapshot/retrier.h"
+#include "snapshot/writer.h"
+
+namespace holdfast::core {
+namespace {
+
+// After a failed attempt, writes run freely for so many times as long as it may have held them.
+constexpr int kRestPerHold = 4;
+constexpr Duration kLongestRest = std::chrono::seconds(2);
+
+}  // namespace
+
+void refuse_if_closed(const Outcome& outcome) {
+  if (outcome.status != Status::kClosed) return;
+  throw SnapshotError("the job closed before the snapshot was complete; wait for it before close");
+}
+
+// Checking an attempt that was never made drops the earlier ones.
+StoreCut::~StoreCut() {
+  if (attempt_++ == 0) return;
+  try {
+    ask_all(Op::kCheckCut);
+  } catch (const std::exception&) {
+    return;  // The primaries drop a cut that nobody asks about.
+  }
+}
+
+std::vector<Outcome> StoreCut::ask_all(Op op) {
+  std::vector<Call> calls;
+  calls.reserve(versions_.size());
+  for (uint32_t range = 0; range < versions_.size(); ++range) {
+    calls.push_back({.op = op, .key = name_, .argument = attempt_, .target = range});
+  }
+  std::vector<Outcome> outcomes(calls.size());
+  endpoint_.run(calls, outcomes);
+  for (const Outcome& outcome : outcomes) refuse_if_closed(outcome);
+  return outcomes;
+}
+
+// Holds no writes. So a range that is down delays only the snapshot, and every link that the next
+// attempt needs is open before it begins.
+void StoreCut::await_every_range(Duration patience) {
+  std::vector<bool> answered(versions_.size());
+  for (Retrier retrier(patience);; std::this_thread::sleep_for(retrier.rest())) {
+    const std::vector<Outcome> outcomes = ask_all(Op::kCheckCut);
+    for (size_t range = 0; range < outcomes.size(); ++range) {
+      if (outcomes[range].status != Status::kUnavailable) answered[range] = true;
+    }
+    const auto missing = std::find(answered.begin(), answered.end(), false);
+    if (missing == answered.end()) return;
+    if (retrier.exhausted()) {
+      throw unavailable_range({static_cast<uint32_t>(missing - answered.begin())});
+    }
+  }
+}
+
+bool StoreCut::attempt() {
+  ++attempt_;
+  const std::vector<Outcome> taken = ask_all(Op::kCut);
+  const std::vector<Outcome> checked = ask_all(Op::kCheckCut);
+  std::ranges::transform(taken, versions_.begin(), &Outcome::version);
+  return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
+    return first.status == Status::kOk && second.status == Status::kOk &&
+           first.version == second.version;
+  });
+}
+
+void StoreCut::take(Duration patience) {
+  for (Retrier retrier(patience); !retrier.exhausted();) {
+    await_every_range(patience);
+    const auto began = Retrier::Clock::now();
+    if (attempt()) return;
+    const auto took = std::chrono::duration_cast<Duration>(Retrier::Clock::now() - began);
+    std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRest));
+  }
+  throw SnapshotError(
+      fmt::format("the ranges did not all answer at one instant in {} attempts, as the job is "
+                  "overloaded or its "
+                  "ranks keep failing; see `holdfast status`",
+                  attempt_));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/endpoint.h"
+
+namespace holdfast::core {
+
+// One instant of the store, which the primaries keep under `name` until their ranges are saved or
+// this is destroyed. replication/cuts.h says why it is one instant.
+class StoreCut {
+ public:
+  StoreCut(Endpoint& endpoint, std::string name, size_t ranges)
+      : endpoint_(endpoint), name_(std::move(name)), versions_(ranges) {}
+  StoreCut(const StoreCut&) = delete;
+  StoreCut& operator=(const StoreCut&) = delete;
+  ~StoreCut();
+
+  void forget() { attempt_ = 0; }  // Every range is saved, so the primaries have dropped it.
+  void take(Duration patience);    // Throws SnapshotError.
+  [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
+
+ private:
+  std::vector<Outcome> ask_all(Op op);
+  void await_every_range(Duration patience);
+  bool attempt();
+
+  Endpoint& endpoint_;
+  std::string name_;
+  std::vector<Version> versions_;
+  uint64_t attempt_ = 0;
+};
+
+// Throws SnapshotError if the outcome says that the job has closed.
+void refuse_if_closed(const Outcome& outcome);
+
+}  // namespace holdfast::core

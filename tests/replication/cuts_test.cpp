@@ -1,0 +1,95 @@
+#include "replication/cuts.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace holdfast::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CutsTest : public testing::Test {
+ protected:
+  using Rows = std::map<std::string, Version>;
+
+  void commit(const std::string& key, Effect effect = Effect::kStore) {
+    cuts.before_commit({.effect = effect, .key = key}, table);
+    ++last;
+    if (effect == Effect::kStore) {
+      table.store(key, rows[key] = last, Value::copy_of(std::to_string(last)));
+    } else if (effect == Effect::kErase) {
+      table.erase(key);
+      rows.erase(key);
+    }
+  }
+  static Request ask(uint64_t attempt, const char* name = "cut") {
+    return {.key = name, .argument = attempt};
+  }
+
+  Cuts cuts;
+  Table table;
+  Rows rows;
+  Version last = 0;
+  Time now;
+};
+
+TEST_F(CutsTest, PagesShowTheInstantOfTheCutWhateverIsWrittenBetweenThem) {
+  std::minstd_rand random;
+  const auto churn = [&](size_t writes) {
+    while (writes-- > 0) {
+      commit(std::to_string(random() % 300), random() % 3 == 0 ? Effect::kErase : Effect::kStore);
+    }
+  };
+  for (uint64_t attempt = 1; attempt < 200; ++attempt) {
+    churn(random() % 400);
+    const Rows expected = rows;
+    const Version version = cuts.take(ask(attempt), last, now).version;
+    ASSERT_EQ(cuts.check(ask(attempt)).status, Status::kOk);
+    Rows found;
+    for (std::optional<std::string> next = ""; next;) {
+      churn(random() % 2 == 0 ? random() % 20 : random() % 1000);
+      const std::string from = *std::exchange(next, std::nullopt);
+      size_t room = 1 + random() % 60;
+      ASSERT_EQ(version, cuts.walk("cut", table, Cursor::at(from), [&](uint64_t, const Row& row) {
+        EXPECT_FALSE(next) << "a row came after the page was full";
+        if (room-- == 0) next = row.key();
+        if (next) return false;
+        EXPECT_EQ(row.value().bytes(), std::to_string(row.version()));
+        EXPECT_TRUE(found.emplace(row.key(), row.version()).second);
+        return true;
+      }));
+    }
+    ASSERT_EQ(found, expected);
+  }
+}
+
+TEST_F(CutsTest, ACommitBeforeTheCheckSpoilsTheCutAndOneAfterItDoesNot) {
+  cuts.take(ask(1), last, now);
+  commit("a");
+  EXPECT_EQ(cuts.check(ask(1)).status, Status::kConflict);
+  cuts.take(ask(2), last, now);
+  EXPECT_EQ(cuts.check(ask(1)).status, Status::kConflict) << "a late repeat checks nothing";
+  EXPECT_FALSE(cuts.allow_commits(now));
+  EXPECT_EQ(cuts.check(ask(2)).status, Status::kOk);
+  EXPECT_TRUE(cuts.allow_commits(now));
+  commit("a");
+  EXPECT_EQ(cuts.take(ask(2), last, now).version, 1) << "a repeat is the same cut";
+  EXPECT_EQ(cuts.check(ask(2)).version, 1);
+  EXPECT_TRUE(cuts.allow_commits(now));
+}
+
+TEST_F(CutsTest, AskersThatVanishHoldCommitsForOneShortHoldAndThenCostNothing) {
+  cuts.take(ask(1), last, now);
+  cuts.take(ask(1, "other"), last, now + 150ms);
+  EXPECT_FALSE(cuts.allow_commits(now + 150ms));
+  const Time end = cuts.tick(now + 150ms, false);
+  EXPECT_LT(end, now + 250ms);
+  EXPECT_TRUE(cuts.allow_commits(end));
+  EXPECT_EQ(cuts.tick(now + 1min, false), now + 1min);
+  EXPECT_TRUE(cuts.is_idle());
+}
+
+}  // namespace
+}  // namespace holdfast::core

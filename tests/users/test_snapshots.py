@@ -1,0 +1,118 @@
+"""Snapshots of a job that is busy, that loses ranks, or that is full; and a job that saves itself."""
+
+import signal
+import sys
+import threading
+import unittest
+
+import holdfast
+from jobs import JobTest, Test, eventually, run_job
+
+# Each writer counts up through its keys in turn, so at any one instant they fall by at most one.
+LANES = 24
+READ_LANES = f"""
+import holdfast
+with holdfast.open() as store:
+    for writer in range(2):
+        print("lanes", *(int(store.get(f"{{writer}}/{{lane}}").value) for lane in range({LANES})))
+"""
+COUNT_RUNS = """
+import holdfast, time
+with holdfast.open() as store:
+    time.sleep(0.2 * store.rank)
+    print(f"count {store.add('count')}")
+"""
+
+
+class OneInstant(JobTest):
+    def test_under_writes_and_through_a_failover(self):
+        store = self.open()
+        stop = threading.Event()
+
+        def write(writer, first, last):
+            for step in range(first, last):
+                for lane in range(LANES):
+                    if stop.is_set():
+                        return
+                    eventually(lambda: store.put(f"{writer}/{lane}", b"%d" % step))  # noqa: B023
+
+        write(0, 0, 1)
+        write(1, 0, 1)
+        # So that each file takes long enough for many writes.
+        store.put_many([(f"ballast/{index}", bytes(20_000)) for index in range(1000)])
+        writers = [threading.Thread(target=write, args=(each, 1, 10**9)) for each in range(2)]
+        for thread in writers:
+            thread.start()
+            self.addCleanup(thread.join)
+        self.addCleanup(stop.set)
+        for number in range(6):
+            saving = store.snapshot(self.scratch / f"saved{number}")
+            if number == 3:
+                eventually(lambda: saving.done() or list(self.scratch.glob("*.partial-*/range*")))  # noqa: B023
+                self.signal(signal.SIGKILL, 2)
+            self.assertEqual(saving.wait(), 1000 + 2 * LANES)
+        stop.set()
+        for number in range(6):
+            env = {"HOLDFAST_RESTORE": self.scratch / f"saved{number}", "HOLDFAST_LOG": "off"}
+            output = run_job(sys.executable, "-c", READ_LANES, nodes=1, env=env)
+            rows = [line.split()[1:] for line in output.splitlines() if line.startswith("lanes")]
+            self.assertEqual(len(rows), 2, output)
+            for steps in ([int(word) for word in row] for row in rows):
+                self.assertEqual(steps, sorted(steps, reverse=True))
+                self.assertLessEqual(steps[0] - steps[-1], 1)
+
+
+class FullStore(JobTest):
+    def test_it_restores_with_the_same_settings(self):
+        store = self.open(memory="16MiB")
+        results = []
+        while sum(isinstance(result, holdfast.Full) for result in results) < 300:
+            keys = range(len(results), len(results) + 30)
+            results += store.put_many([(f"key/{key}", bytes(40_000)) for key in keys])
+        count = store.snapshot(self.scratch / "saved").wait()
+        env = {"HOLDFAST_RESTORE": self.scratch / "saved", "HOLDFAST_MEMORY": "16MiB"}
+        program = "import holdfast\nwith holdfast.open() as s: print(f'{len(list(s.scan()))} keys')"
+        output = run_job(sys.executable, "-c", program, env=env)
+        self.assertEqual(output.count(f"{count} keys"), 6, output)
+
+
+class Series(Test):
+    def test_each_run_resumes_from_all_that_the_last_wrote_before_close(self):
+        series = self.scratch / "series"
+        env = {"HOLDFAST_SNAPSHOT_DIR": series, "HOLDFAST_RESTORE": series}
+        outputs = [run_job(sys.executable, "-c", COUNT_RUNS, nodes=4, env=env) for _ in range(3)]
+        self.assertIn("has no snapshot yet, so the job starts empty", outputs[0])
+        self.assertIn(f'resumes from "{series}/snapshot-000002"', outputs[2])
+        self.assertIn("count 12", outputs[2])
+        self.assertCountEqual(series.iterdir(), [series / f"snapshot-00000{n}" for n in (2, 3)])
+
+    def test_an_empty_directory_that_is_not_its_own_and_a_failed_last_save_are_errors(self):
+        env = {"HOLDFAST_RESTORE": self.scratch}
+        output = run_job(sys.executable, "-c", COUNT_RUNS, nodes=1, env=env, code=1)
+        self.assertIn("names no usable snapshot", output)
+        series = self.scratch / "series"
+        spoil = f"import holdfast, os\nwith holdfast.open(): os.rmdir('{series}'); open('{series}', 'w')"
+        env = {"HOLDFAST_SNAPSHOT_DIR": series}
+        output = run_job(sys.executable, "-c", spoil, nodes=1, env=env, code=1)
+        self.assertIn("without its last snapshot", output)
+
+
+class Periodic(JobTest):
+    def test_another_rank_saves_once_the_first_has_died(self):
+        series = self.scratch / "series"
+        program = "import holdfast, time\nstore = holdfast.open()\ntime.sleep(600)"
+        settings = {"SNAPSHOT_DIR": series, "SNAPSHOT_EVERY": 0.1, "SNAPSHOT_KEEP": 3}
+        ranks = [self.start_rank(rank, program, **settings) for rank in range(self.size)]
+
+        def newest():
+            return max((int(path.name[-6:]) for path in series.glob("snapshot-??????")), default=0)
+
+        eventually(lambda: newest() >= 2)
+        ranks[0].kill()
+        wanted = newest() + 5
+        eventually(lambda: newest() >= wanted)
+        eventually(lambda: len(list(series.iterdir())) == 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
