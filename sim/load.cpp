@@ -60,10 +60,12 @@ void Load::on_answer(RangeId range, Instant began, const Outcome& outcome) {
   Instant& since = failing_since_[range.value];
   since = std::min(since, began);
   experience_.stall = std::max(experience_.stall, cluster_.now() - since);
+  latest_.first = std::max(latest_.first, cluster_.now() - since);
   const bool failed = outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown;
   if (failed || cluster_.now() - began > kPrompt) last_troubled_ = std::max(last_troubled_, began);
   if (failed) {
     ++experience_.errors;
+    ++latest_.second;
   } else {
     since = Instant::max();
   }

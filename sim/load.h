@@ -30,6 +30,8 @@ class Load {
   void excuse(Rank rank) { excused_[rank.value] = true; }
   // Since this was last called.
   Experience take_experience() { return std::exchange(experience_, {}); }
+  // The longest stall and the errors since this was last called, whatever take_experience took.
+  std::pair<Span, uint64_t> take_latest() { return std::exchange(latest_, {}); }
   // Runs the job until it is calm: every call succeeds within 100 ms, and no healthy rank is
   // suspended. Returns how long after `since` that began, or nothing if later than `limit`.
   std::optional<Span> await_calm(Instant since, Span limit);
@@ -46,6 +48,7 @@ class Load {
   std::vector<bool> excused_;
   std::vector<Instant> failing_since_;  // By range.
   Experience experience_;
+  std::pair<Span, uint64_t> latest_;
   Instant last_troubled_{};  // When the latest call began that failed or was slow.
 };
 

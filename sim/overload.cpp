@@ -11,11 +11,11 @@
 #include "sim/load.h"
 #include "sim/meter.h"
 #include "sim/stock.h"
+#include "sim/timeline.h"
 
 namespace holdfast::sim {
 namespace {
 
-constexpr double kLightCallsPerRank = 20;  // A second.
 constexpr uint64_t kMostKeysPerRank = 2000;
 constexpr uint64_t kMostBytesPerRank = uint64_t{256} << 20;
 constexpr uint64_t kDeepestLoop = 4096;
@@ -118,7 +118,8 @@ class OverloadRun {
         injector_(cluster_, history_, job_.dice.next()),
         clients_(cluster_, history_, Load::workload_for(cluster_.layout()), job_.dice.next()),
         light_(cluster_, clients_, job_.dice.next()),
-        survey_(cluster_) {
+        survey_(cluster_),
+        timeline_(cluster_, light_) {
     if (options.trace) trace_.emplace(cluster_, *options.trace, std::cout);
   }
 
@@ -127,7 +128,7 @@ class OverloadRun {
                       {"nodes", cluster_.layout().node_count()},
                       {"copies", cluster_.layout().copies()}};
     try {
-      light_.set_rate(kLightCallsPerRank * cluster_.layout().size());
+      light_.set_rate(options_.light_calls * cluster_.layout().size());
       cluster_.agenda().run_for(span_of(options_.warm_up));
       light_.take_experience();
       cluster_.network().counts() = {};
@@ -152,7 +153,10 @@ class OverloadRun {
       cluster_.agenda().after(fault.at, [this, fault] {
         const Ranks victims = injector_.ranks_of(harness::choose(
             fault.victims, cluster_.layout(), cluster_.view().council(), {}, job_.dice.next()));
-        for (const Rank rank : victims) light_.excuse(rank);
+        for (const Rank rank : victims) {
+          light_.excuse(rank);
+          timeline_.excuse(rank, fault.length);
+        }
         injector_.apply(fault.kind, victims, fault.length);
       });
       length = std::max<Span>(length, fault.at + fault.length);
@@ -219,6 +223,7 @@ class OverloadRun {
     }
     report_["suspensions_of_healthy_ranks"] = suspensions;
     report_["views"] = cluster_.view().epoch().value;
+    report_["by_second_from_launch"] = timeline_.report();
 
     const NetworkCounts& counts = cluster_.network().counts();
     const Tally& tally = job_.flood.tally();
@@ -246,6 +251,7 @@ class OverloadRun {
   Clients clients_;
   Load light_;
   Survey survey_;
+  Timeline timeline_;
   std::optional<Trace> trace_;
   Report report_;
   Instant over_at_{};

@@ -21,6 +21,8 @@ struct OverloadOptions {
   double skew = 0;       // Zipf's exponent, over all keys.
   uint32_t senders = 0;  // The first so many ranks make the calls; 0 means all.
 
+  double light_calls = 20;  // The small calls beside the flood, of each rank in a second.
+
   // Seconds from the launch to the first call. At first most links have yet to be opened.
   double warm_up = 0.02;
 
