@@ -89,6 +89,7 @@ class Process final : Host, Transport, Sleeper {
   using Input = std::variant<Packet*, Submission>;
 
   void send(Member to, const Address& address, Envelope&& envelope) override;
+  [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   Outcome snapshot(RangeId range, std::string_view description) override;

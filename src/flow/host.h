@@ -13,6 +13,8 @@ class Host {
   virtual ~Host() = default;
   // Queues a message on lane_of(it), connecting if need be. `to` is never the sender itself.
   virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
+  // Of the small lane.
+  [[nodiscard]] virtual LinkState link_to(Member /*peer*/) const { return LinkState::kOpen; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;

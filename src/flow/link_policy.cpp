@@ -82,7 +82,13 @@ void LinkPolicy::on_timer(LinkId id, Link& link) {
   set_timer(id, link, kNever);
   if (std::exchange(link.overflowed, false)) report(id, LinkLoss::kBroken);
   if (link.current) return;
-  if (now_ < link.next_dial) {
+  if (link.waiting && now_ >= link.waiting->expires()) {
+    // Otherwise a rank that was cut off would make, on its return, every dial that it ever wanted.
+    count("dial_expired");
+    link.waiting.reset();
+    set_timer(id, link, now_);
+    report(id, LinkLoss::kBroken);
+  } else if (now_ < link.next_dial) {
     set_timer(id, link, link.next_dial);
   } else if (link.waiting) {
     dial(id, link);
@@ -93,6 +99,14 @@ void LinkPolicy::on_timer(LinkId id, Link& link) {
     set_timer(id, link, kNever);
     links_.erase(id);
   }
+}
+
+LinkState LinkPolicy::state_of(Member peer) const {
+  const auto found = links_.find({peer, Lane::kSmall});
+  if (found == links_.end()) return LinkState::kNone;
+  const Link& link = found->second;
+  if (link.is_open() && !link.current->is_leaving()) return LinkState::kOpen;
+  return link.current || link.dials > 0 ? LinkState::kDialing : LinkState::kNone;
 }
 
 size_t LinkPolicy::queue_limit(Lane lane) const {
@@ -111,7 +125,7 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
   const bool is_first = !link.waiting;
   if (is_first) link.waiting = std::make_unique<SendQueue>(address);
   if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
-  link.waiting->push(std::move(envelope));
+  link.waiting->push(std::move(envelope), now_);
   // A link that waits to dial already keeps its place in the line.
   if (link.current || !is_first) return;
   if (now_ >= link.next_dial) {
@@ -131,10 +145,10 @@ void LinkPolicy::overflow(LinkId id, Link& link) {
 void LinkPolicy::drain(LinkId id, Link& link) {
   if (!link.waiting || link.current->is_leaving()) return;
   for (const auto queue = std::move(link.waiting); !queue->empty();) {
-    Envelope envelope = queue->pop();
-    if (!SendQueue::is_awaited(envelope, now_)) {
-      count("request_expired_in_queue");
-    } else if (!link.current->push(std::move(envelope))) {
+    std::optional<Envelope> envelope = queue->pop(now_);
+    if (!envelope) {
+      count("message_expired_in_queue");
+    } else if (!link.current->push(std::move(*envelope))) {
       overflow(id, link);
     }
   }

@@ -47,6 +47,8 @@ class LinkPolicy {
   // Says goodbye on each link once its queue is on the way. True when none is left.
   bool wind_down();
 
+  [[nodiscard]] LinkState state_of(Member peer) const;  // Of the small lane.
+
   // Events from the transport.
   void on_opened(LinkId id);                      // Our dial.
   void on_accepted(LinkId id, StreamPtr stream);  // The peer's, which is open.

@@ -26,6 +26,8 @@ inline constexpr Duration kExpectedBack = seconds(30);
 inline constexpr Duration kResendBackstop = kCallDeadline / 2;
 // The ends of a transfer ask after each other once a backstop, and give it up after so many.
 inline constexpr int kSilentBackstops = 4;
+// What has waited this long for a connection is no longer wanted: its sender has tried again.
+inline constexpr Duration kLongestWaitForLink = seconds(1);
 // After a refusal or a lost link, whose cause needs a moment to pass.
 inline constexpr Duration kSetbackPause = milliseconds(50);
 

@@ -30,14 +30,24 @@ bool Router::is_usable(Rank rank) const {
   return lost == lost_links_.end() || lost->until <= host_.now();
 }
 
+// A contact whose link is open goes first. So a rank that returns takes its routes back one by one,
+// as its links open, and no call waits for those dials.
+std::optional<Rank> Router::best_contact(uint32_t bucket) const {
+  std::optional<Rank> first;
+  for (const Rank rank : buckets_.contacts(bucket)) {
+    if (!is_usable(rank)) continue;
+    if (host_.is_linked(rank)) return rank;
+    if (!first) first = rank;
+  }
+  return first;
+}
+
 // Every contact of the target's bucket shares one more digit with it, so routes cannot loop,
 // whatever each hop believes about who is up.
 Rank Router::next_hop(Rank target, uint32_t choice) const {
   Rank usual = target;
   if (const uint32_t bucket = buckets_.index_of(target); bucket != buckets_.count()) {
-    const auto contacts = buckets_.contacts(bucket);
-    const auto found = std::ranges::find_if(contacts, [&](Rank rank) { return is_usable(rank); });
-    if (found != contacts.end()) usual = *found;
+    usual = best_contact(bucket).value_or(target);
   }
   return choice == 0 || target == self_ ? usual : other_hop(target, usual, choice);
 }
@@ -108,15 +118,14 @@ void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visi
   for (uint32_t bucket = buckets_.first_at(level / bits); bucket < buckets_.count(); ++bucket) {
     const auto contacts = buckets_.contacts(bucket);
     if (contacts.empty() || !is_covered(contacts.front())) continue;
-    const auto visit_first = [&](std::span<const Rank> ranks, auto wanted) {
-      const auto found = std::ranges::find_if(ranks, wanted);
-      if (found != ranks.end()) visit(*found, (buckets_.level_of(bucket) + 1) * bits);
-      return found != ranks.end();
-    };
-    // The view that empties a bucket is itself spread from here, before any refill can run.
-    if (!visit_first(contacts, [&](Rank rank) { return is_usable(rank); })) {
-      visit_first(buckets_.population(bucket), up());
+    std::optional<Rank> contact = best_contact(bucket);
+    if (!contact) {
+      // The view that empties a bucket is itself spread from here, before any refill can run.
+      const auto population = buckets_.population(bucket);
+      const auto found = std::ranges::find_if(population, up());
+      if (found != population.end()) contact = *found;
     }
+    if (contact) visit(*contact, (buckets_.level_of(bucket) + 1) * bits);
   }
   for (const Rank rank : buckets_.home()) {
     if (rank != self_ && is_covered(rank) && host_.is_up(rank)) visit(rank, kIdBits);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "kademlia/buckets.h"
@@ -17,6 +18,7 @@ class RouterHost {
   virtual ~RouterHost() = default;
   [[nodiscard]] virtual Time now() const = 0;
   [[nodiscard]] virtual bool is_up(Rank rank) const = 0;
+  [[nodiscard]] virtual bool is_linked(Rank /*rank*/) const { return true; }
   virtual void send_routing(Rank to, RoutingMessage message) = 0;
 };
 
@@ -66,6 +68,7 @@ class Router {
 
   // Choosing hops: router.cpp.
   [[nodiscard]] bool is_usable(Rank rank) const;
+  [[nodiscard]] std::optional<Rank> best_contact(uint32_t bucket) const;
   [[nodiscard]] Rank other_hop(Rank target, Rank usual, uint32_t choice) const;
   [[nodiscard]] bool route_avoids(Rank first, Rank target, Rank avoided) const;
 

@@ -37,6 +37,10 @@ struct Context {
   }
   [[nodiscard]] uint32_t ranks_per_node() const { return layout().size() / layout().node_count(); }
 
+  [[nodiscard]] bool is_linked(Rank rank) const {
+    return host.link_to(view->member(rank)) == LinkState::kOpen;
+  }
+
   // Drops a message for a replaced incarnation, whose address is gone from the view.
   void send(Member to, Message&& message) const {
     if (!view->is_current(to) || to == self) return;

@@ -4,6 +4,7 @@
 #include "membership/council/council_client.h"
 #include "membership/council/view_broadcast.h"
 #include "membership/detector/heartbeats.h"
+#include "membership/detector/lasting_links.h"
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
@@ -25,6 +26,7 @@ class Membership::Roles {
       : context_(context),
         congestion_(context.congestion),
         lateness_(context.lateness),
+        router_(router),
         tell_owner_(std::move(on_view)),
         broadcast_(context, context.view, context.stranded, router,
                    [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
@@ -50,6 +52,7 @@ class Membership::Roles {
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
       suspicions_.on_view();
+      lasting_links_.on_view();
       readmission_.on_view();
       closer_.on_view();
       council_client_.on_view();
@@ -101,7 +104,7 @@ class Membership::Roles {
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
     const Time sent = time_of(answer.stamp);
-    congestion_.note(context_.now - sent, context_.now);
+    if (!lasting_links_.on_probe_answer(from)) congestion_.note(context_.now - sent, context_.now);
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
     node_death_check_.on_probe_answer(from, sent);
@@ -112,8 +115,7 @@ class Membership::Roles {
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
     if (!active() || !context_.view->is_up(from)) return broadcast_.inform(from, epoch);
-    witness_.on_ask(from, ask);
-    if (ask.hears_nobody) suspicions_.open(from, Doubt::kDeaf);
+    if (!isolation_.is_cut_off()) witness_.on_ask(from, ask);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, Testimony&& testimony) {
@@ -189,6 +191,7 @@ class Membership::Roles {
     context_.count("listened_afresh");
     heartbeats_.on_own_pause();
     suspicions_.on_own_pause();
+    isolation_.on_own_pause();
     witness_.on_own_pause();
     node_death_check_.on_own_pause();
     council_.on_own_pause();
@@ -221,11 +224,24 @@ class Membership::Roles {
     return next;
   }
 
+  Time tick_detector() {
+    const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
+                                suspicions_.tick(), witness_.tick()});
+    return isolation_.is_cut_off() ? next : std::min(next, lasting_links_.tick());
+  }
+
+  // A refusal is word from the peer's machine too.
+  void note_reachable(Member peer) {
+    if (!isolation_.on_heard(peer)) return;
+    heartbeats_.on_own_pause();
+    changed_ = true;
+  }
+
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next = std::min({heartbeats_.tick(), suspicions_.tick(), witness_.tick(),
-                                readmission_.tick(), joins_.tick(), council_client_.tick(),
-                                tick_node_death_check(), upkeep_.tick(), recoveries_.tick()});
+    const Time next =
+        std::min({tick_detector(), readmission_.tick(), joins_.tick(), council_client_.tick(),
+                  tick_node_death_check(), upkeep_.tick(), recoveries_.tick()});
     return std::min(
         {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
@@ -233,6 +249,7 @@ class Membership::Roles {
   const Context& context_;
   Congestion& congestion_;
   Lateness& lateness_;
+  const Router& router_;
   std::function<void(const ViewNews&)> tell_owner_;
   ViewBroadcast broadcast_;
   Acceptor acceptor_;
@@ -243,7 +260,9 @@ class Membership::Roles {
   Council council_{context_, proposer_, upkeep_, node_death_check_};
   CouncilClient council_client_;
   Heartbeats heartbeats_{context_, timeouts_, suspicions_};
-  Suspicions suspicions_{context_, timeouts_, heartbeats_, council_client_};
+  Isolation isolation_{context_, router_};
+  LastingLinks lasting_links_{context_, router_};
+  Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
@@ -266,6 +285,7 @@ Membership::~Membership() = default;
 void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;
   if (roles.context_.view->has_abandoned(epoch)) return;
+  roles.note_reachable(from);
   roles.heartbeats_.on_heard(from);
   roles.suspicions_.on_heard(from);
   roles.roll_call_.on_heard();
@@ -287,7 +307,9 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
   roles.closer_.on_link_lost(peer);
   if (!roles.active() || !roles.context_.view->is_current(peer)) return;
   roles.council_client_.on_link_lost(peer.rank);
+  roles.lasting_links_.on_link_lost(peer);
   if (loss == LinkLoss::kRefused) {
+    roles.note_reachable(peer);
     roles.suspicions_.on_refused(peer);
     roles.witness_.on_refused(peer);
     roles.roll_call_.on_refused(peer);

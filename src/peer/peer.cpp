@@ -114,6 +114,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
 
   [[nodiscard]] Time now() const override { return context.now; }
   [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
+  [[nodiscard]] bool is_linked(Rank rank) const override { return context.is_linked(rank); }
   void send_routing(Rank to, RoutingMessage message) override {
     context.send(to, std::move(message));
   }

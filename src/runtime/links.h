@@ -28,6 +28,7 @@ class Links : Transport {
   // As in LinkPolicy.
   void send(Member to, const Address& address, Envelope&& envelope);
   void on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf member_of);
+  [[nodiscard]] LinkState state_of(Member peer) const { return policy_.state_of(peer); }
   bool wind_down() { return policy_.wind_down(); }
 
  private:

@@ -14,7 +14,8 @@ struct Heartbeat {
   Address address;      // The sender's, so that it can be told if a restart has replaced it.
   uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
   bool fast = false;    // The next one follows after half the usual period.
-  HOLDFAST_FIELDS(address, started, fast)
+  bool hears_nobody = false;
+  HOLDFAST_FIELDS(address, started, fast, hears_nobody)
 };
 
 struct Probe {
@@ -32,8 +33,7 @@ struct ProbeAnswer {
 struct AskWitness {
   Member suspect;
   uint64_t stamp = 0;
-  bool hears_nobody = false;  // The fault may be the asker's own.
-  HOLDFAST_FIELDS(suspect, stamp, hears_nobody)
+  HOLDFAST_FIELDS(suspect, stamp)
 };
 
 enum class Finding : uint8_t { kAnswers, kSilent, kRefuses, kLast = kRefuses };

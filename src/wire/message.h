@@ -29,6 +29,12 @@ enum class LinkLoss : uint8_t {
   kRefused,  // Nothing listens at the member's address, or another process does.
 };
 
+enum class LinkState : uint8_t {
+  kNone,     // A message would wait for a dial that has not begun.
+  kDialing,  // A dial is under way, or the last one failed.
+  kOpen,
+};
+
 inline Lane lane_of(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message)) {
     return request->value.large() ? Lane::kBulk : Lane::kSmall;

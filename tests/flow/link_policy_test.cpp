@@ -18,7 +18,10 @@ constexpr Member member(uint32_t rank) { return {{rank}, {}}; }
 // Records what the policy does with it, and reports what the test sets.
 struct FakeStream final : Stream {
   bool push(Envelope&& envelope) override {
-    sent.push_back(std::get<Request>(envelope.message).argument);
+    const auto* request = std::get_if<Request>(&envelope.message);
+    sent.push_back(request != nullptr
+                       ? request->argument
+                       : std::get<Probe>(std::get<MembershipMessage>(envelope.message)).stamp);
     return true;
   }
   void say_goodbye() override { said_goodbye = true; }
@@ -237,6 +240,35 @@ TEST_F(Policy, UnansweredDialsSpaceTheNextOutInTheOrderAsked) {
   policy->on_opened(streams.back().link);
   pass({});
   EXPECT_EQ(streams.back().link.peer, member(7));
+}
+
+TEST_F(Policy, ADialThatNothingHasWantedForASecondIsDroppedAndReported) {
+  spend_dial_budget();
+  losses.clear();
+  for (uint32_t rank = 200; rank < 300; ++rank) send(rank, 0);
+  pass(900ms);
+  send(299, 1);
+  pass(200ms);
+  const size_t before = streams.size();
+  for (size_t next = before - 1; next < streams.size(); ++next) {
+    policy->on_opened(streams[next].link);
+    pass({});
+  }
+  ASSERT_EQ(streams.size(), before);
+  EXPECT_THAT(streams.back().sent, ElementsAre(0, 1));
+  EXPECT_EQ(streams.size() - 40 + losses.size(), 100U);
+}
+
+TEST_F(Policy, StaleProbesDoNotLeaveWhenALinkOpensAtLast) {
+  send(1, 0);
+  for (uint64_t stamp = 1; stamp <= 5; ++stamp) {
+    policy->send(member(1), {}, {{}, MembershipMessage(Probe{stamp})});
+    pass(400ms);
+  }
+  EXPECT_EQ(policy->state_of(member(1)), LinkState::kDialing);
+  policy->on_opened(streams.back().link);
+  EXPECT_THAT(streams.back().sent, ElementsAre(0, 4, 5));
+  EXPECT_EQ(policy->state_of(member(1)), LinkState::kOpen);
 }
 
 TEST_F(Policy, AFirstDialGoesBeforeThoseToPeersThatDidNotAnswer) {

@@ -139,6 +139,45 @@ TEST_F(Detector, AccusationsFromTheLosingSideOfAPartitionAreIgnored) {
   EXPECT_EQ(job.ever_suspended.size(), minority.size());
 }
 
+TEST(CutOff, ADomainGoesQuietAndComesBack) {
+  WarmTroupe job(64, 4, 8, 64);
+  const std::vector<Rank> cut = job.domain_of({0});
+  const auto is_cut = [&](Member who) { return std::ranges::count(cut, who.rank) > 0; };
+  const auto crosses = [&](const Letter& each) { return is_cut(each.from) != is_cut(each.to); };
+  job.drop(crosses);
+  job.run(2s);
+  const std::vector<Member> seats = job.actor({0}).context.view->council();
+  std::map<Member, size_t> sent;
+  job.drop([&](const Letter& letter) {
+    if (is_cut(letter.from) && std::ranges::count(seats, letter.from) == 0) {
+      EXPECT_FALSE(letter.is<AskWitness>());
+      if (crosses(letter) && !letter.is<Heartbeat>()) ++sent[letter.from];
+    }
+    return crosses(letter);
+  });
+  job.run(10s);
+  size_t total = 0;
+  for (const auto& [who, count] : sent) total += count;
+  EXPECT_LT(total, 30 * cut.size());
+  job.fate = nullptr;
+  EXPECT_LT(job.settle({}, 5s), 1s);
+  EXPECT_EQ(job.ever_suspended.size(), cut.size());
+}
+
+TEST_F(Detector, AWitnessWhoseProbeCannotLeaveReportsNoSilence) {
+  const Rank suspect{7};
+  job.link_state = [&](Member /*from*/, Member to) {
+    return to.rank == suspect ? LinkState::kNone : LinkState::kOpen;
+  };
+  job.drop([&](const Letter& letter) { return letter.from.rank == suspect; });
+  job.run(2s);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.link_state = [&](Member /*from*/, Member to) {
+    return to.rank == suspect ? LinkState::kDialing : LinkState::kOpen;
+  };
+  EXPECT_LT(settle({suspect}), 300ms);
+}
+
 TEST_F(Detector, ADeafRankIsSuspendedAndNobodyElse) {
   job.drop([](const Letter& letter) { return letter.to.rank == Rank{7}; });
   EXPECT_LT(settle({{7}}), 1500ms);

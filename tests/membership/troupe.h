@@ -37,6 +37,9 @@ class Troupe {
    public:
     Actor(Troupe& troupe, Member self, ViewPtr view);
     void send(Member to, const Address& address, Envelope&& envelope) override;
+    [[nodiscard]] LinkState link_to(Member peer) const override {
+      return troupe_.link_state ? troupe_.link_state(context.self, peer) : LinkState::kOpen;
+    }
     void complete(CallId call, Outcome&& outcome) override;
     void log(std::string_view line) override { troupe_.log.emplace_back(line); }
     Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
@@ -99,6 +102,7 @@ class Troupe {
   [[nodiscard]] uint64_t count(std::string_view event) const;
 
   std::function<Fate(const Letter&)> fate;
+  std::function<LinkState(Member from, Member to)> link_state;  // If unset, all are open.
   bool directory_reachable = false;
   std::vector<std::string> log;
   std::map<CallId, Outcome> outcomes;

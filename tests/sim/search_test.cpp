@@ -32,7 +32,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "hop_refused",
                            "learner_full",
                            "pieces_pulled_again",
-                           "request_expired_in_queue",
+                           "message_expired_in_queue",
                            "request_rerouted",
                            "listened_afresh",
                            "log_resent",

@@ -52,6 +52,7 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   if (watch == watches_.end()) return;
   watch->period = heartbeat.fast ? kFastPeriod : kHeartbeatPeriod;
   watch->expected = context_.now + watch->period;
+  if (heartbeat.hears_nobody) suspicions_.open(from, Doubt::kDeaf);
   if (started_ < kMaxStarted) note_started(from, heartbeat.started);
   if (sets_pace() || watch != watches_.begin()) return;
   if (context_.now >= last_beat_ + kShortestPeriod) next_beat_ = context_.now;
@@ -110,7 +111,8 @@ void Heartbeats::beat() {
 }
 
 void Heartbeats::send_heartbeat(Member to) {
-  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_});
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_,
+                              hears_nobody()});
 }
 
 Time Heartbeats::tick() {

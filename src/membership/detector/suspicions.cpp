@@ -2,14 +2,13 @@
 
 #include "membership/council/council_client.h"
 #include "membership/detector/heartbeats.h"
+#include "membership/detector/witness.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxDepth = 8;
-constexpr size_t kWitnesses = 2;
-constexpr uint32_t kWitnessSearch = 256;
 constexpr uint32_t kQuickRounds = 4;
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
@@ -28,7 +27,7 @@ Suspicions::Suspicion* Suspicions::start(Member suspect, uint32_t depth) {
   if (Suspicion* known = find(suspect)) return known;
   const View& view = *context_.view;
   if (suspect == context_.self || !view.is_up(context_.self) || !view.is_up(suspect) ||
-      suspicions_.size() == kMaxSuspicions) {
+      isolation_.is_cut_off() || suspicions_.size() == kMaxSuspicions) {
     return nullptr;
   }
   suspicions_.push_back({.suspect = suspect,
@@ -122,12 +121,15 @@ void Suspicions::on_own_pause() {
 }
 
 bool Suspicions::is_stuck() const {
-  return std::ranges::any_of(
-      suspicions_, [](const Suspicion& suspicion) { return suspicion.rounds > kQuickRounds; });
+  return isolation_.is_cut_off() ||
+         std::ranges::any_of(suspicions_, [](const Suspicion& suspicion) {
+           return suspicion.rounds > kQuickRounds;
+         });
 }
 
 Time Suspicions::tick() {
   const Time now = context_.now;
+  if (isolation_.is_cut_off()) close_if([](const Suspicion& /*any*/) { return true; });
   Time next = kNever;
   // By index, because asking may start further suspicions.
   for (size_t index = 0; index < suspicions_.size(); ++index) {  // NOLINT(modernize-loop-convert)
@@ -147,7 +149,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   const Member suspect = suspicion.suspect;
   const Members witnesses = witnesses_for(suspect.rank, suspicion.rounds);
   for (const Member witness : witnesses) {
-    context_.send(witness, AskWitness{suspect, stamp_of(now), heartbeats_.hears_nobody()});
+    context_.send(witness, AskWitness{suspect, stamp_of(now)});
   }
   // A rank that is the whole council may have outlived every witness, and then decides alone.
   const bool last_alive = suspicion.rounds > kQuickRounds && !suspicion.finding &&
@@ -172,31 +174,30 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
 
 Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   const View& view = *context_.view;
-  const Layout& layout = view.layout();
   const Rank self = context_.self.rank;
-  // The first round goes to ring neighbours, and later ones anywhere: these may be gone too.
-  const uint32_t skip = round == 0 ? 0 : context_.random() % layout.size();
+  const Members first = first_witnesses(view, self, suspect);
+  const auto is_linked = [&](Rank rank) { return context_.is_linked(rank); };
+  if (round == 0 && std::ranges::any_of(first, is_linked, &Member::rank)) return first;
   // The preferred witnesses, which share no hardware with either end, may all be dead with nobody
   // left to report that. So every other late round takes any rank.
-  const bool anyone = round >= kQuickRounds && round % 2 == 0;
-  Members best;
-  int best_independence = 0;
-  for (uint32_t steps = 0; steps < std::min(layout.size(), kWitnessSearch); ++steps) {
-    const Rank rank = view.ring().after(self, (skip + steps) % layout.size());
-    if (rank == self || rank == suspect || !view.is_up(rank)) continue;
-    const int independence =
-        anyone ? 7
-               : (layout.node_of(rank) != layout.node_of(suspect) ? 4 : 0) +
-                     (layout.node_of(rank) != layout.node_of(self) ? 2 : 0) +
-                     (layout.domain_of(rank) != layout.domain_of(suspect) ? 1 : 0);
-    if (independence > best_independence) best.clear();
-    best_independence = std::max(best_independence, independence);
-    if (independence == best_independence && best.size() < kWitnesses) {
-      best.push_back(view.member(rank));
+  if (round >= kQuickRounds && round % 2 == 0) {
+    const uint32_t size = view.layout().size();
+    const uint32_t skip = context_.random() % size;
+    Members any;
+    for (uint32_t steps = 0; steps < size && any.size() < kWitnesses; ++steps) {
+      const Rank rank = view.ring().after(self, (skip + steps) % size);
+      if (rank != self && rank != suspect && view.is_up(rank)) any.push_back(view.member(rank));
     }
-    if (best_independence == 7 && best.size() == kWitnesses) break;
+    return any;
   }
-  return best;
+  std::vector<Rank> linked = router_.neighbours();
+  std::erase_if(linked, std::not_fn(is_linked));
+  if (linked.empty()) return first;
+  std::ranges::rotate(linked, linked.begin() + context_.random() % linked.size());
+  for (const Member who : first) {
+    if (std::ranges::count(linked, who.rank) == 0) linked.push_back(who.rank);
+  }
+  return best_witnesses(view, self, suspect, linked);
 }
 
 Time Suspicions::judge(Suspicion& suspicion) {

@@ -5,6 +5,7 @@
 
 #include "membership/context.h"
 #include "membership/detector/detector_timeouts.h"
+#include "membership/detector/isolation.h"
 
 namespace holdfast::core {
 
@@ -23,10 +24,12 @@ enum class Doubt : uint8_t {
 class Suspicions {
  public:
   Suspicions(const Context& context, const DetectorTimeouts& timeouts, const Heartbeats& heartbeats,
-             CouncilClient& council_client)
+             const Router& router, const Isolation& isolation, CouncilClient& council_client)
       : context_(context),
         timeouts_(timeouts),
         heartbeats_(heartbeats),
+        router_(router),
+        isolation_(isolation),
         council_client_(council_client) {}
 
   void open(Member suspect, Doubt doubt);
@@ -39,6 +42,7 @@ class Suspicions {
   void on_own_pause();
   Time tick();
 
+  [[nodiscard]] bool has_doubts() const { return !suspicions_.empty(); }
   // Whether a suspicion has gone through many rounds with no result, as all do once a restart has
   // replaced this process.
   [[nodiscard]] bool is_stuck() const;
@@ -74,6 +78,8 @@ class Suspicions {
   const Context& context_;
   const DetectorTimeouts& timeouts_;
   const Heartbeats& heartbeats_;
+  const Router& router_;
+  const Isolation& isolation_;
   CouncilClient& council_client_;
   std::vector<Suspicion> suspicions_;
   NodeId last_cut_node_;

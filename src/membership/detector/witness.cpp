@@ -4,8 +4,44 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxChecks = 128;
+constexpr uint32_t kWitnessSearch = 256;
+constexpr int kFullIndependence = 7;
+constexpr int kRoundTripsWithDial = 3;
+
+int independence_of(const Layout& layout, Rank witness, Rank asker, Rank suspect) {
+  return (layout.node_of(witness) != layout.node_of(suspect) ? 4 : 0) +
+         (layout.node_of(witness) != layout.node_of(asker) ? 2 : 0) +
+         (layout.domain_of(witness) != layout.domain_of(suspect) ? 1 : 0);
+}
+
+Members choose_witnesses(const View& view, Rank asker, Rank suspect, size_t count,
+                         absl::FunctionRef<Rank(uint32_t)> candidate) {
+  Members best;
+  int most = 0;
+  for (uint32_t index = 0; index < count; ++index) {
+    const Rank rank = candidate(index);
+    if (rank == asker || rank == suspect || !view.is_up(rank)) continue;
+    const int independence = independence_of(view.layout(), rank, asker, suspect);
+    if (independence > most) best.clear();
+    most = std::max(most, independence);
+    if (independence == most && best.size() < kWitnesses) best.push_back(view.member(rank));
+    if (most == kFullIndependence && best.size() == kWitnesses) break;
+  }
+  return best;
+}
 
 }  // namespace
+
+Members best_witnesses(const View& view, Rank asker, Rank suspect,
+                       std::span<const Rank> candidates) {
+  return choose_witnesses(view, asker, suspect, candidates.size(),
+                          [&](uint32_t index) { return candidates[index]; });
+}
+
+Members first_witnesses(const View& view, Rank asker, Rank suspect) {
+  return choose_witnesses(view, asker, suspect, std::min(view.layout().size(), kWitnessSearch),
+                          [&](uint32_t steps) { return view.ring().after(asker, steps); });
+}
 
 void Witness::on_ask(Member asker, const AskWitness& ask) {
   if (checks_.size() == kMaxChecks || !context_.view->is_current(ask.suspect)) return;
@@ -37,20 +73,36 @@ void Witness::on_refused(Member peer) {
 }
 
 void Witness::on_own_pause() {
-  for (Check& check : checks_) check.began = check.probe_at = context_.now;
+  for (Check& check : checks_) {
+    check.began = check.probe_at = context_.now;
+    check.left = kNever;
+  }
 }
 
 Time Witness::tick() {
   const Time now = context_.now;
-  const Duration wait = timeouts_.stretch(kWitnessWait);
-  testify(Finding::kSilent, [&](const Check& check) { return now >= check.began + wait; });
+  const auto ends = [&](const Check& check) {
+    return check.left + timeouts_.stretch(kWitnessWait) +
+           (check.round_trips - 1) * context_.slack();
+  };
+  testify(Finding::kSilent,
+          [&](const Check& check) { return check.left != kNever && now >= ends(check); });
+  // A probe that never left proves nothing, and the asker has turned to others by now.
+  std::erase_if(checks_, [&](const Check& check) {
+    return check.left == kNever && now >= check.began + kLongestWaitForLink;
+  });
   Time next = kNever;
   for (Check& check : checks_) {
     if (now >= check.probe_at) {
       check.probe_at = kNever;
       context_.send(check.suspect, Probe{stamp_of(now)});
     }
-    next = std::min({next, check.probe_at, check.began + wait});
+    if (check.left == kNever) {
+      const LinkState link = context_.host.link_to(check.suspect);
+      if (link != LinkState::kNone) check.left = now;
+      if (link != LinkState::kOpen) check.round_trips = kRoundTripsWithDial;
+    }
+    next = std::min({next, check.probe_at, check.left == kNever ? now + kOverdue : ends(check)});
   }
   return next;
 }

@@ -1,11 +1,21 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "membership/context.h"
 #include "membership/detector/detector_timeouts.h"
 
 namespace holdfast::core {
+
+inline constexpr size_t kWitnesses = 2;
+
+// Of `candidates`, the first that share the least hardware with the asker and the suspect.
+Members best_witnesses(const View& view, Rank asker, Rank suspect,
+                       std::span<const Rank> candidates);
+// The best of the ranks after the asker on the ring. If it watches the suspect, they have lasting
+// links to both.
+Members first_witnesses(const View& view, Rank asker, Rank suspect);
 
 // Probes a suspect for another rank, and tells that rank what it found.
 class Witness {
@@ -27,6 +37,8 @@ class Witness {
     uint64_t stamp;
     Time began;
     Time probe_at;
+    Time left = kNever;  // When the probe was sent, or its dial began.
+    int round_trips = 1;
     uint32_t breaks = 0;
   };
 
