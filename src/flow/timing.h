@@ -46,6 +46,11 @@ constexpr bool can_finish(Duration needs, Time began, Time deadline, Time now) {
   return deadline == kNever || deadline - now >= std::min(needs, (deadline - began) / 8 * 7);
 }
 
+// What to add to a wait that covers `count` round trips, each of them `slack` slower than usual.
+constexpr Duration slack_for(int count, Duration slack) {
+  return std::min(count * slack, kCallDeadline);
+}
+
 constexpr uint64_t stamp_of(Time time) {
   return static_cast<uint64_t>(time.time_since_epoch().count());
 }

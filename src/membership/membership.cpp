@@ -55,7 +55,7 @@ class Membership::Roles {
       lasting_links_.on_view();
       readmission_.on_view();
       closer_.on_view();
-      council_client_.on_view();
+      council_client_.on_view(!news.down.empty());
       upkeep_.on_view(standings_changed);
       council_.on_view(standings_changed);
     }
@@ -129,6 +129,18 @@ class Membership::Roles {
     if (active() && petition.epoch.era == context_.view->epoch().era) {
       council_client_.on_petition(std::move(petition));
     }
+  }
+
+  void handle(Member from, Epoch epoch, Referral&& referral) {
+    handle(from, epoch, Petition{context_.self.rank, 0, referral.epoch, std::move(referral.requests)});
+    if (active() && council_.can_decide()) context_.send(from, Receipt{referral.stamp});
+  }
+
+  void handle(Member from, Epoch /*epoch*/, Receipt&& receipt) {
+    // A longer wait says that the seat was stopped, not that the network is slow.
+    const Duration waited = context_.now - time_of(receipt.stamp);
+    if (waited < kCallDeadline) congestion_.note(waited, context_.now);
+    council_.on_receipt(from);
   }
 
   template <class Ask>

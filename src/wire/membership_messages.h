@@ -59,7 +59,8 @@ struct Accusation {
 struct ResumeRequest {
   Member member;
   Epoch epoch;
-  HOLDFAST_FIELDS(member, epoch)
+  bool needed = false;  // A range cannot serve without it.
+  HOLDFAST_FIELDS(member, epoch, needed)
 };
 
 struct Requests {
@@ -80,6 +81,20 @@ struct Petition {
   Epoch epoch;  // No request in it arose in a later view.
   Requests requests;
   HOLDFAST_FIELDS(seat, hops, epoch, requests)
+};
+
+// A seat hands requests to an earlier one, so that only one seat proposes.
+struct Referral {
+  uint64_t stamp = 0;
+  Epoch epoch;  // As in Petition.
+  Requests requests;
+  HOLDFAST_FIELDS(stamp, epoch, requests)
+};
+
+// The answer to a Referral, from a seat that is able to act on it.
+struct Receipt {
+  uint64_t stamp = 0;
+  HOLDFAST_FIELDS(stamp)
 };
 
 // Single-decree Paxos on the successor of the view whose epoch is on the envelope.
@@ -155,7 +170,7 @@ struct Farewell {
 };
 
 using MembershipMessage =
-    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Prepare, Promise,
+    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt, Prepare, Promise,
                  Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate, Farewell>;
 
 }  // namespace holdfast::core

@@ -67,6 +67,40 @@ TEST_F(Decisions, AreReachedHoweverSlowTheVotes) {
   EXPECT_THAT(job.view().suspended(), ElementsAre(Rank{21}));
 }
 
+TEST_F(Decisions, HaveOneProposerWhileItsVotesAreSlow) {
+  std::set<Member> proposers;
+  job.hold([&](const Letter& letter) {
+    if (letter.is<Prepare>()) proposers.insert(letter.from);
+    return letter.is<Promise>() || letter.is<Accepted>();
+  });
+  job.set({{21}}, State::kKilled);
+  for (int phase = 0; phase < 3; ++phase) {
+    job.run(400ms);
+    job.release_held();
+  }
+  EXPECT_THAT(job.view().suspended(), ElementsAre(Rank{21}));
+  EXPECT_THAT(proposers, ElementsAre(Member{leader}));
+}
+
+TEST(Chair, ThatFallsSilentCostsNoSecondTimeout) {
+  for (const auto& [links, limit] : {std::pair(384U, 180ms), std::pair(8U, 350ms)}) {
+    WarmTroupe job(16, 2, 4, links);
+    const Rank chair = job.view().council().front().rank;
+    const Rank victim = job.ranks_where([&](Rank rank) {
+      return job.layout().domain_of(rank) != job.layout().domain_of(chair) && !is_seated(job, rank);
+    })[0];
+    job.set({chair}, State::kSilent);
+    job.set({victim}, State::kKilled);
+    EXPECT_LT(job.run_until([&] { return !job.view().is_up(victim); }), limit) << links;
+  }
+}
+
+TEST_F(Decisions, PassOverAChairThatAnswersButReachesNoQuorum) {
+  job.drop([&](const Letter& letter) { return letter.is<Promise>() && letter.to.rank == leader; });
+  job.set({{21}}, State::kKilled);
+  EXPECT_LT(job.settle({{21}}), 1500ms);
+}
+
 TEST_F(Decisions, OutlivesMostOfItsNodesLostOneAfterAnother) {
   std::vector<Rank> lost;
   for (int turn = 0; turn < 12; ++turn) {
@@ -105,7 +139,7 @@ TEST(SmallCouncil, WithoutAMajorityItSaysSoOnceAndCarriesOnWhenItReturns) {
   job.run(20s);
   EXPECT_THAT(job.log, ElementsAre(HasSubstr("holdfast recover")));
   job.set({{0}, {1}}, State::kRunning);
-  EXPECT_LT(job.settle({{2}}), 3s);
+  EXPECT_LT(job.settle({{2}}), 3s) << testing::PrintToString(job.log);
 }
 
 TEST(CouncilClient, ReachTheCouncilMergedAndOverFewLinks) {
@@ -135,14 +169,17 @@ TEST_F(Decisions, ARankThatMissedMoreThanTheHistoryGetsAWholeView) {
 }
 
 TEST(Pace, ALargeJobThatKeepsChangingGetsFewViewsAndStillSuspendsPromptly) {
-  Troupe job{512, 8, 64};  // Its pace is a view in 82 ms.
+  Troupe job{512, 8, 64};  // Promotions get one view a second.
   job.run(300ms);
   for (uint32_t range = 0; range < 200; ++range) {
     promote(job, {range});
     job.run(10ms);
   }
-  EXPECT_GT(job.view().epoch().value, 15U);
-  EXPECT_LE(job.view().epoch().value, 27U);
+  EXPECT_LE(job.view().epoch().value, 3U);
+  job.run(1100ms);
+  for (uint32_t range = 0; range < 200; ++range) {
+    ASSERT_EQ(job.view().range({range}).generation, Generation{2});
+  }
 
   const Rank victim{4000};
   job.set({victim}, State::kKilled);

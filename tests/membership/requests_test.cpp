@@ -19,5 +19,15 @@ TEST(Requests, APromotionTurnsUrgentOnceItsLearnerIsSuspended) {
   EXPECT_TRUE(is_urgent(promotion, *next));
 }
 
+TEST(Requests, AViewThatSuspendsHasRoomForOrdinaryPromotions) {
+  const auto layout = std::make_shared<Layout>(uniform_sites(16, 1, 4), 0);
+  const ViewPtr view = View::launch(layout, std::vector<Address>(layout->size()));
+  const Promotion promotion{{0}, view->range({0}).generation, view->range({0}).holders};
+  const Change change = change_for(
+      {.accusations = {{.suspect = {{9}}, .accuser = {{8}}}}, .promotions = {promotion}}, *view);
+  EXPECT_EQ(change.silent.size(), 1U);
+  EXPECT_EQ(change.promotions, std::vector{promotion});
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -26,10 +26,7 @@ constexpr Duration kPacePerRank = std::chrono::microseconds(20);
 constexpr Duration kSlowestPace = milliseconds(300);
 constexpr int kViewsAtOnce = 2;
 constexpr int kSuspensionsAtOnce = 6;
-// An accuser repeats its accusation for as long as it holds, so one that has waited this long is
-// dropped. The limit doubles each time, or a council whose rounds are slower could never suspend
-// anyone.
-constexpr Duration kAccusationLife = milliseconds(400);
+constexpr Duration kQuorumWait = milliseconds(500);
 constexpr Duration kDeadlock = seconds(5);
 
 }  // namespace
@@ -40,13 +37,24 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   if (is_empty(requests)) return;
   for (const Accusation& accusation : requests.accusations) {
     if (accusation.dead) node_death_check_.on_dead(accusation.suspect);
+    accused_at_[accusation.suspect] = context_.now;
   }
-  if (agenda_.accusations.empty())
-    accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
   new_accusations_ = new_accusations_ || !requests.accusations.empty();
   due_ = std::min(due_, due_for(requests));
   agenda_epoch_ = std::max(agenda_epoch_, epoch);
+  merge(unreferred_, Requests(requests), view.layout());
   merge(agenda_, std::move(requests), view.layout());
+}
+
+// The chair has the requests now. Only the accusations stay, as they say who the chair is.
+void Council::on_receipt(Member from) {
+  chair_.on_receipt(from);
+  if (referred_to_ == from) agenda_ = {.accusations = std::move(agenda_.accusations)};
+}
+
+bool Council::can_decide() const {
+  return context_.view->is_seated(context_.self) &&
+         (proposer_.idle() || proposer_.waited() < kQuorumWait + slack_for(4, context_.slack()));
 }
 
 // When to propose `requests`. Accusations are left to accusations_due(), which sees them all.
@@ -54,14 +62,16 @@ Time Council::due_for(const Requests& requests) const {
   const Time now = context_.now;
   const View& view = *context_.view;
   if (is_empty(requests)) return kNever;
+  const Time spaced = last_view_ + view_spacing(requests, view);
   if (!is_urgent(requests, view)) {
-    return now + std::min(kLazyWait + kLazyWaitPerRank * view.layout().size(), kLongestLazyWait);
+    const Duration wait = kLazyWait + kLazyWaitPerRank * view.layout().size();
+    return std::max(now + std::min(wait, kLongestLazyWait), spaced);
   }
   if (!requests.accusations.empty() && requests.joins.empty() && requests.promotions.empty() &&
       requests.resumes.empty()) {
     return kNever;
   }
-  return std::max(now + kBatchWait, standings_changed_ + kGapOtherwise);
+  return std::max({now + kBatchWait, standings_changed_ + kGapOtherwise, spaced});
 }
 
 Time Council::accusations_due() const {
@@ -88,11 +98,12 @@ void Council::on_view(bool standings_changed) {
   }
   new_accusations_ = true;
   deadlock_reported_ = false;
-  expiries_ = 0;
-  if (view.has_abandoned(agenda_epoch_)) agenda_ = {};
+  last_view_ = context_.now;
+  chair_.on_view();
+  if (view.has_abandoned(agenda_epoch_)) agenda_ = unreferred_ = {};
   if (view.epoch() >= agenda_epoch_) prune(agenda_, view);
   agenda_epoch_ = std::max(agenda_epoch_, view.epoch());
-  accusations_expire_ = context_.now + doubled(kAccusationLife, expiries_, kDeadlock);
+  drop_withdrawn();
   due_ = due_for(agenda_);
 }
 
@@ -114,6 +125,13 @@ void Council::on_view(bool standings_changed) {
 Time Council::tick() {
   const View& view = *context_.view;
   if (greeted_ != view.council()) greet_other_seats();
+  if (!is_empty(agenda_) && view.is_seated(context_.self) && !upkeep_.has_changes()) {
+    drop_withdrawn();
+    const Member chair = chair_.find(agenda_.accusations);
+    if (chair != context_.self) return refer_to(chair);
+  }
+  unreferred_ = {};
+  referred_to_.reset();
   if (!proposer_.idle()) {
     if (proposer_.waited() >= kDeadlock) report_deadlock();
     return kNever;
@@ -132,6 +150,24 @@ Time Council::tick() {
   return kNever;
 }
 
+Time Council::refer_to(Member chair) {
+  if (proposer_.is_outbid()) proposer_.stop();
+  Requests requests = std::exchange(unreferred_, {});
+  if (std::exchange(referred_to_, chair) != chair) requests = agenda_;
+  if (!is_empty(requests)) chair_.refer(chair, agenda_epoch_, std::move(requests));
+  return chair_.overdue_at(chair);
+}
+
+// An accuser withdraws by no longer repeating itself.
+void Council::drop_withdrawn() {
+  const Time oldest = context_.now - 2 * slowest_repeat(context_.slack());
+  if (std::erase_if(accused_at_, [&](const auto& each) { return each.second < oldest; }) == 0) return;
+  const size_t dropped = std::erase_if(agenda_.accusations, [&](const Accusation& each) {
+    return !accused_at_.contains(each.suspect);
+  });
+  if (dropped > 0) context_.count("accusations_expired");
+}
+
 // Opens the council's links now, so that no failure waits for their handshakes.
 void Council::greet_other_seats() {
   greeted_ = context_.view->council();
@@ -143,11 +179,7 @@ void Council::greet_other_seats() {
 
 std::optional<Change> Council::draft() {
   const View& view = *context_.view;
-  if (context_.now >= accusations_expire_ && !agenda_.accusations.empty()) {
-    context_.count("accusations_expired");
-    agenda_.accusations.clear();
-    ++expiries_;
-  }
+  drop_withdrawn();
   // A quorum is still in this view, so a request from a later one is rare, and will be repeated.
   agenda_epoch_ = view.epoch();
   prune(agenda_, view);
@@ -157,7 +189,7 @@ std::optional<Change> Council::draft() {
   return change;
 }
 
-// Petitions reach every seat in turn, so each finds the deadlock. Of those that can hear each
+// A chair without a quorum is passed over, so each seat finds the deadlock. Of those that can hear each
 // other, only the lowest logs it.
 void Council::report_deadlock() {
   if (std::exchange(deadlock_reported_, true)) return;

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
+
+#include "membership/council/chair.h"
 #include "membership/council/council_upkeep.h"
 #include "membership/council/proposer.h"
 #include "membership/detector/node_death_check.h"
 
 namespace holdfast::core {
 
-// The work of one seat (a member of the council): collects the requests that reach it in an agenda,
-// and proposes them in batches.
+// The work of one seat (a member of the council): collects the requests that reach it in an agenda.
+// The chair proposes them in batches, and any other seat refers them to the chair.
 class Council {
  public:
   Council(const Context& context, Proposer& proposer, const CouncilUpkeep& upkeep,
@@ -19,6 +22,10 @@ class Council {
 
   // `epoch` is the latest view that any of the requests arose in.
   void on_requests(Requests&& requests, Epoch epoch);
+  void on_receipt(Member from);
+  // False while this seat's ballot finds no quorum. It then gives no receipts, so that a later seat,
+  // which may reach more of the council, takes over.
+  [[nodiscard]] bool can_decide() const;
   void on_view(bool standings_changed);
   void on_own_pause() { agenda_.accusations.clear(); }
   // Must not run while a recovery has the proposer.
@@ -28,6 +35,8 @@ class Council {
   [[nodiscard]] Time due_for(const Requests& requests) const;
   [[nodiscard]] Time accusations_due() const;
   [[nodiscard]] Duration pace() const;
+  Time refer_to(Member chair);
+  void drop_withdrawn();
   std::optional<Change> draft();
   void report_deadlock();
   void greet_other_seats();
@@ -36,16 +45,19 @@ class Council {
   Proposer& proposer_;
   const CouncilUpkeep& upkeep_;
   NodeDeathCheck& node_death_check_;
+  Chair chair_{context_};
   std::vector<Member> greeted_;
   Requests agenda_;
+  Requests unreferred_;  // What has been added to the agenda since the last tick.
+  std::optional<Member> referred_to_;  // The chair that was sent the rest of the agenda.
+  std::map<Member, Time> accused_at_;  // When each suspect was last accused.
   Epoch agenda_epoch_;
   Time due_ = kNever;
-  Time accusations_expire_ = kNever;
+  Time last_view_ = Time::min();
   // When, and in which view, a rank last went up or down or began to leave.
   Time standings_changed_ = Time::min();
   Epoch standings_epoch_;
   Time paced_until_;  // When the views so far would have ended, at one for each pace().
-  uint32_t expiries_ = 0;
   bool new_accusations_ = false;
   bool deadlock_reported_ = false;
 };

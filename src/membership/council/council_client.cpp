@@ -7,8 +7,6 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kUrgentRetry = milliseconds(80);
-constexpr Duration kSlowestUrgentRetry = milliseconds(320);
 constexpr Duration kLazyRetry = milliseconds(800);
 constexpr Duration kLazyRelayWait = milliseconds(10);
 constexpr uint32_t kOtherHopsTried = 4;
@@ -80,7 +78,7 @@ void CouncilClient::on_link_lost(Rank peer) {
   if (attempts_ > 0 && attempts_ <= kOtherHopsTried && peer == hop_) send_at_ = context_.now;
 }
 
-void CouncilClient::on_view() {
+void CouncilClient::on_view(bool some_went_down) {
   const View& view = *context_.view;
   std::erase_if(relayed_, [&](const auto& entry) {
     return entry.second.petition.epoch.era != view.epoch().era;
@@ -88,7 +86,9 @@ void CouncilClient::on_view() {
   prune(own_, view);
   if (is_empty(own_)) return;
   const bool seated = std::ranges::count(view.council(), seat_, &Member::rank) > 0;
-  if (!seated || !view.is_up(seat_) || !view.is_up(hop_)) {
+  // Any of them may have been a hop on the petition's way.
+  const bool may_be_lost = some_went_down && attempts_ > 1 && is_urgent(own_, view);
+  if (!seated || !view.is_up(seat_) || !view.is_up(hop_) || may_be_lost) {
     attempts_ = 0;
     send_at_ = context_.now;
   }
@@ -114,9 +114,9 @@ void CouncilClient::send_own() {
   const View& view = *context_.view;
   const uint32_t attempt = attempts_++;
   if (attempt > 0) context_.count("petition_repeated");
-  send_at_ = context_.now + (is_urgent(own_, view)
-                                 ? doubled(kUrgentRetry, attempt / 3, kSlowestUrgentRetry)
-                                 : kLazyRetry);
+  const Duration slack = context_.slack();
+  send_at_ = context_.now + view_spacing(own_, view) +
+             (is_urgent(own_, view) ? repeat_after(attempt, slack) : kLazyRetry + slack_for(4, slack));
   seat_ = seat_for(attempt);
   hop_ = seat_;
   if (seat_ == context_.self.rank) return council_.on_requests(Requests(own_), view.epoch());

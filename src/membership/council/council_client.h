@@ -23,7 +23,7 @@ class CouncilClient {
 
   void on_petition(Petition&& petition);
   void on_link_lost(Rank peer);
-  void on_view();
+  void on_view(bool some_went_down);
   Time tick();
 
  private:

@@ -32,6 +32,7 @@ class Proposer {
   void propose(Electorate electorate, Draft draft);
   void stop() { phase_ = Phase::kIdle; }
   [[nodiscard]] bool idle() const { return phase_ == Phase::kIdle; }
+  [[nodiscard]] bool is_outbid() const { return phase_ == Phase::kYielding && defeats_ > 0; }
   // How long it is since a quorum or a rival last answered, and who has not answered since.
   [[nodiscard]] Duration waited() const { return context_.now - waiting_since_; }
   [[nodiscard]] std::vector<Member> unanswered() const;

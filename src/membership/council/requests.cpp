@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "flow/timing.h"
 #include "membership/view/restoring.h"
 
 namespace holdfast::core {
@@ -11,6 +12,11 @@ namespace {
 
 // Every rank receives every change, so one that is large delays the urgent one behind it.
 constexpr size_t kMaxPromotionsInChange = 1024;
+constexpr size_t kMaxPromotionsBesideSuspensions = 256;  // Of those that are not urgent.
+constexpr Duration kSpacingPerRank = std::chrono::microseconds(500);
+constexpr Duration kLongestSpacing = seconds(1);
+constexpr Duration kFirstRepeat = milliseconds(80);
+constexpr Duration kLastRepeat = milliseconds(320);
 
 template <class Item, class Valid>
 void append(std::vector<Item>& into, std::vector<Item>& from, size_t bound, Valid valid) {
@@ -122,6 +128,29 @@ bool is_urgent(const Requests& requests, const View& view) {
                              [&](const Promotion& each) { return is_urgent(each, view); });
 }
 
+Duration view_spacing(const Requests& requests, const View& view) {
+  const auto stalls = [&](const Promotion& each) { return is_urgent(each, view); };
+  if (!requests.accusations.empty() || std::ranges::any_of(requests.promotions, stalls) ||
+      std::ranges::any_of(requests.resumes, &ResumeRequest::needed)) {
+    return {};
+  }
+  const auto hands_over = [&](const Promotion& each) {
+    return std::ranges::any_of(view.range(each.range).holders,
+                               [&](Member who) { return view.is_leaving(who.rank); });
+  };
+  // Nobody waits for an ordinary promotion. Some process does for each of the others.
+  const bool awaited = !requests.resumes.empty() || !requests.joins.empty() ||
+                       !requests.finished.empty() || !requests.leaves.empty() ||
+                       !requests.loads.empty() ||
+                       std::ranges::any_of(requests.promotions, hands_over);
+  return std::min(kSpacingPerRank * view.layout().size(), kLongestSpacing) / (awaited ? 4 : 1);
+}
+
+// A petition, a ballot's two phases and the view take about four round trips.
+Duration repeat_after(uint32_t attempts, Duration slack) {
+  return doubled(kFirstRepeat, attempts / 2, kLastRepeat) + slack_for(4, slack);
+}
+
 bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent) {
   const Layout& layout = view.layout();
   std::vector<bool> accused(layout.size());
@@ -154,14 +183,14 @@ Change change_for(const Requests& requests, const View& view) {
                 .leaves = requests.leaves};
   add_suspensions(change, requests.accusations);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
-  const auto add_promotions = [&](bool urgent) {
+  const auto add_promotions = [&](bool urgent, size_t most) {
     for (const Promotion& promotion : requests.promotions) {
-      if (change.promotions.size() == kMaxPromotionsInChange) return;
+      if (change.promotions.size() >= most) return;
       if (is_urgent(promotion, view) == urgent) change.promotions.push_back(promotion);
     }
   };
-  add_promotions(true);
-  if (requests.accusations.empty()) add_promotions(false);
+  add_promotions(true, kMaxPromotionsInChange);
+  add_promotions(false, requests.accusations.empty() ? kMaxPromotionsInChange : kMaxPromotionsBesideSuspensions);
   return change;
 }
 

@@ -21,6 +21,14 @@ bool is_urgent(const Promotion& promotion, const View& view);
 // Whether calls may be stalled until one of the requests is granted.
 bool is_urgent(const Requests& requests, const View& view);
 
+// How long after the last view these requests may have a view of their own. Every view costs every
+// rank some work, so the less they are waited for and the larger the job, the longer.
+Duration view_spacing(const Requests& requests, const View& view);
+
+// How long an origin waits before it repeats urgent requests, and the longest such wait.
+Duration repeat_after(uint32_t attempts, Duration slack);
+inline Duration slowest_repeat(Duration slack) { return repeat_after(UINT32_MAX, slack); }
+
 // Whether more accusations are likely on their way: these and the suspensions since view `recent`
 // cover only part of a node, or several nodes but only part of their domain.
 bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent);

@@ -140,7 +140,9 @@ void ViewBroadcast::publish(const std::map<Rank, RankState>& before, bool reset)
 void ViewBroadcast::want(Member source, Epoch epoch) {
   if (epoch >= wanted_ && (epoch > wanted_ || context_.view->is_current(source))) source_ = source;
   wanted_ = std::max(wanted_, epoch);
-  if (fetch_at_ == kNever) fetch_at_ = context_.now;
+  // Where messages queue, the broadcast is probably on its way, and a fetch would only add to them.
+  const bool is_next = epoch == context_.view->epoch().next();
+  if (fetch_at_ == kNever) fetch_at_ = context_.now + (is_next ? std::min(context_.slack(), kMostQueueDelay) : Duration{});
 }
 
 void ViewBroadcast::fetch_from_stranger(Member source, const Address& address) {
@@ -158,7 +160,7 @@ void ViewBroadcast::inform(Member peer, Epoch its_epoch) {
   if (its_epoch >= context_.view->epoch()) return;
   if (informed_.size() == kMaxInformed) informed_.clear();
   const auto [entry, fresh] = informed_.try_emplace(peer, now);
-  if (!fresh && now < entry->second + kInformGap) return;
+  if (!fresh && now < entry->second + kInformGap + slack_for(2, context_.slack())) return;
   entry->second = now;
   context_.send(peer, Nudge{});
 }
@@ -189,7 +191,7 @@ Time ViewBroadcast::tick() {
   } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
     context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
   }
-  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry);
+  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry) + slack_for(2, context_.slack());
 }
 
 }  // namespace holdfast::core

@@ -45,7 +45,7 @@ bool Readmission::must_hurry() const {
 
 Time Readmission::tick() {
   if (context_.now < ask_at_) return ask_at_;
-  council_client_.request({.resumes = {{context_.self, context_.view->epoch()}}});
+  council_client_.request({.resumes = {{context_.self, context_.view->epoch(), must_hurry()}}});
   return ask_at_ = kNever;
 }
 

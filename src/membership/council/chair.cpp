@@ -1,0 +1,38 @@
+#include "membership/council/chair.h"
+
+#include "flow/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+// Less than the time to detect a failure, so that a dead chair costs no second timeout.
+constexpr Duration kReceiptWait = milliseconds(80);
+
+}  // namespace
+
+Member Chair::find(const std::vector<Accusation>& accusations) const {
+  for (const Member seat : context_.view->council()) {
+    if (seat == context_.self) break;
+    const bool accused = std::ranges::count(accusations, seat, &Accusation::suspect) > 0;
+    if (context_.view->is_up(seat) && !accused && context_.now < overdue_at(seat)) return seat;
+  }
+  return context_.self;
+}
+
+void Chair::refer(Member seat, Epoch epoch, Requests requests) {
+  context_.count("requests_referred");
+  asked_at_.try_emplace(seat, context_.now);
+  context_.send(seat, Referral{stamp_of(context_.now), epoch, std::move(requests)});
+}
+
+Time Chair::overdue_at(Member seat) const {
+  const auto asked = asked_at_.find(seat);
+  return asked == asked_at_.end() ? kNever : asked->second + kReceiptWait + slack_for(2, context_.slack());
+}
+
+void Chair::on_view() {
+  std::erase_if(asked_at_,
+                [&](const auto& asked) { return context_.now >= overdue_at(asked.first); });
+}
+
+}  // namespace holdfast::core
