@@ -59,6 +59,13 @@ void Injector::obstruct(const Ranks& from, const Ranks& to, Span delay, Span len
   begin(name, from, length, block({between(from, to, delay)}));
 }
 
+void Injector::drop_large_packets(const Ranks& from, const Ranks& to, Span length) {
+  Obstacle obstacle = between(from, to);
+  obstacle.largest_packet = 1300;
+  begin(fmt::format("drop large packets to {} from", list_of(to)), from, length,
+        block({std::move(obstacle)}));
+}
+
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
   // By the end a rank's latest process may be another.
   std::vector<Process*> processes;

@@ -203,7 +203,7 @@ bool Network::download(Segment& segment) {
 void Network::receive(Segment& segment) {
   TcpFlow& flow = *segment.flow;
   Socket& from = flow.from();
-  if (!can_pass(from, true)) {
+  if (!can_pass(from, true) || is_too_large(segment)) {
     if (!obstacles_.empty()) obstructed_.insert(from.number());
     return flow.on_drop(segment);
   }
@@ -270,6 +270,16 @@ bool Network::can_pass(const Socket& from, bool may_bounce) const {
          !(may_bounce && would_bounce(from) && blocked(to.rank(), sender));
 }
 
+bool Network::is_too_large(const Segment& segment) const {
+  const Socket& from = segment.flow->from();
+  const size_t bytes = std::min<size_t>(segment.extent.size(), model_.packet_bytes);
+  return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
+    return obstacle.largest_packet > 0 && bytes > obstacle.largest_packet &&
+           obstacle.from[from.process().rank().value] &&
+           obstacle.to[from.other().process().rank().value];
+  });
+}
+
 void Network::arrive(Packet& stray) {
   Process& to = stray.from->other().process();
   const bool from_own_kernel = stray.signal == Signal::kReset;
@@ -315,7 +325,8 @@ void Network::remove(ObstacleId obstacle) {
 
 bool Network::blocked(Rank from, Rank to) const {
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
-    return obstacle.delay == Span{} && obstacle.from[from.value] && obstacle.to[to.value];
+    return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.from[from.value] &&
+           obstacle.to[to.value];
   });
 }
 

@@ -17,7 +17,8 @@ namespace holdfast::sim {
 struct Obstacle {
   std::vector<bool> from;  // By rank.
   std::vector<bool> to;
-  Span delay{};  // Zero lets nothing pass.
+  Span delay{};               // Zero lets nothing pass.
+  size_t largest_packet = 0;  // If not zero, only larger packets are lost.
 };
 
 // What has happened between nodes, from the launch on.
@@ -101,6 +102,7 @@ class Network {
   Instant acknowledge(const Segment& segment);
   std::optional<Instant> enter(Port& port, const Segment& segment);
   [[nodiscard]] bool can_pass(const Socket& from, bool may_bounce) const;
+  [[nodiscard]] bool is_too_large(const Segment& segment) const;
   void sever(Connection& connection);
   void size_segments();
   [[nodiscard]] Span draw_latency() { return model_.latency + dice_.up_to(model_.jitter); }

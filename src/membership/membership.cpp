@@ -132,7 +132,8 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch epoch, Referral&& referral) {
-    handle(from, epoch, Petition{context_.self.rank, 0, referral.epoch, std::move(referral.requests)});
+    handle(from, epoch,
+           Petition{context_.self.rank, 0, referral.epoch, std::move(referral.requests)});
     if (active() && council_.can_decide()) context_.send(from, Receipt{referral.stamp});
   }
 

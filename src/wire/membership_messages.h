@@ -170,7 +170,8 @@ struct Farewell {
 };
 
 using MembershipMessage =
-    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt, Prepare, Promise,
-                 Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate, Farewell>;
+    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt,
+                 Prepare, Promise, Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate,
+                 Farewell>;
 
 }  // namespace holdfast::core

@@ -27,7 +27,8 @@ void Chair::refer(Member seat, Epoch epoch, Requests requests) {
 
 Time Chair::overdue_at(Member seat) const {
   const auto asked = asked_at_.find(seat);
-  return asked == asked_at_.end() ? kNever : asked->second + kReceiptWait + slack_for(2, context_.slack());
+  return asked == asked_at_.end() ? kNever
+                                  : asked->second + kReceiptWait + slack_for(2, context_.slack());
 }
 
 void Chair::on_view() {

@@ -161,7 +161,8 @@ Time Council::refer_to(Member chair) {
 // An accuser withdraws by no longer repeating itself.
 void Council::drop_withdrawn() {
   const Time oldest = context_.now - 2 * slowest_repeat(context_.slack());
-  if (std::erase_if(accused_at_, [&](const auto& each) { return each.second < oldest; }) == 0) return;
+  if (std::erase_if(accused_at_, [&](const auto& each) { return each.second < oldest; }) == 0)
+    return;
   const size_t dropped = std::erase_if(agenda_.accusations, [&](const Accusation& each) {
     return !accused_at_.contains(each.suspect);
   });
@@ -189,8 +190,8 @@ std::optional<Change> Council::draft() {
   return change;
 }
 
-// A chair without a quorum is passed over, so each seat finds the deadlock. Of those that can hear each
-// other, only the lowest logs it.
+// A chair without a quorum is passed over, so each seat finds the deadlock. Of those that can hear
+// each other, only the lowest logs it.
 void Council::report_deadlock() {
   if (std::exchange(deadlock_reported_, true)) return;
   context_.count("council_without_majority");

@@ -23,8 +23,8 @@ class Council {
   // `epoch` is the latest view that any of the requests arose in.
   void on_requests(Requests&& requests, Epoch epoch);
   void on_receipt(Member from);
-  // False while this seat's ballot finds no quorum. It then gives no receipts, so that a later seat,
-  // which may reach more of the council, takes over.
+  // False while this seat's ballot finds no quorum. It then gives no receipts, so that a later
+  // seat, which may reach more of the council, takes over.
   [[nodiscard]] bool can_decide() const;
   void on_view(bool standings_changed);
   void on_own_pause() { agenda_.accusations.clear(); }
@@ -48,7 +48,7 @@ class Council {
   Chair chair_{context_};
   std::vector<Member> greeted_;
   Requests agenda_;
-  Requests unreferred_;  // What has been added to the agenda since the last tick.
+  Requests unreferred_;                // What has been added to the agenda since the last tick.
   std::optional<Member> referred_to_;  // The chair that was sent the rest of the agenda.
   std::map<Member, Time> accused_at_;  // When each suspect was last accused.
   Epoch agenda_epoch_;

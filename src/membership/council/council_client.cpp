@@ -115,8 +115,9 @@ void CouncilClient::send_own() {
   const uint32_t attempt = attempts_++;
   if (attempt > 0) context_.count("petition_repeated");
   const Duration slack = context_.slack();
-  send_at_ = context_.now + view_spacing(own_, view) +
-             (is_urgent(own_, view) ? repeat_after(attempt, slack) : kLazyRetry + slack_for(4, slack));
+  send_at_ =
+      context_.now + view_spacing(own_, view) +
+      (is_urgent(own_, view) ? repeat_after(attempt, slack) : kLazyRetry + slack_for(4, slack));
   seat_ = seat_for(attempt);
   hop_ = seat_;
   if (seat_ == context_.self.rank) return council_.on_requests(Requests(own_), view.epoch());

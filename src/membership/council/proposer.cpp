@@ -64,7 +64,9 @@ Time Proposer::tick() {
 void Proposer::ask() {
   const bool preparing = phase_ == Phase::kPreparing;
   const size_t voters = electorate_.voters.size();
-  due_ = context_.now + doubled(kRepeat, voters > kMaxAskedAtOnce ? 0 : repeats_++, kSlowestRepeat) + slack_for(2, context_.slack());
+  due_ = context_.now +
+         doubled(kRepeat, voters > kMaxAskedAtOnce ? 0 : repeats_++, kSlowestRepeat) +
+         slack_for(2, context_.slack());
   const Prepare prepare{ballot_};
   const Accept accept = preparing ? Accept{} : Accept{ballot_, change_, electorate_.excluded};
   bool ask_self = false;
@@ -102,7 +104,9 @@ void Proposer::on_vote(Member from, MembershipMessage&& vote) {
     enter(Phase::kYielding);
     // The seats of a dead council can only get in the way of a recovery, which needs every vote.
     const bool recovers = !electorate_.excluded.empty();
-    const Duration yield = recovers ? doubled(kYield, defeats_++, 4 * kYield) : doubled(kYield + slack_for(2, context_.slack()), defeats_++, kCallDeadline);
+    const Duration yield =
+        recovers ? doubled(kYield, defeats_++, 4 * kYield)
+                 : doubled(kYield + slack_for(2, context_.slack()), defeats_++, kCallDeadline);
     due_ += yield + Duration(context_.random() % yield.count());
   }
 }

@@ -190,7 +190,8 @@ Change change_for(const Requests& requests, const View& view) {
     }
   };
   add_promotions(true, kMaxPromotionsInChange);
-  add_promotions(false, requests.accusations.empty() ? kMaxPromotionsInChange : kMaxPromotionsBesideSuspensions);
+  add_promotions(false, requests.accusations.empty() ? kMaxPromotionsInChange
+                                                     : kMaxPromotionsBesideSuspensions);
   return change;
 }
 

@@ -142,7 +142,8 @@ void ViewBroadcast::want(Member source, Epoch epoch) {
   wanted_ = std::max(wanted_, epoch);
   // Where messages queue, the broadcast is probably on its way, and a fetch would only add to them.
   const bool is_next = epoch == context_.view->epoch().next();
-  if (fetch_at_ == kNever) fetch_at_ = context_.now + (is_next ? std::min(context_.slack(), kMostQueueDelay) : Duration{});
+  if (fetch_at_ == kNever)
+    fetch_at_ = context_.now + (is_next ? std::min(context_.slack(), kMostQueueDelay) : Duration{});
 }
 
 void ViewBroadcast::fetch_from_stranger(Member source, const Address& address) {
@@ -191,7 +192,8 @@ Time ViewBroadcast::tick() {
   } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
     context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
   }
-  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry) + slack_for(2, context_.slack());
+  return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry) +
+                     slack_for(2, context_.slack());
 }
 
 }  // namespace holdfast::core
