@@ -19,7 +19,7 @@ constexpr Span kPollInterval = 50ms;
 // Whether the range is listed, in full, where the placement rule wants it.
 bool is_in_place(const View& view, RangeId range) {
   Members wanted;
-  for (const Rank rank : place(view.layout(), range, [&](Rank rank) { return view.is_up(rank); })) {
+  for (const Rank rank : view.placement(range, [&](Rank rank) { return view.is_up(rank); })) {
     wanted.push_back(view.member(rank));
   }
   return view.range(range).holders == wanted;
@@ -98,9 +98,15 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
   bool accept_old_values = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts()};
+    Ranks gone;
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-      if (cluster_.find(cluster_.view().member(rank)) == nullptr) recovery.dead.push_back(rank);
+      if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
     }
+    // Half the time the user leaves out those that `status` already lists as dead.
+    const bool names_all = dice_.below(2) == 0;
+    std::ranges::copy_if(gone, std::back_inserter(recovery.dead), [&](Rank rank) {
+      return names_all || !cluster_.view().is_dead(cluster_.view().member(rank));
+    });
     const auto answer = std::make_shared<std::optional<Outcome>>();
     clients_.call(
         any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)},
@@ -108,7 +114,7 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
     cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
     const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
     if (outcome.status == Status::kCancelled) {
-      if (dead_were_too_few(recovery.dead))
+      if (dead_were_too_few(gone))
         throw Violation("recover", "it needlessly wants its flag");
       if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
       accept_old_values = true;

@@ -60,7 +60,7 @@ ViewPtr BootstrapMember::run() {
   if (tree_) tree_->conclude(*progress);
   if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
   ViewPtr view = tree_ ? tree_->view() : nullptr;
-  missed_launch_ = !view;
+  if (!view) contacts_ = std::move(progress->contacts);
   return view;
 }
 

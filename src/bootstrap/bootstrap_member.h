@@ -17,8 +17,10 @@ class BootstrapMember {
   // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
   [[nodiscard]] bool abandoned() const { return abandoned_; }
   [[nodiscard]] bool has_reached_rank_zero() const { return has_ip(registration_.address); }
-  // Whether rank 0 has said that the job runs, and this process had no part in its launch.
-  [[nodiscard]] bool missed_launch() const { return missed_launch_; }
+  [[nodiscard]] bool has_roster() const { return tree_.has_value(); }
+  // Those that rank 0 gave, if it has said that the job runs and this process had no part in its
+  // launch.
+  std::optional<std::vector<Contact>> take_contacts() { return std::exchange(contacts_, {}); }
 
  private:
   [[nodiscard]] std::vector<Attachment> attachments() const;
@@ -35,7 +37,7 @@ class BootstrapMember {
   std::vector<Address> dial_order_;  // Rank 0's addresses, the last that answered first.
   Registration registration_;
   bool abandoned_ = false;
-  bool missed_launch_ = false;
+  std::optional<std::vector<Contact>> contacts_;
   std::optional<LaunchTree> tree_;  // Of the latest trial.
   ChannelPtr parent_;
   Progress prepared_;  // How the tree's preparation went.

@@ -224,13 +224,19 @@ void BootstrapRoot::prepare_on_a_network() {
         "HOLDFAST_ADDRESS, or name an interface that all nodes share",
         rank.rank.value, ip_text(rank.address)));
   }
+  std::vector<Kernel> kernels;
+  for (const MachineFacts& machine : machines_) kernels.push_back(kernel_of(machine.kernel));
   std::vector<Network> all = networks();
   const std::vector<Network*> order = trial_order(all);
   Trial trial{start_.process};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    const Roster roster{name_machines(sites, machines_, network->addresses), network->addresses,
-                        budgets};
+    Roster roster{{}, network->addresses, budgets, kernels};
+    try {
+      roster.sites = name_machines(sites, machines_, network->addresses);
+    } catch (const std::invalid_argument& error) {
+      fail(error.what());
+    }
     Progress progress = tree_.emplace(start_, EncodedRoster{trial, encode_value(roster)}).prepare();
     if (progress.stage == Progress::Stage::kReady) {
       if (network != &all.front() && config_.log) {

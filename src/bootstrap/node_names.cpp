@@ -2,11 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <fstream>
-#include <iomanip>
+#include <stdexcept>
 
+#include "base/checksum.h"
 #include "runtime/address.h"
 
 namespace holdfast::core {
@@ -29,6 +31,32 @@ std::vector<std::string> stack_tags(std::span<const MachineFacts> machines,
   return tags;
 }
 
+std::string kernel_tag(const MachineFacts& machine) {
+  return machine.kernel.substr(0, kKernelIdDigits);
+}
+
+// A container has a host name of its own. So a rank with the default name takes that of its
+// kernel's first rank, or of the first one there that the user has named.
+void merge_containers(std::vector<Site>& sites, std::span<const MachineFacts> machines) {
+  absl::flat_hash_map<std::string_view, size_t> first;
+  for (const bool named_by_user : {true, false}) {
+    for (size_t rank = 0; rank < sites.size(); ++rank) {
+      const MachineFacts& machine = machines[rank];
+      if (machine.kernel.empty() || machine.named_by_user != named_by_user) continue;
+      const size_t mate = first.try_emplace(machine.kernel, rank).first->second;
+      if (named_by_user || sites[rank].node == sites[mate].node) continue;
+      if (sites[rank].domain != sites[mate].domain) {
+        throw std::invalid_argument(fmt::format(
+            "ranks {} and {} have the host names {:?} and {:?} but one boot ID, so they share a "
+            "machine, and yet their domains are {:?} and {:?}; give them the same HOLDFAST_DOMAIN, "
+            "or set HOLDFAST_NODE to have them count as separate nodes",
+            mate, rank, sites[mate].node, sites[rank].node, sites[mate].domain, sites[rank].domain));
+      }
+      sites[rank].node = sites[mate].node;
+    }
+  }
+}
+
 bool all_named(std::span<const Site> sites, const std::string& name) {
   return std::ranges::all_of(sites, [&](const Site& site) { return site.node == name; });
 }
@@ -49,8 +77,12 @@ Namesake compare_names(const std::string& node, const std::string& name) {
 
 std::string kernel_id() {
   std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> std::setw(kKernelIdDigits) >> id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
   return id;
+}
+
+Kernel kernel_of(const std::string& boot_id) {
+  return {boot_id.empty() ? 0 : static_cast<uint32_t>(hash_of(boot_id)) | 1};
 }
 
 std::string only_kernel(std::span<const MachineFacts> machines) {
@@ -68,10 +100,11 @@ std::vector<Site> name_machines(std::vector<Site> sites, std::span<const Machine
   };
   std::vector<std::string> tags = stack_tags(machines, addresses);
   const bool by_kernel = only_kernel(machines).empty();
+  if (by_kernel) merge_containers(sites, machines);
   absl::flat_hash_map<std::string, NameUse> names;
   for (size_t rank = 0; rank < sites.size(); ++rank) {
     const MachineFacts& machine = machines[rank];
-    if (by_kernel && !machine.kernel.empty()) tags[rank] = machine.kernel;
+    if (by_kernel && !machine.kernel.empty()) tags[rank] = kernel_tag(machine);
     NameUse& use = names.try_emplace(sites[rank].node, NameUse{tags[rank]}).first->second;
     use.several = use.several || tags[rank] != use.first_tag;
     use.named_by_user = use.named_by_user || machine.named_by_user;
@@ -88,7 +121,7 @@ std::vector<Site> name_machines(std::vector<Site> sites, std::span<const Machine
 std::string name_restarted(const std::string& name, const MachineFacts& machine,
                            const Address& address, std::span<const Site> sites,
                            std::span<const Address> addresses, const std::string& job_kernel) {
-  std::string by_kernel = name + '@' + machine.kernel;
+  std::string by_kernel = name + '@' + kernel_tag(machine);
   if (std::ranges::count(sites, by_kernel, &Site::node) > 0) return by_kernel;
   std::vector<Namesake> found;
   for (size_t rank = 0; rank < sites.size(); ++rank) {

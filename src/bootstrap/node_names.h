@@ -6,21 +6,22 @@
 
 #include "wire/start_messages.h"
 
-// Gives machines that report one name a node name each, NAME@TAG.
+// Makes each machine one node. Containers of one machine get one name, and machines that report one
+// name each become NAME@TAG.
 //
-// In a job on several kernels a machine is a kernel, so the containers of one host stay one node,
-// and the tag is the start of its boot ID. In a job on one kernel nothing outlives that kernel, so
+// In a job on several kernels a machine is a kernel, and the tag is the start of its boot ID. In a job on one kernel nothing outlives that kernel, so
 // a machine is a network stack, and the tag is its address.
 namespace holdfast::core {
 
-// The start of the kernel's boot ID, which containers share with their host.
+// The kernel's boot ID, which containers share with their host.
 std::string kernel_id();
+Kernel kernel_of(const std::string& boot_id);
 
 // The kernel that all of the ranks run on. Empty if there are several.
 std::string only_kernel(std::span<const MachineFacts> machines);
 
 // For the launch; all three are by rank. A name that the user gave stays, as it says that those
-// machines fail together, unless the whole job has that name.
+// machines fail together, unless the whole job has that name. Throws std::invalid_argument.
 std::vector<Site> name_machines(std::vector<Site> sites, std::span<const MachineFacts> machines,
                                 std::span<const Address> addresses);
 

@@ -2,13 +2,28 @@
 
 #include <fmt/format.h>
 
+#include "bootstrap/node_names.h"
 #include "bootstrap/restart_checks.h"
 #include "directory/restart_notes.h"
+#include "membership/lifecycle/old_values.h"
 #include "runtime/address.h"
 
 namespace holdfast::core {
 
 ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
+  ViewPtr view = join(job, gateway);
+  if (!view || !includes_us(*view)) return nullptr;
+  // An earlier attempt may have been the one that worked, and other steps of start-up may have
+  // changed the identity since.
+  become(job.secret, view->member(rank_));
+  // A forced join takes effect in its first step, so the note may still be missing.
+  note(job.secret, view->member(rank_), view->layout().site_of(rank_));
+  if (has_rival_half(job.secret, *view)) throw StartError(start_.obstacle);
+  return view;
+}
+
+// Returns the latest view that the gateway has given, if any.
+ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   const Secret& secret = job.secret;
   closing_ = false;
   start_.obstacle = fmt::format(
@@ -21,36 +36,64 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   const RestartChecks checks(start_, job, *view);
   checks.check_batch_job();
   check_same_job(*view);
-  if (includes_us(*view)) return view;  // An earlier attempt worked, and its answer was lost.
+  if (includes_us(*view)) return view;
+  old_site_ = view->layout().site_of(rank_);
 
   const bool gone = old_process_is_gone(secret, *view);
   const std::optional<Address> address = checks.address(reached);
-  if (!address || !checks.suits_restore()) return nullptr;
+  if (!address || !checks.suits_restore() || has_rival_half(secret, *view)) return nullptr;
   Join join{.replaces = view->member(rank_),
             .incarnation = view->next_incarnation(rank_),
             .address = *address,
             .site = site_in(*view, checks.node(*address)),
             .nonce = nonce_,
             .gone = gone,
-            .epoch = view->epoch()};
+            .epoch = view->epoch(),
+            .kernel = kernel_of(kernel_id()),
+            .named_by_user = !start_.config.node_is_default};
   const Admission admission = view->admission_of(join);
   if (admission == Admission::kLastCopy) {
     start_.obstacle = fmt::format(
         "the process that was rank {0} is only silent, and may hold the last copy of some keys; "
         "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
         rank_.value);
+  } else if (needs_force(join.replaces, *view) && !may_force(join, *view, !start_.rendezvous)) {
+    start_.obstacle = fmt::format(
+        "only two ranks decide for this job, and with HOLDFAST_RENDEZVOUS neither can tell the "
+        "other's death from a firewall; restart rank {0} on its old host, or if it is gone for "
+        "good, run `holdfast recover --dead-ranks {0}` first",
+        rank_.value);
   }
   if (admission != Admission::kAllowed) return nullptr;
 
   // From now on ranks may dial the new incarnation, and a refusal would tell them that it is dead.
-  start_.net.identity.secret = secret;
-  start_.net.identity.self = {rank_, join.incarnation};
+  become(secret, {rank_, join.incarnation});
   if (!claim(gateway, join) || start_.expired()) return nullptr;
-  note_restart(start_.directory.path(), secret,
-               {start_.net.identity.self, join.site != view->layout().site_of(rank_)});
+  note(secret, {rank_, join.incarnation}, join.site);
   join.confirmed = true;
-  view = ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
-  return view && includes_us(*view) ? view : nullptr;
+  return ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
+}
+
+void Rejoining::become(const Secret& secret, Member self) {
+  start_.net.identity.secret = secret;
+  start_.net.identity.self = self;
+}
+
+void Rejoining::note(const Secret& secret, Member self, const Site& site) const {
+  note_restart(start_.directory.path(), secret, {self, site != old_site_, site.node});
+}
+
+// Each seat of two can replace the other, so a firewall between them could yield two jobs. Each
+// restart notes itself and then looks for the other's note, so at most one of them ever runs.
+bool Rejoining::has_rival_half(const Secret& secret, const View& view) {
+  if (!needs_force(view.member(rank_), view)) return false;
+  const auto rival = replaced_seat(restarts_in(start_.directory.path(), secret), view, rank_);
+  if (!rival) return false;
+  start_.obstacle = fmt::format(
+      "the process that answers as rank {} has been replaced by a restart on {:?} that it has not "
+      "heard of, so its copies may be old; connect the two, or see `holdfast recover`",
+      rival->member.rank.value, rival->node);
+  return true;
 }
 
 bool Rejoining::claim(Channel& gateway, const Join& join) {

@@ -16,6 +16,10 @@ class Rejoining {
   [[nodiscard]] bool job_is_closing() const { return closing_; }
 
  private:
+  ViewPtr join(const JobRecord& job, Channel& gateway);
+  void become(const Secret& secret, Member self);
+  void note(const Secret& secret, Member self, const Site& site) const;
+  bool has_rival_half(const Secret& secret, const View& view);
   ViewPtr ask(Channel& gateway, Call call);
   void check_same_job(const View& view) const;
   [[nodiscard]] bool includes_us(const View& view) const;
@@ -26,6 +30,7 @@ class Rejoining {
   StartContext& start_;
   Rank rank_{start_.config.rank};
   uint32_t nonce_ = static_cast<uint32_t>(start_.process);
+  Site old_site_;  // Of the process that this one replaces.
   bool closing_ = false;
 };
 

@@ -76,6 +76,8 @@ bool RestartChecks::reaches_all(const Address& own) const {
 }
 
 std::string RestartChecks::node(const Address& address) const {
+  const std::optional<Rank> mate = view_.rank_on(kernel_of(kernel_id()));
+  if (mate && start_.config.node_is_default) return view_.layout().site_of(*mate).node;
   std::vector<Site> sites;
   for (Rank rank; rank.value < view_.layout().size(); rank = rank.next()) {
     sites.push_back(view_.layout().site_of(rank));

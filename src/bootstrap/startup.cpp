@@ -55,7 +55,8 @@ class Startup {
   [[nodiscard]] std::optional<Meeting> read_meeting() const;
   ViewPtr start_as_root();
   std::optional<Meeting> rendezvous_meeting();
-  void record_rendezvous(const Meeting& meeting);
+  void record_rendezvous(const Meeting& meeting, std::vector<Contact> contacts);
+  [[nodiscard]] bool expects_gateway(const Meeting& meeting) const;
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
@@ -64,6 +65,7 @@ class Startup {
   Rejoining rejoining_{start_};
   std::optional<JobSearch> search_;  // For the job on record, unless that has finished.
   ChannelPtr gateway_;               // What the search has found.
+  Time search_began_;
   Secret recorded_{};
   Secret closing_{};
   std::optional<JobRecord> dead_;  // What the search had proved dead when this start began.
@@ -97,7 +99,7 @@ void Startup::review_record() {
   gateway_.reset();
   search_.reset();
   if (!job || has_ended(*job)) return;
-  start_.net.reactor.tick();
+  search_began_ = start_.net.reactor.tick();
   search_.emplace(start_.net.reactor, *job, start_.net.identity.source, [this](ConnectionPtr got) {
     gateway_ = std::make_unique<Channel>(std::move(got));
   });
@@ -120,7 +122,7 @@ ViewPtr Startup::rejoin() {
   const ChannelPtr gateway = std::move(gateway_);
   search_.reset();
   // A rank that was launched in this job, and never heard so, is no restart.
-  if (member_ && member_->secret() == job.secret) {
+  if (member_ && member_->secret() == job.secret && member_->has_roster()) {
     if (ViewPtr view = member_->run()) return view;
   }
   member_.reset();
@@ -162,11 +164,15 @@ std::optional<Meeting> Startup::rendezvous_meeting() {
   return meeting;
 }
 
-// A restart on a host that is new to the job has rank 0 as its one contact.
-void Startup::record_rendezvous(const Meeting& meeting) {
+// A restart on a host that is new to the job gets its contacts from rank 0.
+void Startup::record_rendezvous(const Meeting& meeting, std::vector<Contact> contacts) {
+  // The rendezvous is the one address at which this host is known to reach the job.
+  if (std::ranges::count(contacts, meeting.addresses.front(), &Contact::address) == 0) {
+    contacts.push_back({{}, meeting.addresses.front()});
+  }
   const BatchJob& own = start_.config.batch_job;
   start_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
-    JobRecord record{meeting.secret, meeting.host, {{{}, meeting.addresses.front()}}};
+    JobRecord record{meeting.secret, meeting.host, contacts};
     if (old && old->identity && old->identity->batch_job.supersedes(own)) return std::nullopt;
     if (old && old->secret == meeting.secret && !old->finished) {
       record.identity = old->identity;
@@ -177,8 +183,16 @@ void Startup::record_rendezvous(const Meeting& meeting) {
   });
 }
 
+// A restart asks rank 0 only if the contacts on record do not answer, or all the restarts of a
+// chassis would land on that one rank.
+bool Startup::expects_gateway(const Meeting& meeting) const {
+  return start_.rendezvous && !directory_is_free() && search_->job().secret == meeting.secret &&
+         (failed_rejoin_ || start_.net.reactor.now() < search_began_ + kAnswerTimeout);
+}
+
 ViewPtr Startup::start_as_member() {
   const auto meeting = start_.rendezvous ? rendezvous_meeting() : read_meeting();
+  if (meeting && expects_gateway(*meeting)) return nullptr;
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
@@ -189,7 +203,9 @@ ViewPtr Startup::start_as_member() {
   if (member_ && (start_.rendezvous || !member_->abandoned())) {
     if (ViewPtr view = member_->run()) return view;
   }
-  if (start_.rendezvous && member_->missed_launch()) record_rendezvous(*meeting);
+  if (start_.rendezvous) {
+    if (auto contacts = member_->take_contacts()) record_rendezvous(*meeting, std::move(*contacts));
+  }
   if (!member_ || failed) {
     start_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "

@@ -8,7 +8,7 @@
 
 #include "membership/view/view.h"
 #include "runtime/handshake.h"
-#include "wire/batch_job.h"
+#include "wire/start_messages.h"
 
 // The two files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
 namespace holdfast::core {
@@ -22,14 +22,6 @@ struct Meeting {
   std::vector<std::string> interfaces;  // The interface of each address.
   BatchJob batch_job;
   HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
-};
-
-struct Contact {
-  Rank rank;
-  Address address;
-  bool up = true;
-  bool operator==(const Contact&) const = default;
-  HOLDFAST_FIELDS(rank, address, up)
 };
 
 // What a restarted rank must know of the launch.

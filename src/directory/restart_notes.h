@@ -6,7 +6,7 @@
 #include "runtime/handshake.h"
 #include "wire/view_image.h"
 
-// A restarted process leaves an empty file in the job's directory before it confirms its Join. So
+// A restarted process leaves a small file in the job's directory before it confirms its Join. So
 // `holdfast recover` knows of restarts that only ranks which have since died ever heard of.
 // Both functions throw StartError.
 namespace holdfast::core {

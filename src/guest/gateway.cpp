@@ -21,12 +21,24 @@ bool within_limits(const GuestCall& request) {
 
 }  // namespace
 
-void Gateway::adopt(ConnectionPtr connection) {
-  // A guest whose host has lost power never closes, so the one silent for longest makes room.
-  if (guests_.size() > std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1)) {
-    dismiss(*std::ranges::min_element(
-        guests_, {}, [](const ClientPtr& guest) { return guest->connection->last_heard(); }));
+// A guest whose host has lost power never closes, so the one silent for longest makes room.
+bool Gateway::free_a_place() {
+  if (guests_.size() <= std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1)) {
+    return true;
   }
+  const auto is_joining = [&](const ClientPtr& guest) {
+    return reactor_.now() < guest->joining_until;
+  };
+  const ClientPtr& idlest = *std::ranges::min_element(guests_, {}, [&](const ClientPtr& guest) {
+    return std::pair(is_joining(guest), guest->connection->last_heard());
+  });
+  if (is_joining(idlest)) return false;
+  dismiss(idlest);
+  return true;
+}
+
+void Gateway::adopt(ConnectionPtr connection) {
+  if (!free_a_place()) return;  // The newcomer tries another rank.
   const ClientPtr& guest =
       guests_.emplace_back(std::make_shared<Client>(reactor_, std::move(connection)));
   const std::weak_ptr weak = guest;
@@ -57,7 +69,8 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     take_grant_from(*guest);
     answer(guest, guest->grant.emplace(write_ids_.issue(self_)));
   } else if (std::holds_alternative<Registration>(packet)) {
-    answer(guest, Progress{Progress::Stage::kLaunched});  // Its sender has missed that word.
+    // Its sender has missed the launch, or is a restart on a host that has no record of the job.
+    answer(guest, Progress{.stage = Progress::Stage::kLaunched, .contacts = contacts_()});
   }
 }
 
@@ -65,6 +78,7 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   if (!within_limits(request)) {
     return answer(guest, GuestOutcome{request.number, {Status::kInvalid}});
   }
+  if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
   const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, kPromisedBound);
   if (large_bytes_of(request) > 0) {
     waiting_.push_back({guest, {std::move(request), began}});

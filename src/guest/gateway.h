@@ -17,8 +17,8 @@ class Gateway {
  public:
   // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
-          std::function<bool()> replaced)
-      : machine_(machine), reactor_(reactor), self_(self), replaced_(std::move(replaced)) {}
+          std::function<bool()> replaced, std::function<std::vector<Contact>()> contacts)
+      : machine_(machine), reactor_(reactor), self_(self), replaced_(std::move(replaced)), contacts_(std::move(contacts)) {}
 
   void adopt(ConnectionPtr connection);
   // Does what must not be done from within the machine. Returns whether that has work again.
@@ -36,6 +36,7 @@ class Gateway {
 
     ConnectionPtr connection;
     ValueExchange exchange;
+    Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
     std::optional<WriteIdGrant> grant;
     // These three are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;
@@ -50,6 +51,7 @@ class Gateway {
     Asked asked;
   };
 
+  bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
   void on_call(const ClientPtr& guest, GuestCall&& request);
   void on_value(const ClientPtr& guest, uint64_t number, Value&& value);
@@ -68,6 +70,7 @@ class Gateway {
   const Reactor& reactor_;
   const Member& self_;
   std::function<bool()> replaced_;
+  std::function<std::vector<Contact>()> contacts_;
   GuestWriteIds write_ids_;
   std::list<ClientPtr> guests_;
   std::deque<Waiting> waiting_;

@@ -101,8 +101,24 @@ std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Lay
   if (!moved->launch_) moved->launch_ = layout;
   moved->moves_ = std::move(moves);
   moved->number_hardware();
-  moved->domain_share_ = domain_share_for(*moved, std::min(moved->copies_, moved->node_count()));
+  moved->take_usual_sizes(*moved->launch_);
+  moved->domain_share_ =
+      std::max(moved->launch_->domain_share_,
+               domain_share_for(*moved, std::min(moved->copies_, moved->node_count())));
   return moved;
+}
+
+void Layout::take_usual_sizes(const Layout& launch) {
+  absl::flat_hash_map<std::string_view, uint32_t> by_name;
+  std::vector<uint32_t> sizes;
+  for (const Domain& domain : launch.domains_) {
+    by_name[domain.name] = domain.usual_ranks;
+    sizes.push_back(domain.usual_ranks);
+  }
+  std::ranges::sort(sizes);
+  for (Domain& domain : domains_) {
+    domain.usual_ranks = by_name.try_emplace(domain.name, sizes[sizes.size() / 2]).first->second;
+  }
 }
 
 const Site& Layout::site_of(Rank rank) const {
@@ -122,6 +138,7 @@ void Layout::number_hardware() {
     }
     last_domain = machine.domain;
     ++domains_.back().nodes;
+    domains_.back().usual_ranks += static_cast<uint32_t>(machine.ranks.size());
     for (const Rank rank : machine.ranks) {
       ranks_[rank.value].node = {node_count()};
       ranks_[rank.value].domain = {domain_count() - 1};

@@ -45,7 +45,7 @@ class Layout {
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(ranks_.size()); }
   // At most the nodes at launch. Passing it to the constructor with sites() gives the same layout.
   [[nodiscard]] uint32_t copies() const { return copies_; }
-  // The most copies of a range that one domain holds while every rank is up.
+  // The most copies of a range that one domain holds while every rank is up. A move never lowers it.
   [[nodiscard]] uint32_t domain_share() const { return domain_share_; }
   [[nodiscard]] bool on_one_host() const { return on_one_host_; }  // At launch.
   [[nodiscard]] uint32_t node_count() const { return static_cast<uint32_t>(nodes_.size()); }
@@ -60,6 +60,10 @@ class Layout {
     return nodes_[node.value].ranks;
   }
   [[nodiscard]] uint32_t nodes_in(DomainId domain) const { return domains_[domain.value].nodes; }
+  // Its ranks at launch. For a domain that is new since then, those of the median domain.
+  [[nodiscard]] uint32_t usual_ranks_in(DomainId domain) const {
+    return domains_[domain.value].usual_ranks;
+  }
 
   [[nodiscard]] KademliaId id_of(Rank rank) const { return ranks_[rank.value].id; }
   [[nodiscard]] KademliaId id_of(RangeId range) const { return id_of(Rank{range.value}); }
@@ -98,9 +102,11 @@ class Layout {
   struct Domain {
     std::string name;
     uint32_t nodes = 0;
+    uint32_t usual_ranks = 0;
   };
 
   void number_hardware();
+  void take_usual_sizes(const Layout& launch);
   uint32_t assign_ids(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end,
                       uint64_t prefix, uint32_t bits);
 

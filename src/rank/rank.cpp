@@ -168,7 +168,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Networking net_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this, net_.reactor, net_.identity.self, [this] { return peer_->replaced(); }};
+  Gateway gateway_{*this, net_.reactor, net_.identity.self, [this] { return peer_->replaced(); },
+                   [this] { return record_of(net_.identity.secret, peer_->view()).contacts; }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
   std::optional<Epoch> reviewed_;

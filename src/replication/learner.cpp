@@ -14,6 +14,14 @@ uint64_t manifest_bytes(const std::vector<Fingerprint>& fingerprints) {
   return bytes;
 }
 
+bool floor_needs_a_copy(const View& view, RangeId range) {
+  Members staying;
+  for (const Member holder : view.range(range).holders) {
+    if (view.is_up(holder) && !view.is_leaving(holder.rank)) staying.push_back(holder);
+  }
+  return !view.meets_floor(staying);
+}
+
 }  // namespace
 
 uint64_t repair_bytes(const CopyAsk& ask) { return manifest_bytes(ask.manifest); }
@@ -76,7 +84,11 @@ void Learner::give_up_if_over() {
   const Context& context = services_.context;
   const uint64_t budget =
       context.settings.memory_budget * (context.view->serves(ask_.term.range) ? 1 : kOverdraft);
-  if (needed > services_.obtainable(budget, used)) give_up();
+  // A copy that the floor does not need stops where writes would be refused.
+  const uint64_t most = services_.obtainable(budget, used);
+  if (needed > (floor_needs_a_copy(*context.view, ask_.term.range) ? most : for_user_data(most))) {
+    give_up();
+  }
 }
 
 void Learner::give_up() {

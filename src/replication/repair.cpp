@@ -54,7 +54,7 @@ Members Repair::wanted_ranks() {
     plan_at_ = std::min(plan_at_, found->second);
     return true;
   };
-  const Placement placement = place(view.layout(), term_.range, [&](Rank rank) {
+  const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return !in_force(full_, rank);
     return serves && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);

@@ -26,7 +26,7 @@ struct Attachment {
 // What a rank knows of the machine that it runs on.
 struct MachineFacts {
   bool named_by_user = false;
-  std::string kernel;  // Empty if it cannot be read.
+  std::string kernel;  // Its boot ID. Empty if that cannot be read.
   std::vector<Address> addresses;
   HOLDFAST_FIELDS(named_by_user, kernel, addresses)
 };
@@ -60,6 +60,15 @@ struct Trial {
   HOLDFAST_FIELDS(leader, number, last)
 };
 
+// A rank through which to reach a running job.
+struct Contact {
+  Rank rank;
+  Address address;
+  bool up = true;
+  bool operator==(const Contact&) const = default;
+  HOLDFAST_FIELDS(rank, address, up)
+};
+
 // How the start stands. It answers a Registration or a Roster, and ends the start.
 struct Progress {
   enum class Stage : uint8_t {
@@ -76,7 +85,8 @@ struct Progress {
   Address address;       // For kTaken: the process that has the rank.
   uint64_t process = 0;  // Likewise.
   Trial trial;           // For kWaiting: the one under way.
-  HOLDFAST_FIELDS(stage, reason, address, process, trial)
+  std::vector<Contact> contacts;  // For kLaunched, from a job that already runs.
+  HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts)
 };
 
 // What view 0 is made from.
@@ -84,7 +94,8 @@ struct Roster {
   std::vector<Site> sites;
   std::vector<Address> addresses;
   std::vector<uint64_t> budgets;
-  HOLDFAST_FIELDS(sites, addresses, budgets)
+  std::vector<Kernel> kernels;
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

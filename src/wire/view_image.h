@@ -25,6 +25,13 @@ struct Site {
   HOLDFAST_FIELDS(node, domain)
 };
 
+// A hash of a machine's boot ID, which its containers share. 0 if that cannot be read.
+struct Kernel {
+  uint32_t hash = 0;
+  bool operator==(const Kernel&) const = default;
+  HOLDFAST_FIELDS(hash)
+};
+
 // A rank that was restarted away from where it was launched.
 struct Move {
   Rank rank;
@@ -58,13 +65,14 @@ struct RankState {
   // The nonce of the Join whose claim was granted. Cleared when this rank is up again.
   uint32_t claimant = 0;
   Departure departure = Departure::kNone;
+  Kernel kernel;
 
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {
     return standing != Standing::kUp || departure != Departure::kNone;
   }
   bool operator==(const RankState&) const = default;
-  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure)
+  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure, kernel)
 };
 
 struct RangeState {
@@ -98,8 +106,11 @@ struct Join {
   bool gone = false;       // The old process's port refuses connections.
   bool confirmed = false;  // The claim has been granted.
   Epoch epoch;             // Of the rank that passed the request on.
+  Kernel kernel;
+  bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
   bool operator==(const Join&) const = default;
-  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed, epoch)
+  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed, epoch, kernel,
+                  named_by_user)
 };
 
 // A rank's request to take its next step in leaving.
@@ -125,8 +136,9 @@ struct Promotion {
 struct Restart {
   Member member;
   bool moved = false;  // To another site than its rank had.
+  std::string node;
   bool operator==(const Restart&) const = default;
-  HOLDFAST_FIELDS(member, moved)
+  HOLDFAST_FIELDS(member, moved, node)
 };
 
 // What the user has declared with `holdfast recover`.
@@ -195,8 +207,9 @@ struct ViewImage {
   std::vector<Move> moves;      // By rank.
   std::vector<Epoch> era_ends;  // The last view that counts of each earlier era.
   uint64_t capacity = 0;        // From safe_capacity.
+  Kernel only_kernel;           // If the whole job was launched on one.
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends, capacity)
+                  era_ends, capacity, only_kernel)
 };
 
 }  // namespace holdfast::core

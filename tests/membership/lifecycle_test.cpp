@@ -306,6 +306,54 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
   }
 }
 
+// The dead seat could have forced a join, and run the job with the new process.
+TEST(Recover, TakesOneDeadSeatOfTwoForAMajority) {
+  for (const bool restarts_on_record : {true, false}) {
+    WarmTroupe job(2, 1, 0);
+    job.actor({1}).context.settings.restarts_on_record = restarts_on_record;
+    job.set({{0}}, State::kSilent);
+    Recovery recovery{.dead = {{0}}};
+    if (restarts_on_record) recovery.restarts = {{{{1}, {1}}, true}};
+    EXPECT_EQ(recover(job, {1}, recovery).status, Status::kCancelled);
+    recovery.accept_old_values = true;
+    EXPECT_EQ(recover(job, {1}, recovery).status, Status::kOk);
+    EXPECT_EQ(job.view().epoch().era.count, 1U);
+  }
+}
+
+TEST(Join, WithNoRecordOfRestartsIsForcedOnlyFromTheOldHost) {
+  WarmTroupe job(2, 1, 0);
+  job.actor({1}).context.settings.restarts_on_record = false;
+  job.set({{0}}, State::kKilled);
+  Join join = claim_on(job.view(), {{0}}, 1);
+  join.address.ip = job.view().state({0}).address.ip;
+  Join elsewhere = join;
+  ++elsewhere.address.ip.back();
+  EXPECT_EQ(job.await(job.ask({1}, elsewhere)).status, Status::kUnavailable);
+  EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
+}
+
+TEST(Recover, NeedsNoWordOnRanksThatAreKnownDead) {
+  WarmTroupe job(9, 1, 0);
+  job.set({{7}}, State::kKilled);
+  job.set({{8}}, State::kSilent);
+  job.run(1s);
+  ASSERT_EQ(recover(job, {0}, {{{8}}}).status, Status::kOk);
+  job.run(1s);
+  const std::vector<Rank> lost{{2}, {3}, {4}, {5}, {6}};
+  job.set(lost, State::kSilent);
+  EXPECT_EQ(recover(job, {0}, {lost, false, true}).status, Status::kOk);
+}
+
+// The known dead may have come back unseen, so they count towards what the dead could have done.
+TEST(Recover, CountsTheKnownDeadWhenItAsksForItsFlag) {
+  WarmTroupe job(4, 1, 0);
+  job.set({{3}}, State::kKilled);
+  job.run(2s);
+  job.set({{1}, {2}}, State::kSilent);
+  EXPECT_EQ(recover(job, {0}, {{{1}, {2}}}).status, Status::kCancelled);
+}
+
 // Only the restarted rank knows of its restart, and it is paused while the others recover.
 TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
   WarmTroupe job(7, 1, 0);
@@ -362,7 +410,7 @@ TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
   ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
   const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
   job.set(dead, State::kKilled);
-  EXPECT_EQ(recover(job, {0}, {dead, false, true}).status, Status::kUnknown);
+  EXPECT_EQ(recover(job, {0}, {dead, false, true, {{{{1}, {1}}}}}).status, Status::kUnknown);
 }
 
 // The troupe itself fails the test if two views ever share an epoch.

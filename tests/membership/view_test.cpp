@@ -163,6 +163,41 @@ TEST(View, RanksRestartedOnOneSpareCountAsOneNode) {
   EXPECT_THAT(View::advance(view, restarts({home}))->layout().moves(), testing::SizeIs(2));
 }
 
+// Six ranks on kernels 1, 2, 3, ..., or all on kernel 1.
+ViewPtr launch_on_kernels(bool several) {
+  std::vector<Kernel> kernels;
+  for (uint32_t rank = 0; rank < 6; ++rank) kernels.push_back({several ? rank + 1 : 1});
+  return View::launch(std::make_shared<Layout>(uniform_sites(6, 1, 0), 0), std::vector<Address>(6),
+                      {1}, false, {}, kernels);
+}
+
+Join in_container(const View& view, uint32_t rank, Kernel kernel, bool named_by_user = false) {
+  Join join = claim_on(view, {{rank}}, 1);
+  join.site.node = "container" + std::to_string(rank);
+  join.kernel = kernel;
+  join.named_by_user = named_by_user;
+  return join;
+}
+
+TEST(View, RestartedContainersTakeTheNodeOfTheirMachine) {
+  const ViewPtr old = View::from_image(launch_on_kernels(true)->image());
+  const ViewPtr view = View::advance(
+      old, restarts({in_container(*old, 0, {1}), in_container(*old, 1, {6}),
+                     in_container(*old, 2, {99}), in_container(*old, 3, {99}),
+                     in_container(*old, 4, {99}, true)}));
+  std::vector<std::string> nodes;
+  for (uint32_t rank = 0; rank < 6; ++rank) nodes.push_back(view->layout().site_of({rank}).node);
+  EXPECT_THAT(nodes, testing::ElementsAre("node0", "node5", "container2", "container2",
+                                          "container4", "node5"));
+}
+
+TEST(View, RestartsOnTheOneKernelOfALaunchStayNodesOfTheirOwn) {
+  const ViewPtr old = View::from_image(launch_on_kernels(false)->image());
+  const ViewPtr view =
+      View::advance(old, restarts({in_container(*old, 0, {1}), in_container(*old, 1, {1})}));
+  EXPECT_EQ(view->layout().node_count(), 6U);
+}
+
 TEST(View, ALateWordThatARankIsGoneDoesNotOutliveItsReturn) {
   ViewPtr view = launch(9, 1, 3);
   const Member old = view->member({3});

@@ -25,8 +25,8 @@ class NodeNames : public testing::Test {
   static Address ip(int last) {
     return parse_ip("10.0.0." + std::to_string(last)).value_or(Address{});
   }
-  void add(const char* name, const char* kernel, int last) {
-    sites_.push_back({name});
+  void add(const char* name, const char* kernel, int last, const char* domain = "") {
+    sites_.push_back({name, domain});
     machines_.push_back({named_by_user, kernel, {ip(last)}});
     addresses_.push_back(ip(last));
   }
@@ -58,6 +58,32 @@ TEST_F(NodeNames, TheContainersOfAHostStayOneNode) {
   EXPECT_EQ(restart("big", kThird, 9), "big");
   EXPECT_EQ(restart("vm", "dddddddd", 1), "vm@dddddddd");
   EXPECT_EQ(restart("spare", "dddddddd", 9), "spare");
+}
+
+TEST_F(NodeNames, ContainersWithHostNamesOfTheirOwnAreOneNode) {
+  add("3f2a", kFirst, 1);
+  add("77c1", kSecond, 2);
+  add("90be", kFirst, 3);
+  add("3f2a", kThird, 4);
+  add("d00d", kThird, 5);
+  named_by_user = true;
+  add("named", kSecond, 6);
+  add("simulated", kSecond, 7);
+  EXPECT_THAT(launch(), ElementsAre("3f2a@aaaaaaaa", "named", "3f2a@aaaaaaaa", "3f2a@cccccccc",
+                                    "3f2a@cccccccc", "named", "simulated"));
+}
+
+TEST_F(NodeNames, HostNamesOnTheJobsOneKernelStayApart) {
+  add("3f2a", kFirst, 1);
+  add("90be", kFirst, 2);
+  EXPECT_THAT(launch(), ElementsAre("3f2a", "90be"));
+}
+
+TEST_F(NodeNames, ContainersOfOneMachineCannotBeInTwoDomains) {
+  add("3f2a", kFirst, 1, "left");
+  add("90be", kFirst, 2, "right");
+  add("77c1", kSecond, 3, "right");
+  EXPECT_THAT(thrown<std::invalid_argument>([&] { launch(); }), testing::HasSubstr("one boot ID"));
 }
 
 TEST_F(NodeNames, ANameFromTheUserIsSplitOnlyIfAllHaveIt) {

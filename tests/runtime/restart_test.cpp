@@ -1,6 +1,10 @@
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <list>
 
 #include "directory/directory.h"
+#include "directory/restart_notes.h"
 #include "peer/peer.h"
 #include "tests/support/test_job.h"
 
@@ -69,6 +73,54 @@ TEST(Restart, AJobLaunchedTwiceLeavesTheFirstAlone) {
   EXPECT_THAT(error_of(job.start(6, [](RankConfig& config) { config.size = 8; })),
               HasSubstr("a job of 4 ranks still runs"));
   EXPECT_EQ(fetch(*ranks[2], "key"), "value");
+}
+
+// Rank 0 has places for six guests, and the hosts of the restarts know only its address.
+TEST(Restart, AWholeChassisAtOnceOnHostsThatAreNewToTheJob) {
+  constexpr uint32_t kRanks = 64;
+  constexpr uint32_t kInChassis = 16;
+  const TestJob job(kRanks);
+  const std::string rendezvous = free_address();
+  int host = 0;
+  const auto on_a_new_host = [&](RankConfig& config) {
+    config.dir += std::to_string(++host);
+    config.rendezvous = rendezvous;
+    config.secret = "a secret of this test";
+    config.site.domain = "chassis" + std::to_string(config.rank / kInChassis);
+    config.settings.link_budget = 16;
+  };
+  const tools::Process zero([config = job.config(0, on_a_new_host)] {
+    const rlimit few{128, 128};
+    setrlimit(RLIMIT_NOFILE, &few);
+    const auto rank = open_rank(config);
+    while (true) ::pause();
+  });
+  Ranks ranks = job.open(on_a_new_host, 1);
+  ASSERT_TRUE(stores(*ranks[1], "key", "value"));
+  ranks.resize(kRanks - kInChassis);
+  for (Opened& opened : job.start_all(on_a_new_host, kRanks - kInChassis)) {
+    ranks.push_back(opened.get());
+    EXPECT_EQ(ranks.back()->self().incarnation, Incarnation{1});
+    EXPECT_EQ(fetch(*ranks.back(), "key"), "value");
+  }
+}
+
+TEST(Restart, IsOnRecordWithItsNode) {
+  const TestJob job(2);
+  Ranks ranks = job.open();
+  ranks[1].reset();
+  ranks[1] = open_rank(job.config(1));
+  const auto restarts = restarts_in(job.dir(), Directory(job.dir()).read_job()->secret);
+  EXPECT_THAT(restarts, testing::ElementsAre(Restart{ranks[1]->self(), false, "node1"}));
+}
+
+// The note stands for a restart behind a firewall that refuses connections, as a dead port does.
+TEST(Restart, InAJobOfTwoDoesNotJoinASeatThatHasBeenReplaced) {
+  const TestJob job(2);
+  Ranks ranks = job.open();
+  note_restart(job.dir(), Directory(job.dir()).read_job()->secret, {{{1}, {1}}, true, "spare"});
+  ranks[0].reset();
+  EXPECT_THAT(error_of(job.start(0, within(2s))), HasSubstr("by a restart on \"spare\""));
 }
 
 class ProcessJob : public testing::Test {

@@ -147,6 +147,22 @@ TEST_F(UnevenNodes, AreFullInTimeToOutliveAnyTwo) {
   EXPECT_LE(job.cluster.process({16}).stats().memory_bytes, 2 * kBudget);
 }
 
+struct EvenNodes : Filled {
+  EvenNodes() : Filled(uniform_sites(17, 1, 1)) {}
+};
+
+TEST_F(EvenNodes, MakeNoCopyBeyondTheFloorWhereWritesWouldBeRefused) {
+  const auto bytes_on = [&](Rank rank) { return job.cluster.process(rank).stats().memory_bytes; };
+  std::vector<uint64_t> before;
+  for (uint32_t rank = 0; rank < 16; ++rank) before.push_back(bytes_on({rank}));
+  job.faults.apply(FaultKind::kKill, {{16}}, kForGood);
+  job.pass(5s);
+  EXPECT_GT(job.count("learner_full"), 0);
+  for (uint32_t rank = 0; rank < 16; ++rank) {
+    EXPECT_LE(bytes_on({rank}), std::max(before[rank], kBudget / 5 * 4)) << rank;
+  }
+}
+
 // The victims are one of three domains, and the last rank is another.
 struct NoRoom : Filled {
   NoRoom() : Filled(uniform_sites(17, 1, 8)) {}

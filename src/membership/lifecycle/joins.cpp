@@ -2,6 +2,7 @@
 
 #include "membership/council/council_client.h"
 #include "membership/council/requests.h"
+#include "membership/lifecycle/old_values.h"
 #include "membership/lifecycle/recoveries.h"
 #include "wire/codec.h"
 
@@ -22,10 +23,9 @@ void Joins::on_call(CallId id, const Call& call) {
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
   council_client_.request({.joins = {*join}});
   on_view();
-  // A council of two needs both seats for a majority, even to replace one of them.
-  const auto& council = context_.view->council();
-  if (council.size() == 2 && context_.view->is_seated(join->replaces) &&
-      !is_settled(*join, *context_.view)) {
+  const View& view = *context_.view;
+  if (needs_force(join->replaces, view) && !is_settled(*join, view) &&
+      may_force(*join, view, context_.settings.restarts_on_record)) {
     recoveries_.force_join(*join);
   }
 }

@@ -30,23 +30,52 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
   return dead.size() >= needed || std::ranges::includes(dead, staying);
 }
 
+size_t declared_seats(const Recovery& recovery, const View& view) {
+  return std::ranges::count_if(view.council(),
+                               [&](Member seat) { return is_declared(seat.rank, recovery); });
+}
+
 }  // namespace
 
+bool needs_force(Member old, const View& view) {
+  return view.council().size() == 2 && view.is_seated(old);
+}
+
+bool may_force(const Join& join, const View& view, bool restarts_on_record) {
+  return restarts_on_record || join.address.ip == view.state(join.replaces.rank).address.ip;
+}
+
+bool is_unseen(const Restart& restart, const View& view) {
+  const auto [rank, incarnation] = restart.member;
+  return rank.value < view.layout().size() && view.is_of_this_era(incarnation) &&
+         incarnation > view.state(rank).incarnation;
+}
+
+std::optional<Restart> replaced_seat(std::span<const Restart> restarts, const View& view,
+                                     Rank own) {
+  for (const Restart& restart : restarts) {
+    const Rank rank = restart.member.rank;
+    if (rank != own && is_unseen(restart, view) && view.is_seated(view.member(rank))) return restart;
+  }
+  return std::nullopt;
+}
+
 bool dead_held_majority(const Recovery& recovery, const View& view) {
-  const size_t seats = std::ranges::count_if(
-      view.council(), [&](Member seat) { return is_declared(seat.rank, recovery); });
-  return seats >= majority_of(view.council().size());
+  return declared_seats(recovery, view) >= majority_of(view.council().size());
+}
+
+bool dead_could_have_decided(const Recovery& recovery, const View& view) {
+  return dead_held_majority(recovery, view) ||
+         (view.council().size() == 2 && declared_seats(recovery, view) == 1);
 }
 
 bool dead_could_have_written(const Recovery& recovery, const View& view, bool restarts_on_record) {
-  if (!dead_held_majority(recovery, view)) return false;
+  if (!dead_could_have_decided(recovery, view)) return false;
   const Layout& layout = view.layout();
   // A restart that the survivors never saw may have given the dead the node that they lacked.
   const auto adds_a_node = [&](const Restart& restart) {
-    const auto [rank, incarnation] = restart.member;
-    return rank.value < layout.size() && view.is_of_this_era(incarnation) &&
-           incarnation > view.state(rank).incarnation &&
-           (restart.moved || !is_declared(rank, recovery));
+    return is_unseen(restart, view) &&
+           (restart.moved || !is_declared(restart.member.rank, recovery));
   };
   if (!restarts_on_record || std::ranges::any_of(recovery.restarts, adds_a_node)) return true;
   return dead_span_enough(recovery, view, view.floor().nodes,

@@ -52,6 +52,7 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
               .began = now,
               .deadline = now + context_.settings.call_deadline,
               .due = now};
+  if (id) find_known_dead();
   if (risks_old_values()) return end(Status::kCancelled);
   if (std::ranges::binary_search(attempt_->request.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
@@ -62,16 +63,42 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
   // lives would have asked to come back.
   std::stable_partition(to_probe_.begin(), to_probe_.end(),
                         [&](Member who) { return view.is_up(who); });
+  std::ranges::copy(attempt_->known_dead, std::back_inserter(to_probe_));
 }
 
+void Recoveries::find_known_dead() {
+  const View& view = *context_.view;
+  const Recovery& request = attempt_->request;
+  std::vector<bool> restarted(view.layout().size());
+  for (const Restart& restart : request.restarts) {
+    if (is_unseen(restart, view)) restarted[restart.member.rank.value] = true;
+  }
+  for (const Rank rank : view.suspended()) {
+    if (view.is_dead(view.member(rank)) && rank != context_.self.rank && !restarted[rank.value] &&
+        !std::ranges::binary_search(request.dead, rank)) {
+      attempt_->known_dead.push_back(view.member(rank));
+    }
+  }
+  // A council that still decides asks nobody else.
+  if (!dead_could_have_decided(all_gone(), view)) attempt_->known_dead.clear();
+}
+
+Recovery Recoveries::all_gone() const {
+  Recovery gone = attempt_->request;
+  for (const Member who : attempt_->known_dead) gone.dead.push_back(who.rank);
+  std::ranges::sort(gone.dead);
+  return gone;
+}
+
+// A forced join has no flag to ask for. may_force() keeps it safe.
 bool Recoveries::risks_old_values() const {
-  return !attempt_->request.accept_old_values &&
-         dead_could_have_written(attempt_->request, *context_.view,
-                                 context_.settings.restarts_on_record);
+  return attempt_->id && !attempt_->request.accept_old_values &&
+         dead_could_have_written(all_gone(), *context_.view, context_.settings.restarts_on_record);
 }
 
 void Recoveries::on_probe_answer(Member from, Time sent) {
   if (!attempt_ || sent < attempt_->began) return;
+  if (!attempt_->proposing) std::erase(attempt_->known_dead, from);
   if (!std::ranges::binary_search(attempt_->request.dead, from.rank)) return;
   if (std::ranges::count(attempt_->answering, from.rank) == 0) {
     attempt_->answering.push_back(from.rank);
@@ -103,12 +130,13 @@ void Recoveries::on_view() {
   if (!wanted.joins.empty() && view.admission_of(wanted.joins.front()) == Admission::kOutdated) {
     return end(Status::kConflict);
   }
+  std::erase_if(attempt_->known_dead,
+                [&](Member who) { return view.state(who.rank).standing != Standing::kDead || !view.is_current(who); });
   if (risks_old_values()) return end(Status::kCancelled);
   // The user declared the processes that were probed dead, not their replacements.
-  for (const Member who : to_probe_) {
-    const bool came_back =
-        view.is_up(who.rank) && view.state(who.rank).since > attempt_->first_epoch;
-    if (came_back) return end(Status::kConflict, {who.rank});
+  for (const Rank rank : attempt_->request.dead) {
+    const bool came_back = view.is_up(rank) && view.state(rank).since > attempt_->first_epoch;
+    if (came_back) return end(Status::kConflict, {rank});
   }
 }
 
@@ -177,13 +205,12 @@ void Recoveries::propose() {
   const View& view = *context_.view;
   attempt_->proposing = true;
   attempt_->due = kNever;
-  const auto declared = [&](Rank rank) {
-    return std::ranges::binary_search(attempt_->request.dead, rank);
-  };
+  const Recovery gone = all_gone();
+  const auto declared = [&](Rank rank) { return std::ranges::binary_search(gone.dead, rank); };
   const auto survives = [&](Member who) {
     return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
   };
-  // This view may be old, and a rank that it calls dead may have restarted and know a later one.
+  // This view may be old, and a rank that it calls dead may have come back and know a later one.
   // A forced join is exempt: the other seat of two has had a part in every decision.
   const auto must_vote = [&](Member who) {
     const bool seated = std::ranges::count(view.council(), who.rank, &Member::rank) > 0;
@@ -193,7 +220,8 @@ void Recoveries::propose() {
   Electorate electorate = council_electorate(view);
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
-    electorate = {.forks = dead_held_majority(attempt_->request, view)};
+    electorate = {.forks = attempt_->id ? dead_could_have_decided(gone, view)
+ : dead_held_majority(gone, view)};
     if (electorate.forks) {
       const auto tag = static_cast<uint32_t>(context_.random());
       change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};

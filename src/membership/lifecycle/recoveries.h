@@ -11,7 +11,10 @@ namespace holdfast::core {
 // rank proposes the recovery itself: to the council if a majority of it remains, and otherwise to
 // every survivor, all of whom must agree, as any of them may hold the council's last decision.
 //
-// If the dead held a majority, what they decided is given up, and the recovery begins an era.
+// Ranks that the view lists as dead need not be declared again. They are probed too, and vote only
+// if they answer, or if a restart of theirs is on record.
+//
+// If the dead could have decided views, those are given up, and the recovery begins an era.
 //
 // The call ends kOk; kCancelled if it needs Recovery::accept_old_values; kConflict with the ranks
 // that still answer; or kUnknown with the voters that did not answer (both as an encoded vector of
@@ -39,6 +42,7 @@ class Recoveries {
     std::optional<CallId> id;  // None for force_join.
     Change change;
     Recovery request;  // Its dead are sorted.
+    std::vector<Member> known_dead;  // Not declared, but dead in the view. Sorted.
     std::vector<Rank> answering;
     Epoch first_epoch;
     Epoch heard_of;  // The latest that a survivor is known to hold.
@@ -51,6 +55,9 @@ class Recoveries {
   };
 
   void begin(std::optional<CallId> id, Change change, Recovery request);
+  void find_known_dead();
+  // The request, with the known dead declared too.
+  [[nodiscard]] Recovery all_gone() const;
   [[nodiscard]] bool risks_old_values() const;
   [[nodiscard]] bool may_propose() const;
   void probe();

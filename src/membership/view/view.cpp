@@ -23,7 +23,7 @@ void require(bool condition, const char* problem) {
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring,
-                     std::span<const uint64_t> budgets) {
+                     std::span<const uint64_t> budgets, std::span<const Kernel> kernels) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -38,6 +38,10 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
   if (budgets.size() == layout->size()) view->capacity_ = safe_capacity(*layout, budgets);
+  if (kernels.size() == layout->size()) {
+    for (size_t rank = 0; rank < kernels.size(); ++rank) view->ranks_[rank].kernel = kernels[rank];
+    if (std::ranges::count(kernels, kernels[0]) == layout->size()) view->only_kernel_ = kernels[0];
+  }
   if (restoring) view->restore_ = restore_of(*layout);
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
@@ -70,6 +74,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->council_ = std::move(image.council);
   view->floor_ = image.floor;
   view->capacity_ = image.capacity;
+  view->only_kernel_ = image.only_kernel;
   view->closing_ = image.closing;
   view->restore_ = std::move(image.restore);
   view->index_suspended();
@@ -90,7 +95,7 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 
 ViewImage View::image() const {
   return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,   council_,
-          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_};
+          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_, only_kernel_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {
@@ -145,6 +150,13 @@ Admission View::admission_of(const Join& join) const {
   if (is_dead(old) || (join.gone && !join.confirmed && !came_back)) return Admission::kAllowed;
   if (is_up(old)) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
+}
+
+std::optional<Rank> View::rank_on(Kernel kernel) const {
+  if (kernel == Kernel{} || kernel == only_kernel_) return std::nullopt;
+  const auto mate = std::ranges::find(ranks_, kernel, &RankState::kernel);
+  if (mate == ranks_.end()) return std::nullopt;
+  return Rank{static_cast<uint32_t>(mate - ranks_.begin())};
 }
 
 bool View::holds_last_copy(Member who) const {
@@ -238,7 +250,10 @@ Floor lower_of(Floor one, Floor other) {
 }
 
 Floor full_floor(const Layout& layout) {
-  return lower_of({kHoldersToServe, 2}, {layout.node_count(), layout.domain_count()});
+  const auto hardware = [](const Layout& each) {
+    return Floor{each.node_count(), each.domain_count()};
+  };
+  return lower_of({kHoldersToServe, 2}, lower_of(hardware(layout), hardware(layout.at_launch())));
 }
 
 }  // namespace holdfast::core

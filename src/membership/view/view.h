@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "kademlia/layout.h"
+#include "kademlia/placement.h"
 #include "membership/view/ring.h"
 #include "wire/view_image.h"
 
@@ -14,7 +14,7 @@ namespace holdfast::core {
 class View;
 using ViewPtr = std::shared_ptr<const View>;
 
-// The floor at launch: three nodes in two domains, or all that the job has.
+// Three nodes in two domains, or all that the job has, and never more than it had at launch.
 Floor full_floor(const Layout& layout);
 Floor lower_of(Floor one, Floor other);
 
@@ -32,7 +32,7 @@ class View {
   // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
-                        std::span<const uint64_t> budgets = {});
+                        std::span<const uint64_t> budgets = {}, std::span<const Kernel> kernels = {});
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -89,6 +89,13 @@ class View {
   [[nodiscard]] Incarnation next_incarnation(Rank rank) const;
   [[nodiscard]] bool is_of_this_era(Incarnation incarnation) const;
   [[nodiscard]] Admission admission_of(const Join& join) const;
+  // A rank that runs, or last ran, on `kernel`. Nothing if there is none, or if the job
+  // was launched on that kernel alone, and so its nodes stand in for machines.
+  [[nodiscard]] std::optional<Rank> rank_on(Kernel kernel) const;
+
+  // Where a range belongs now: place() among the `eligible`, but a rank of a depleted domain takes
+  // only the ranges that it had at launch, unless the floor or the number of copies needs it.
+  [[nodiscard]] Placement placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const;
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
   [[nodiscard]] std::optional<Member> primary(RangeId id) const;
@@ -111,6 +118,7 @@ class View {
   std::vector<Member> apply_standings(const Change& change);
   void apply_departures(const Change& change);
   void apply_joins(const Change& change, absl::FunctionRef<void(Member, Standing)> set);
+  [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
   bool drop_suspended(RangeState& range) const;
@@ -120,6 +128,7 @@ class View {
   void reset_lost();
   void index_suspended();
   void index_departures();
+  void index_domains();
   void remember(const Change& change);
   [[nodiscard]] bool holds_last_copy(Member who) const;
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
@@ -136,6 +145,8 @@ class View {
   std::vector<Member> council_;
   Floor floor_;
   std::optional<Floor> staying_;  // What the others span, if any rank's departure is confirmed.
+  std::vector<bool> depleted_;  // By domain; empty if none is.
+  Kernel only_kernel_;
   uint64_t capacity_ = 0;
   RestoreState restore_;
   bool closing_ = false;

@@ -111,17 +111,27 @@ void View::apply_joins(const Change& change, absl::FunctionRef<void(Member, Stan
   if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
 }
 
+// Containers that restart together on a new machine each bring a name of their own. `moves` has
+// those that this change has admitted so far, which the layout has yet to hear of.
+Site View::site_of_joiner(const Join& join, const std::vector<Move>& moves) const {
+  const std::optional<Rank> mate = join.named_by_user ? std::nullopt : rank_on(join.kernel);
+  if (!mate) return join.site;
+  const auto move = std::ranges::find(moves, *mate, &Move::rank);
+  return move != moves.end() ? move->site : layout_->sites()[mate->value];
+}
+
 void View::admit(const Join& join, std::vector<Move>& moves) {
   const Rank rank = join.replaces.rank;
+  Site site = site_of_joiner(join, moves);
   ranks_[rank.value] = {.incarnation = join.incarnation,
                         .address = join.address,
                         .nonce = join.nonce,
-                        .since = epoch_};
+                        .since = epoch_,
+                        .kernel = join.kernel};
   // Votes are about one view only, so the new process can take the seat from the next one on.
   std::ranges::replace(council_, join.replaces, member(rank));
 
   std::erase_if(moves, [&](const Move& move) { return move.rank == rank; });
-  Site site = join.site;
   // Processes that race to one new node, each with another domain, must not pass for two nodes.
   for (const Move& other : moves) {
     if (other.site.node == site.node && is_up(other.rank)) site.domain = other.site.domain;
@@ -194,7 +204,7 @@ void View::reset_lost() {
     if (!is_lost({index})) continue;
     const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {
       Members holders;
-      for (const Rank rank : place(*layout_, {index}, eligible)) holders.push_back(member(rank));
+      for (const Rank rank : placement({index}, eligible)) holders.push_back(member(rank));
       return holders;
     };
     Members holders = place_on([&](Rank rank) { return takes_roles(rank); });
@@ -218,6 +228,7 @@ void View::index_suspended() {
     }
   }
   index_departures();
+  index_domains();
   std::map<DomainId, size_t> in_domain;
   size_t largest = 0;
   for (const auto& [node, domain] : silent_nodes) largest = std::max(largest, ++in_domain[domain]);

@@ -1,0 +1,67 @@
+// A restart must never leave the job weaker than leaving the rank dead.
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/script.h"
+
+namespace holdfast::sim {
+namespace {
+
+Job in_chassis(uint32_t nodes, uint32_t nodes_per_chassis) {
+  Job job = Script::job(nodes, 4);
+  job.sites = uniform_sites(nodes, 1, nodes_per_chassis);
+  return job;
+}
+
+size_t ranges_on(const Script& job, Rank rank) {
+  return job.view().ranges_of(job.view().member(rank)).size();
+}
+
+// Kills the ranks below `dead`, and then starts rank 0 again.
+void restart_first_of(Script& job, uint32_t dead, const Site& site) {
+  Ranks victims;
+  for (uint32_t rank = 0; rank < dead; ++rank) victims.push_back({rank});
+  job.faults.apply(FaultKind::kKill, victims, kForGood);
+  job.pass(3s);
+  job.cluster.restart({0}, {site});
+  job.pass(5s);
+  ASSERT_TRUE(job.view().is_up(Rank{0}));
+}
+
+TEST(Spares, OneInANewChassisTakesOnlyItsShare) {
+  Script job(in_chassis(24, 8));
+  restart_first_of(job, 1, {"spare", "spares"});
+  EXPECT_THAT(ranges_on(job, {0}), testing::AllOf(testing::Gt(0U), testing::Le(6U)));
+}
+
+TEST(Spares, OneRankDoesNotStandInForALostChassis) {
+  for (const Site& site : {Site{"spare", "spares"}, Site{"node0", "chassis0"}}) {
+    Script job(in_chassis(24, 6));
+    restart_first_of(job, 6, site);
+    EXPECT_THAT(ranges_on(job, {0}), testing::AllOf(testing::Gt(0U), testing::Le(6U)));
+    for (RangeId range; range.value < 24; range = range.next()) {
+      EXPECT_EQ(job.view().range(range).holders.size(), 4U);
+    }
+  }
+}
+
+TEST(Spares, TheLastRankOfAChassisHoldsEveryRangeIfTheFloorNeedsIt) {
+  Script job(in_chassis(12, 6));
+  for (const uint32_t rank : {1U, 2U, 3U, 4U, 5U}) {
+    job.faults.apply(FaultKind::kKill, {{rank}}, kForGood);
+    job.pass(3s);
+  }
+  EXPECT_EQ(ranges_on(job, {0}), 12U);
+}
+
+TEST(Spares, OneDoesNotRaiseTheFloorOfAJobInOneChassis) {
+  Script job(in_chassis(4, 4));
+  restart_first_of(job, 1, {"spare", "spares"});
+  ASSERT_EQ(ranges_on(job, {0}), 4U);
+  job.faults.apply(FaultKind::kKill, {{0}}, kForGood);
+  job.pass(1s);
+  EXPECT_EQ(job.finish(job.start({1}, Op::kPut, "stored")).status, Status::kOk);
+}
+
+}  // namespace
+}  // namespace holdfast::sim
