@@ -22,22 +22,44 @@ std::vector<uint32_t> numbers_of(const std::vector<core::Rank>& ranks) {
   return numbers;
 }
 
-Json describe(const core::Location& location, const core::View& view) {
-  const core::Layout& layout = view.layout();
+// The view names the holders even if none of them answers, which is when an operator needs them.
+Json describe(core::Endpoint& job, const std::string& key) {
+  const core::ViewPtr view = fetch_view(job);
+  const core::Layout& layout = view->layout();
+  const core::RangeId range = layout.range_of(key);
+  const core::RangeState& state = view->range(range);
+  std::vector<core::Call> calls{{.op = core::Op::kLocate, .key = key}};
+  for (const core::Member holder : state.holders) {
+    if (view->is_up(holder)) calls.push_back({.op = core::Op::kStats, .target = holder.rank.value});
+  }
+  std::vector<core::Outcome> outcomes(calls.size());
+  job.run(calls, outcomes);
+
   const auto id_of = [&](auto what) { return fmt::format("{:016x}", layout.id_of(what).value); };
   Json holders = Json::array();
-  for (const core::Member holder : location.holders) {
+  bool available = true;
+  auto answer = outcomes.begin() + 1;
+  for (const core::Member holder : state.holders) {
+    const bool answers = view->is_up(holder) && answer++->status == core::Status::kOk;
+    available = available && answers;
     holders.push_back({{"rank", holder.rank.value},
                        {"id", id_of(holder.rank)},
                        {"node", layout.name_of(layout.node_of(holder.rank))},
                        {"domain", layout.name_of(layout.domain_of(holder.rank))},
-                       {"state", view.primary(location.range) == holder ? "primary"
-                                 : view.is_up(holder)                   ? "up"
-                                                                        : "down"}});
+                       {"state", !view->is_up(holder)             ? "down"
+                                 : !answers                       ? "silent"
+                                 : view->primary(range) == holder ? "primary"
+                                                                  : "up"}});
   }
-  return {{"range", location.range.value},           {"id", id_of(location.range)},
-          {"generation", location.generation.value}, {"holders", holders},
-          {"route", numbers_of(location.route)},     {"closest", numbers_of(location.closest)}};
+  const auto found =
+      core::decode_value<core::Location>(outcomes[0].value).value_or(core::Location{});
+  return {{"range", range.value},
+          {"id", id_of(range)},
+          {"generation", state.generation.value},
+          {"available", available},
+          {"holders", holders},
+          {"route", numbers_of(found.route)},
+          {"closest", numbers_of(found.closest)}};
 }
 
 void print_text(std::string_view key, const Json& place) {
@@ -50,6 +72,10 @@ void print_text(std::string_view key, const Json& place) {
     fmt::print(kRow, holder["rank"].dump(), text(holder["id"]), text(holder["node"]),
                text(holder["domain"]), text(holder["state"]));
   }
+  if (place["available"] == false) {
+    fmt::print("\nThe key is unavailable until these holders return or are replaced.\n");
+  }
+  if (place["route"].empty()) return;
   fmt::print("\nroute    {}\nclosest  {}\n",
              fmt::join(place["route"].get<std::vector<uint32_t>>(), " -> "),
              fmt::join(place["closest"].get<std::vector<uint32_t>>(), ", "));
@@ -63,8 +89,7 @@ int locate(const Arguments& arguments) {
   core::GuestConfig config{.dir = arguments.guest.dir};
   if (arguments.from) config.through = core::Rank{*arguments.from};
   const auto job = core::attach(config);
-  const auto location = ask_for<core::Location>(*job, {.op = core::Op::kLocate, .key = key});
-  Json place = describe(location, *fetch_view(*job));
+  Json place = describe(*job, key);
   set_bytes(place, "key", key);
   arguments.guest.json ? print_json(place) : print_text(key, place);
   return 0;

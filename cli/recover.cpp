@@ -11,7 +11,9 @@
 #include "directory/directory.h"
 #include "directory/restart_notes.h"
 #include "guest/attach.h"
+#include "membership/lifecycle/old_values.h"
 #include "membership/view/announcements.h"
+#include "tools/system/shown.h"
 
 namespace holdfast::cli {
 namespace {
@@ -60,6 +62,29 @@ std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& la
   return {ranks.begin(), ranks.end()};
 }
 
+// Such a process may hold a later view, and later values, than any rank that answers.
+std::vector<core::Restart> unseen_restarts(const core::Recovery& recovery, const core::View& view) {
+  std::vector<core::Restart> unseen;
+  std::ranges::copy_if(recovery.restarts, std::back_inserter(unseen),
+                       [&](const core::Restart& each) { return core::is_unseen(each, view); });
+  std::ranges::sort(unseen, {}, &core::Restart::member);
+  return unseen;
+}
+
+std::string describe_restarts(const std::vector<core::Restart>& restarts) {
+  constexpr size_t kMostNamed = 8;
+  std::vector<std::string> names;
+  for (const core::Restart& restart : restarts) {
+    if (names.size() == kMostNamed) {
+      names.push_back(fmt::format("and {} more", restarts.size() - kMostNamed));
+      break;
+    }
+    names.push_back(
+        fmt::format("rank {} on {}", restart.member.rank.value, tools::shown(restart.node)));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
   auto ranks = core::decode_value<std::vector<Rank>>(outcome.value).value_or(std::vector<Rank>{});
   std::erase_if(ranks, [&](Rank rank) { return rank.value >= layout.size(); });
@@ -87,8 +112,11 @@ std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
       names);
 }
 
-void report(const Arguments& arguments, const std::vector<Rank>& dead, const core::View& before,
+void report(const Arguments& arguments, const core::Recovery& recovery, const core::View& before,
             const core::View& after) {
+  const std::vector<Rank>& dead = recovery.dead;
+  std::vector<core::Restart> unseen = unseen_restarts(recovery, before);
+  std::erase_if(unseen, [&](const core::Restart& each) { return after.is_current(each.member); });
   const core::Outage outage = core::outage_of(after);
   size_t reset = 0;
   for (uint32_t index = 0; index < after.layout().size(); ++index) {
@@ -97,9 +125,14 @@ void report(const Arguments& arguments, const std::vector<Rank>& dead, const cor
   if (arguments.guest.json) {
     Json numbers = Json::array();
     for (const Rank rank : dead) numbers.push_back(rank.value);
+    Json given_up = Json::array();
+    for (const core::Restart& restart : unseen) {
+      given_up.push_back({{"rank", restart.member.rank.value}, {"node", restart.node}});
+    }
     return print_json(
         {{"epoch", after.epoch().value},
          {"dead_ranks", numbers},
+         {"restarts_not_heard_from", given_up},
          {"floor", {{"nodes", after.floor().nodes}, {"domains", after.floor().domains}}},
          {"ranges", after.layout().size()},
          {"reset_ranges", reset},
@@ -107,6 +140,7 @@ void report(const Arguments& arguments, const std::vector<Rank>& dead, const cor
          {"lost_ranges", outage.lost}});
   }
   if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
+  if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
   if (arguments.reset_lost) fmt::print("reset          {} lost ranges, now empty\n", reset);
   fmt::print("a write needs  {} node(s) in {} domain(s)\n", after.floor().nodes,
              after.floor().domains);
@@ -133,9 +167,16 @@ int recover(const Arguments& arguments) {
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {
-    throw std::runtime_error(explain(outcome, before->layout()));
+    std::string text = explain(outcome, before->layout());
+    if (const auto unseen = unseen_restarts(recovery, *before); !unseen.empty()) {
+      text += fmt::format(
+          ". Restarts are on record that the survivors have not heard from: {}. If one still runs, "
+          "it may have newer values, so connect it first",
+          describe_restarts(unseen));
+    }
+    throw std::runtime_error(text);
   }
-  report(arguments, recovery.dead, *before, *fetch_view(*job, before));
+  report(arguments, recovery, *before, *fetch_view(*job, before));
   return 0;
 }
 

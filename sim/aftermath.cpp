@@ -114,8 +114,7 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
     cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
     const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
     if (outcome.status == Status::kCancelled) {
-      if (dead_were_too_few(gone))
-        throw Violation("recover", "it needlessly wants its flag");
+      if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
       if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
       accept_old_values = true;
     }

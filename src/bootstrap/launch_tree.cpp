@@ -30,7 +30,8 @@ std::string LaunchTree::build_view() {
   try {
     view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
                          roster->addresses, config.first_generation,
-                         /*restoring=*/config.first_generation > Generation{1}, roster->budgets, roster->kernels);
+                         /*restoring=*/config.first_generation > Generation{1}, roster->budgets,
+                         roster->kernels);
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

@@ -50,7 +50,8 @@ void merge_containers(std::vector<Site>& sites, std::span<const MachineFacts> ma
             "ranks {} and {} have the host names {:?} and {:?} but one boot ID, so they share a "
             "machine, and yet their domains are {:?} and {:?}; give them the same HOLDFAST_DOMAIN, "
             "or set HOLDFAST_NODE to have them count as separate nodes",
-            mate, rank, sites[mate].node, sites[rank].node, sites[mate].domain, sites[rank].domain));
+            mate, rank, sites[mate].node, sites[rank].node, sites[mate].domain,
+            sites[rank].domain));
       }
       sites[rank].node = sites[mate].node;
     }

@@ -9,8 +9,9 @@
 // Makes each machine one node. Containers of one machine get one name, and machines that report one
 // name each become NAME@TAG.
 //
-// In a job on several kernels a machine is a kernel, and the tag is the start of its boot ID. In a job on one kernel nothing outlives that kernel, so
-// a machine is a network stack, and the tag is its address.
+// In a job on several kernels a machine is a kernel, and the tag is the start of its boot ID. In a
+// job on one kernel nothing outlives that kernel, so a machine is a network stack, and the tag is
+// its address.
 namespace holdfast::core {
 
 // The kernel's boot ID, which containers share with their host.

@@ -18,7 +18,11 @@ class Gateway {
   // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
           std::function<bool()> replaced, std::function<std::vector<Contact>()> contacts)
-      : machine_(machine), reactor_(reactor), self_(self), replaced_(std::move(replaced)), contacts_(std::move(contacts)) {}
+      : machine_(machine),
+        reactor_(reactor),
+        self_(self),
+        replaced_(std::move(replaced)),
+        contacts_(std::move(contacts)) {}
 
   void adopt(ConnectionPtr connection);
   // Does what must not be done from within the machine. Returns whether that has work again.

@@ -45,7 +45,8 @@ class Layout {
   [[nodiscard]] uint32_t size() const { return static_cast<uint32_t>(ranks_.size()); }
   // At most the nodes at launch. Passing it to the constructor with sites() gives the same layout.
   [[nodiscard]] uint32_t copies() const { return copies_; }
-  // The most copies of a range that one domain holds while every rank is up. A move never lowers it.
+  // The most copies of a range that one domain holds while every rank is up. A move never lowers
+  // it.
   [[nodiscard]] uint32_t domain_share() const { return domain_share_; }
   [[nodiscard]] bool on_one_host() const { return on_one_host_; }  // At launch.
   [[nodiscard]] uint32_t node_count() const { return static_cast<uint32_t>(nodes_.size()); }

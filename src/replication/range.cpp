@@ -52,8 +52,7 @@ void Range::consider_discarding() {
     discard_at_ = kNever;
     return;
   }
-  const Placement wanted =
-      view.placement(id_, [&](Rank rank) { return view.takes_roles(rank); });
+  const Placement wanted = view.placement(id_, [&](Rank rank) { return view.takes_roles(rank); });
   const bool is_wanted = std::ranges::count(wanted, context.self.rank) > 0;
   discard_at_ = std::min(discard_at_, is_wanted ? context.now + kKeepUnlisted : context.now);
 }

@@ -72,7 +72,8 @@ struct RankState {
     return standing != Standing::kUp || departure != Departure::kNone;
   }
   bool operator==(const RankState&) const = default;
-  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure, kernel)
+  HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
+                  kernel)
 };
 
 struct RangeState {

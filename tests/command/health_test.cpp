@@ -83,6 +83,27 @@ TEST(Health, DoesNotTrustAViewThatCannotChange) {
   EXPECT_THAT(tools::health_text(health), HasSubstr("holdfast recover"));
 }
 
+TEST(Health, NamesWhatRecoverMustBeToldAndNotTheKnownDead) {
+  const core::ViewPtr whole = launch(tools::Shape{8, 2, 2}.sites());
+  const core::ViewPtr view = View::advance(whole, {.silent = {{{2}}}, .dead = first_ranks(2)});
+  EXPECT_THAT(tools::health_text(health_of(view, 9)),
+              HasSubstr("\nsilent    node1 node2 node3; ranks 8\n"));
+  const tools::HealthReport large = health_of(launch(tools::Shape{256, 1, 64}.sites()), 129);
+  EXPECT_THAT(tools::health_text(large), HasSubstr("\nsilent    chassis0 chassis1 node128\n"));
+  EXPECT_EQ(large["silent"]["nodes"].size(), 129U);
+}
+
+TEST(Health, IsNotSafeWhileAnyRangeIsInOneDomainOfSeveral) {
+  core::ViewImage image = launch(tools::Shape{8, 1, 4}.sites())->image();
+  const auto chassis = first_ranks(4);
+  image.ranges[0].holders.assign(chassis.begin(), chassis.end());
+  image.floor.domains = 1;
+  const tools::HealthReport health = health_of(View::from_image(image));
+  EXPECT_EQ(health["verdict"], "degraded");
+  EXPECT_THAT(tools::health_text(health), HasSubstr("1 of 8 ranges have all their copies in one"));
+  EXPECT_EQ(health_of(launch(tools::Shape{8, 1, 8}.sites()))["verdict"], "safe");
+}
+
 TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
   const core::ViewPtr whole = launch(tools::Shape{16, 1, 4}.sites());
   const auto& listed = whole->range({0}).holders;

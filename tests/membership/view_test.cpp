@@ -182,9 +182,9 @@ Join in_container(const View& view, uint32_t rank, Kernel kernel, bool named_by_
 TEST(View, RestartedContainersTakeTheNodeOfTheirMachine) {
   const ViewPtr old = View::from_image(launch_on_kernels(true)->image());
   const ViewPtr view = View::advance(
-      old, restarts({in_container(*old, 0, {1}), in_container(*old, 1, {6}),
-                     in_container(*old, 2, {99}), in_container(*old, 3, {99}),
-                     in_container(*old, 4, {99}, true)}));
+      old,
+      restarts({in_container(*old, 0, {1}), in_container(*old, 1, {6}), in_container(*old, 2, {99}),
+                in_container(*old, 3, {99}), in_container(*old, 4, {99}, true)}));
   std::vector<std::string> nodes;
   for (uint32_t rank = 0; rank < 6; ++rank) nodes.push_back(view->layout().site_of({rank}).node);
   EXPECT_THAT(nodes, testing::ElementsAre("node0", "node5", "container2", "container2",

@@ -1,3 +1,5 @@
+#include "directory/directory.h"
+#include "directory/restart_notes.h"
 #include "tests/support/shell.h"
 #include "tests/support/test_job.h"
 
@@ -51,6 +53,29 @@ TEST_F(Recover, BringsBackEveryKeyOnTheLastNodeOfThree) {
   EXPECT_EQ(keys_found(ranks[2]), kKeys);
   EXPECT_TRUE(ranks[2].put("after", "v").ok());
   EXPECT_TRUE(ranks[2].close(Seconds(20)).ok());
+}
+
+TEST_F(Recover, LocateNamesTheHoldersOfAnUnavailableKey) {
+  launch(3);
+  const auto locate = [&] { return shell("holdfast locate 0 --json --dir '" + dir + "'").json(); };
+  const auto before = locate();
+  EXPECT_EQ(before["available"], true);
+  for (const int place : {0, 1}) crash(ranks[before["holders"][place]["rank"]]);
+  const auto after = locate();
+  EXPECT_EQ(after["available"], false);
+  EXPECT_EQ(after["holders"][0]["node"], before["holders"][0]["node"]);
+  EXPECT_THAT(after["holders"][0]["state"], testing::AnyOf("silent", "down"));
+}
+
+TEST_F(Recover, NamesRestartsThatTheSurvivorsHaveNotHeardFrom) {
+  launch(3);
+  core::note_restart(dir, core::Directory(dir).read_job()->secret, {{{2}, {1}}, true, "spare"});
+  crash(ranks[0]);
+  crash(ranks[1]);
+  const Ran refused = recover("--dead 'n[0-1]'");
+  EXPECT_EQ(refused.code, 1);
+  EXPECT_THAT(refused.output, HasSubstr("not heard from: rank 2 on spare"));
+  EXPECT_THAT(recover("--dead 'n[0-1]' --accept-old-values").output, HasSubstr("rank 2 on spare"));
 }
 
 TEST_F(Recover, RefusesWhatWouldDoHarm) {

@@ -17,6 +17,47 @@ using core::View;
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
 
+// What `recover` would have to be told is dead: all that does not answer and is not known dead.
+// Each part is named by the largest unit in which nothing answers.
+HealthReport silent_hardware(const Reading& now) {
+  const core::Layout& layout = now.view->layout();
+  std::vector<bool> node_answers(layout.node_count());
+  std::vector<bool> domain_answers(layout.domain_count());
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (!now.ranks[rank.value]) continue;
+    node_answers[layout.node_of(rank).value] = true;
+    domain_answers[layout.domain_of(rank).value] = true;
+  }
+  std::set<core::DomainId> domains;
+  std::set<core::NodeId> nodes;
+  std::set<core::NodeId> lone_nodes;
+  std::vector<uint32_t> ranks;
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (now.ranks[rank.value] || now.view->is_dead(now.view->member(rank))) continue;
+    const core::NodeId node = layout.node_of(rank);
+    const core::DomainId domain = layout.domain_of(rank);
+    if (node_answers[node.value]) {
+      ranks.push_back(rank.value);
+      continue;
+    }
+    nodes.insert(node);
+    if (domain_answers[domain.value] || layout.nodes_in(domain) == 1) {
+      lone_nodes.insert(node);
+    } else {
+      domains.insert(domain);
+    }
+  }
+  const auto names_of = [&](const auto& ids) {
+    std::vector<std::string> names;
+    for (const auto id : ids) names.push_back(layout.name_of(id));
+    return names;
+  };
+  return {{"nodes", names_of(nodes)},
+          {"whole_domains", names_of(domains)},
+          {"nodes_outside_those", names_of(lone_nodes)},
+          {"ranks_on_other_nodes", ranks}};
+}
+
 HealthReport assess_ranks(const Reading& now) {
   const core::Layout& layout = now.view->layout();
   std::map<core::DomainId, std::vector<core::Rank>> down;
@@ -53,9 +94,9 @@ bool domains_known(const core::Layout& layout) {
   return !layout.on_one_host();
 }
 
-const char* verdict_on(uint32_t lost, uint32_t unavailable, uint32_t short_of_copies) {
+const char* verdict_on(uint32_t lost, uint32_t unavailable, uint32_t weak) {
   if (lost > 0) return "lost";
-  return unavailable > 0 ? "unavailable" : short_of_copies > 0 ? "degraded" : "safe";
+  return unavailable > 0 ? "unavailable" : weak > 0 ? "degraded" : "safe";
 }
 
 void assess_ranges(const Reading& now, HealthReport& health) {
@@ -66,12 +107,15 @@ void assess_ranges(const Reading& now, HealthReport& health) {
     if (now.ranks[rank.value]) nodes_up.insert(layout.node_of(rank));
   }
   uint32_t short_of_copies = 0;
+  uint32_t in_one_domain = 0;
   uint32_t unavailable = 0;
   uint32_t lost = 0;
   uint32_t refusing_values = 0;
   size_t missing = 0;
   size_t fewest_copies = layout.copies();
   size_t fewest_domains = layout.copies();
+  // What was promised at launch: `recover` and moves lower the floor, but not the promise.
+  const core::Floor promised = core::full_floor(layout.at_launch());
   std::set<std::set<core::NodeId>> replica_sets;
   for (core::RangeId range; range.value < layout.size(); range = range.next()) {
     // Only holders that have just answered count: a job with no majority cannot update its view.
@@ -90,6 +134,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
     refusing_values += view.stores_values(range) ? 0 : 1;
     unavailable += serves ? 0 : 1;
     short_of_copies += nodes.size() < layout.copies() ? 1 : 0;
+    in_one_domain += domains.size() == 1 && promised.domains > 1 ? 1 : 0;
     missing += layout.copies() - std::min<size_t>(nodes.size(), layout.copies());
     fewest_copies = std::min(fewest_copies, nodes.size());
     fewest_domains = std::min(fewest_domains, domains.size());
@@ -101,12 +146,10 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   for (const auto& set : replica_sets)
     chance += core::chance_of_hits(node_count, set.size(), set.size());
 
-  health["verdict"] = verdict_on(lost, unavailable, short_of_copies);
-  health["ranges"] = {{"short_of_copies", short_of_copies},
-                      {"unavailable", unavailable},
-                      {"lost", lost},
-                      {"refusing_values", refusing_values},
-                      {"fewest_copies", fewest_copies},
+  health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain);
+  health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},
+                      {"unavailable", unavailable},         {"lost", lost},
+                      {"refusing_values", refusing_values}, {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
                         {"any_domain", domains_known(layout) && fewest_domains >= 2},
@@ -200,6 +243,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   health["job"]["domains_known"] = domains_known(layout);
   health["job"]["on_one_host"] = layout.on_one_host();
   health["ranks"] = assess_ranks(now);
+  health["silent"] = silent_hardware(now);
   health["council"] = {{"seats", council.size()},
                        {"up", std::ranges::count_if(council, [&](core::Member member) {
                           return now.view->is_up(member) && now.ranks[member.rank.value];

@@ -11,6 +11,8 @@ namespace {
 // More would push the verdict off the screen.
 constexpr size_t kDomainsListed = 12;
 constexpr size_t kNodesListed = 4;
+constexpr size_t kSilentNodesListed = 16;
+constexpr size_t kSilentListed = 128;
 
 uint64_t count(const HealthReport& health, const char* section, const char* name) {
   return static_cast<uint64_t>(std::llround(health[section][name].get<double>()));
@@ -40,9 +42,9 @@ std::string headline(const HealthReport& health) {
     return fmt::format(
         "UNAVAILABLE: {} cannot answer until their holders return or are replaced.{}",
         ranges("unavailable"),
-        majority ? " If no copy is being made and the missing nodes are gone for good, say so "
+        majority ? " If no copy is being made and the silent nodes are gone for good, say so "
                    "with `holdfast recover`."
-                 : " The council has no majority: if the missing nodes are dead, say so with "
+                 : " The council has no majority: if the silent nodes are dead, say so with "
                    "`holdfast recover`.");
   }
   if (health["ranges"]["refusing_values"] != 0) {
@@ -50,6 +52,10 @@ std::string headline(const HealthReport& health) {
         "DEGRADED: {} store no values, as no rank has room for another copy. Erase keys, start the "
         "dead ranks again, or run `holdfast recover --dead NODE...`.",
         ranges("refusing_values"));
+  }
+  if (health["ranges"]["in_one_domain"] != 0) {
+    return fmt::format("DEGRADED: every key is usable, but {} have all their copies in one domain.",
+                       ranges("in_one_domain"));
   }
   if (health["verdict"] == "degraded") {
     return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
@@ -104,10 +110,37 @@ std::string down_list(const HealthReport& domains) {
   return text;
 }
 
+// As arguments of `holdfast recover`. Domains stand for their nodes once those are too many to
+// list.
+std::string silent_list(const HealthReport& silent) {
+  std::vector<std::string> names;
+  const auto add = [&](const char* part) {
+    for (const HealthReport& name : silent[part]) names.push_back(shown(name.get<std::string>()));
+  };
+  if (silent["nodes"].size() <= kSilentNodesListed) {
+    add("nodes");
+  } else {
+    add("whole_domains");
+    add("nodes_outside_those");
+  }
+  auto ranks = silent["ranks_on_other_nodes"].get<std::vector<uint32_t>>();
+  const bool cut_short = std::max(names.size(), ranks.size()) > kSilentListed;
+  names.resize(std::min(names.size(), kSilentListed));
+  ranks.resize(std::min(ranks.size(), kSilentListed));
+  std::string text = fmt::format("{}", fmt::join(names, " "));
+  if (!ranks.empty()) {
+    text += fmt::format("{}ranks {}", text.empty() ? "" : "; ", fmt::join(ranks, ","));
+  }
+  return cut_short ? text + "; --json lists the rest" : text;
+}
+
 std::string repair(const HealthReport& health) {
   const uint64_t missing = count(health, "ranges", "missing_copies");
   const uint64_t under_way = count(health, "repair", "copies_under_way");
-  if (missing == 0 && under_way == 0) return "nothing to do";
+  if (missing == 0 && under_way == 0) {
+    return health["ranges"]["in_one_domain"] == 0 ? "nothing to do"
+                                                  : "waiting for more ranks in another domain";
+  }
   return fmt::format("{} copies missing, {} being made, {}/s{}", missing, under_way,
                      in_bytes(count(health, "repair", "bytes_per_second")),
                      under_way == 0 ? "; waiting for ranks to return, or for room" : "");
@@ -131,6 +164,9 @@ std::string health_text(const HealthReport& health) {
                             of("ranks", "up") - of("ranks", "not_answering"),
                             of("ranks", "not_answering"), of("ranks", "down")));
   text += down_list(health["ranks"]["down_by_domain"]);
+  if (const std::string silent = silent_list(health["silent"]); !silent.empty()) {
+    line("silent", silent);
+  }
   line("council", fmt::format("{} of {} answering", of("council", "up"), of("council", "seats")));
   line("ranges", fmt::format("{} short of copies, {} unavailable, {} lost; the weakest has {} up",
                              of("ranges", "short_of_copies"), of("ranges", "unavailable"),

@@ -130,8 +130,9 @@ void Recoveries::on_view() {
   if (!wanted.joins.empty() && view.admission_of(wanted.joins.front()) == Admission::kOutdated) {
     return end(Status::kConflict);
   }
-  std::erase_if(attempt_->known_dead,
-                [&](Member who) { return view.state(who.rank).standing != Standing::kDead || !view.is_current(who); });
+  std::erase_if(attempt_->known_dead, [&](Member who) {
+    return view.state(who.rank).standing != Standing::kDead || !view.is_current(who);
+  });
   if (risks_old_values()) return end(Status::kCancelled);
   // The user declared the processes that were probed dead, not their replacements.
   for (const Rank rank : attempt_->request.dead) {
@@ -221,7 +222,7 @@ void Recoveries::propose() {
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
     electorate = {.forks = attempt_->id ? dead_could_have_decided(gone, view)
- : dead_held_majority(gone, view)};
+                                        : dead_held_majority(gone, view)};
     if (electorate.forks) {
       const auto tag = static_cast<uint32_t>(context_.random());
       change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};

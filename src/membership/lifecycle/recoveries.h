@@ -41,7 +41,7 @@ class Recoveries {
   struct Attempt {
     std::optional<CallId> id;  // None for force_join.
     Change change;
-    Recovery request;  // Its dead are sorted.
+    Recovery request;                // Its dead are sorted.
     std::vector<Member> known_dead;  // Not declared, but dead in the view. Sorted.
     std::vector<Rank> answering;
     Epoch first_epoch;

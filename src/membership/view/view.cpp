@@ -22,8 +22,8 @@ void require(bool condition, const char* problem) {
 }  // namespace
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
-                     Generation first_generation, bool restoring,
-                     std::span<const uint64_t> budgets, std::span<const Kernel> kernels) {
+                     Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
+                     std::span<const Kernel> kernels) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -95,7 +95,8 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 
 ViewImage View::image() const {
   return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,   council_,
-          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_, only_kernel_};
+          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_,
+          only_kernel_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

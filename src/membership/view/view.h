@@ -32,7 +32,8 @@ class View {
   // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
-                        std::span<const uint64_t> budgets = {}, std::span<const Kernel> kernels = {});
+                        std::span<const uint64_t> budgets = {},
+                        std::span<const Kernel> kernels = {});
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -145,7 +146,7 @@ class View {
   std::vector<Member> council_;
   Floor floor_;
   std::optional<Floor> staying_;  // What the others span, if any rank's departure is confirmed.
-  std::vector<bool> depleted_;  // By domain; empty if none is.
+  std::vector<bool> depleted_;    // By domain; empty if none is.
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
   RestoreState restore_;
