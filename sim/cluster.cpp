@@ -64,6 +64,11 @@ uint64_t Cluster::count(std::string_view rare_path) const {
   return sum;
 }
 
+void Cluster::note_end(const Process& process) {
+  if (std::exchange(ended_, true)) return;
+  for (Observer* observer : observers_) observer->on_end(process);
+}
+
 void Cluster::kill(Process& process) { process.end(Process::State::kKilled); }
 
 void Cluster::power_off(Process& process) { process.end(Process::State::kPoweredOff); }
@@ -173,7 +178,6 @@ void Cluster::announce(std::string_view fault) {
 
 void Cluster::on_view(const Process& process) {
   const View& view = process.peer().view();
-  ended_ = ended_ || view.closing();
   if (view.epoch() > view_->epoch()) view_ = View::from_image(view.image(), layout_);
   for (Observer* observer : observers_) observer->on_view(process);
 }

@@ -56,7 +56,7 @@ class Cluster {
 
   // Whether the job is over, as every rank that had not finished was dead or suspended.
   [[nodiscard]] bool ended() const { return ended_; }
-  void note_end() { ended_ = true; }
+  void note_end(const Process& process);
 
   // Every process there has been, by index.
   [[nodiscard]] std::deque<Process>& processes() { return processes_; }

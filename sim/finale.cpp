@@ -20,6 +20,40 @@ bool outlives_any_domain(const Layout& layout, const std::vector<Member>& counci
   return std::ranges::all_of(seats, [&](const auto& in) { return in.second * 2 < council.size(); });
 }
 
+// Strikes while `worker` is the only rank that has yet to call close. Returns when it is all over.
+Span trouble_the_close(Cluster& cluster, Injector& injector, Rank worker, Dice& dice) {
+  const Span start = 1s + dice.up_to(1s);
+  const auto after = [&](Span delay, std::function<void()> fault) {
+    cluster.agenda().after(start + delay, std::move(fault));
+  };
+  if (dice.chance(0.3)) {
+    // The job is frozen, and the worker is the first to stop and the last to wake.
+    const Span lead = dice.magnitude(10ms, 3s);
+    const Span length = dice.magnitude(20s, 2min);
+    const Span all = lead + length + dice.magnitude(10ms, 3s);
+    after({}, [=, &injector] { injector.apply(FaultKind::kPause, {worker}, all); });
+    after(lead, [=, &injector] { injector.apply(FaultKind::kPause, injector.all_but({worker}), length); });
+    return start + all;
+  }
+  Ranks side = injector.all_but({});
+  dice.shuffle(side);
+  side.resize(dice.between(1, side.size()));
+  const Span length = dice.magnitude(200ms, 8s);
+  after({}, [=, &injector] { injector.reject(side, length); });
+  return start + length;
+}
+
+void strike_one(Cluster& cluster, Injector& injector, Dice& dice) {
+  const bool can_lose_a_seat = cluster.view().council().size() >= 3;
+  const FaultKind kind = can_lose_a_seat && dice.chance(0.5)
+                             ? dice.one_of({FaultKind::kKill, FaultKind::kPowerLoss})
+                             : FaultKind::kPause;
+  const Rank victim{dice.below(cluster.layout().size())};
+  const Span length = kind == FaultKind::kPause ? dice.magnitude(1ms, 20s) : kForGood;
+  cluster.agenda().after(dice.up_to(1s),
+                         [=, &injector] { injector.apply(kind, {victim}, length); });
+}
+
 }  // namespace
 
 void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice) {
@@ -71,6 +105,13 @@ void check_lookup(Cluster& cluster, Clients& clients, Dice& dice) {
 
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice) {
   cluster.announce("close");
+  const Rank worker{dice.below(cluster.layout().size())};
+  Span worker_is_late{};
+  if (dice.chance(0.5)) {
+    worker_is_late = trouble_the_close(cluster, injector, worker, dice) + dice.up_to(2s);
+  } else {
+    strike_one(cluster, injector, dice);
+  }
   auto open = std::make_shared<std::set<Process*>>();
   auto silent = std::make_shared<std::set<Process*>>();  // They have yet to call.
   const auto is_live = [](const Process* process) { return process->live(); };
@@ -86,22 +127,14 @@ void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dic
       }
       cluster.kill(*process);
     };
-    cluster.agenda().after(dice.magnitude(1ms, 1s), [=, &clients] {
+    const Span delay = dice.magnitude(1ms, 1s) + (rank == worker ? worker_is_late : Span{});
+    cluster.agenda().after(delay, [=, &clients] {
       silent->erase(process);
-      clients.call(*process, {.op = Op::kClose, .timeout = 60s}, answer);
+      clients.call(*process, {.op = Op::kClose, .timeout = 10min}, answer);
     });
   }
 
-  const bool can_lose_a_seat = cluster.view().council().size() >= 3;
-  const FaultKind kind = can_lose_a_seat && dice.chance(0.5)
-                             ? dice.one_of({FaultKind::kKill, FaultKind::kPowerLoss})
-                             : FaultKind::kPause;
-  const Rank victim{dice.below(cluster.layout().size())};
-  const Span length = kind == FaultKind::kPause ? dice.magnitude(1ms, 20s) : kForGood;
-  cluster.agenda().after(dice.up_to(1s),
-                         [=, &injector] { injector.apply(kind, {victim}, length); });
-
-  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); }, 2min)) {
+  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); }, worker_is_late + 1min)) {
     throw Violation("close", "it never returned");
   }
 }

@@ -12,7 +12,8 @@ void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& afte
 // A lookup finds the ranks that really are closest, whatever the buckets have been through.
 void check_lookup(Cluster& cluster, Clients& clients, Dice& dice);
 
-// All ranks call close, while one of them may pause or die. None may return before the rest call.
+// All ranks call close, while one of them pauses or dies, the whole job is frozen, or a firewall
+// rejects connections. None may return before the rest call.
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice);
 
 }  // namespace holdfast::sim

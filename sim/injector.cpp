@@ -66,6 +66,12 @@ void Injector::drop_large_packets(const Ranks& from, const Ranks& to, Span lengt
         block({std::move(obstacle)}));
 }
 
+void Injector::reject(const Ranks& victims, Span length) {
+  std::vector walls{between(victims, all_but(victims)), between(all_but(victims), victims)};
+  for (Obstacle& wall : walls) wall.rejects = true;
+  begin("reject the connections of", victims, length, block(std::move(walls)));
+}
+
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
   // By the end a rank's latest process may be another.
   std::vector<Process*> processes;

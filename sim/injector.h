@@ -35,6 +35,8 @@ class Injector {
   void obstruct(const Ranks& from, const Ranks& to, Span delay, Span length);
   // As behind a switch port whose MTU is too small.
   void drop_large_packets(const Ranks& from, const Ranks& to, Span length);
+  // A partition by a firewall that rejects connections, which makes live ranks look dead.
+  void reject(const Ranks& victims, Span length);
   void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
   // The links of the victims' nodes take `factor` times as long over everything.
   void slow_links(const Ranks& victims, double factor, Span length);

@@ -121,9 +121,6 @@ void ProcessRules::on_view(const Process& /*process*/) {
   for (const Process& process : cluster_.processes()) {
     if (!process.live()) continue;
     const Member member = process.member();
-    if (view.closing() && view.is_up(member) && !process.finished()) {
-      throw Violation("close", fmt::format("the job closed while {} works", describe(member)));
-    }
     if (view.epoch() == before->epoch().next() && !before->is_dead(member) &&
         !view.is_current(member)) {
       check_replacement(process, *before, view);
@@ -179,11 +176,12 @@ void Durability::check(const std::string& key, const Written& written) {
 }
 
 Invariants::Invariants(Cluster& cluster)
-    : lists_(cluster), processes_(cluster), durability_(cluster) {
+    : lists_(cluster), processes_(cluster), durability_(cluster), way_out_(cluster) {
   cluster.watch(agreement_);
   cluster.watch(lists_);
   cluster.watch(processes_);
   cluster.watch(durability_);
+  cluster.watch(way_out_);
 }
 
 void check_history(const harness::History& history) {

@@ -5,6 +5,7 @@
 
 #include "harness/history/history.h"
 #include "sim/cluster.h"
+#include "sim/one_way_out.h"
 
 // Checkers that watch a cluster from outside, one for each property. They throw Violation.
 namespace holdfast::sim {
@@ -37,8 +38,7 @@ class ListRules final : public Observer {
   bool recovered_ = false;
 };
 
-// A restart replaces a process that still runs only if that is suspended and holds no last copy;
-// and the job closes only if every rank that is up has finished.
+// A restart replaces a process that still runs only if that is suspended and holds no last copy.
 class ProcessRules final : public Observer {
  public:
   explicit ProcessRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
@@ -83,6 +83,7 @@ class Invariants {
   ListRules lists_;
   ProcessRules processes_;
   Durability durability_;
+  OneWayOut way_out_;
 };
 
 // Every key is linearizable. Clients and Aftermath check the time limits, as only they know which

@@ -42,6 +42,9 @@ struct Model {
   double straggle_chance = 0;  // Or to any message, that a broken connection would have lost.
   Span lateness = 1s;
 
+  // The nodes are only names, so a rank can tell when any other has exited, and not just those of
+  // its own node.
+  bool one_machine = false;
   bool through_codec = false;  // Encode and decode every message, as the TCP runtime does.
   bool share_views = true;     // Otherwise each rank derives its own.
 };

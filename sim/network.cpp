@@ -203,6 +203,11 @@ bool Network::download(Segment& segment) {
 void Network::receive(Segment& segment) {
   TcpFlow& flow = *segment.flow;
   Socket& from = flow.from();
+  if (is_rejected(from)) {
+    reset(from, draw_latency(), segment.extent.first->signal == Signal::kSyn ? Signal::kRefusal : Signal::kReset);
+    from.connection().broken = true;
+    return flow.abandon();
+  }
   if (!can_pass(from, true) || is_too_large(segment)) {
     if (!obstacles_.empty()) obstructed_.insert(from.number());
     return flow.on_drop(segment);
@@ -247,9 +252,9 @@ void Network::lose(Packet& packet) {
   straggles ? set_aside(packet) : recycle(packet);
 }
 
-void Network::reset(Socket& socket, Span delay) {
+void Network::reset(Socket& socket, Span delay, Signal signal) {
   if (socket.is_gone()) return;
-  Packet& packet = allocate(socket.other(), Signal::kReset, 0);
+  Packet& packet = allocate(socket.other(), signal, 0);
   packet.in_order = false;
   agenda_.wake_at(agenda_.now() + delay, packet);
 }
@@ -282,7 +287,7 @@ bool Network::is_too_large(const Segment& segment) const {
 
 void Network::arrive(Packet& stray) {
   Process& to = stray.from->other().process();
-  const bool from_own_kernel = stray.signal == Signal::kReset;
+  const bool from_own_kernel = stray.signal == Signal::kReset || stray.signal == Signal::kRefusal;
   const bool passes = from_own_kernel || can_pass(*stray.from, false);
   passes && !to.dead() ? to.arrive(stray) : recycle(stray);
 }
@@ -327,6 +332,13 @@ bool Network::blocked(Rank from, Rank to) const {
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
     return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.from[from.value] &&
            obstacle.to[to.value];
+  });
+}
+
+bool Network::is_rejected(const Socket& from) const {
+  return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
+    return obstacle.rejects && obstacle.from[from.process().rank().value] &&
+           obstacle.to[from.other().process().rank().value];
   });
 }
 

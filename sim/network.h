@@ -19,6 +19,7 @@ struct Obstacle {
   std::vector<bool> to;
   Span delay{};               // Zero lets nothing pass.
   size_t largest_packet = 0;  // If not zero, only larger packets are lost.
+  bool rejects = false;  // A firewall then refuses each dial, and resets each connection in use.
 };
 
 // What has happened between nodes, from the launch on.
@@ -51,12 +52,13 @@ class Network {
   void bounce(Packet& packet);
   void recycle(Packet& packet);
   // Has the socket's own kernel report an error.
-  void reset(Socket& socket, Span delay = {});
+  void reset(Socket& socket, Span delay = {}, Signal signal = Signal::kReset);
 
   ObstacleId add(Obstacle obstacle);
   // Connections that it held up go on at once, without waiting for their next timeout.
   void remove(ObstacleId obstacle);
   [[nodiscard]] bool blocked(Rank from, Rank to) const;
+  [[nodiscard]] bool is_rejected(const Socket& from) const;
   void break_connection(Process& a, Process& b, Lane lane);
   void set_rate(double node_bytes_per_second);
   // The node's link takes this many times as long over everything, both ways.

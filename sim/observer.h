@@ -20,6 +20,10 @@ class Observer {
   virtual void on_call(const Process& /*at*/, const Call& /*call*/, const Outcome* /*outcome*/) {}
   // The process holds a later view than when it last ran.
   virtual void on_view(const Process& /*process*/) {}
+  // The process is the first to take the job for ended.
+  virtual void on_end(const Process& /*process*/) {}
+  // Its close or leave has returned, so it is free to drop its copies.
+  virtual void on_way_out(const Process& /*process*/) {}
   // All who held the latest views have died, and the cluster has gone back to the survivors'.
   virtual void on_views_lost() {}
   // Something happened to the process, or it logged a line.

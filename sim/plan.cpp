@@ -171,6 +171,9 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   }
   // A recovery that has anything to decide needs a dead council.
   if (plan.recovers() && dice.chance(0.5)) plan.spares_council = false;
+  Dice endings(seed ^ hash_of("endings"));
+  plan.programs_fail = endings.chance(0.5);
+  plan.job.model.one_machine = endings.chance(0.5);
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   return plan;
 }

@@ -65,6 +65,15 @@ void Process::call(Call call, Answer answer) {
   if (dead()) return agenda_.after({}, [answer = std::move(answer)] { answer(std::nullopt); });
   finished_ = finished_ || call.op >= Op::kClose;
   leaving_ = leaving_ || call.op == Op::kLeave;
+  failed_ = failed_ || (call.op == Op::kLeave && call.argument == kAfterError);
+  if (call.op >= Op::kClose) {
+    answer = [this, answer = std::move(answer)](std::optional<Outcome> outcome) {
+      if (live() && outcome && outcome->status != Status::kTimeout) {
+        for (Observer* observer : cluster_.observers()) observer->on_way_out(*this);
+      }
+      answer(std::move(outcome));
+    };
+  }
   answers_.emplace(next_call_, std::move(answer));
   submissions_.push_back({next_call_++, time_awake(), std::make_unique<Call>(std::move(call))});
   admit_submissions();
@@ -140,6 +149,7 @@ void Process::run() {
     epoch_ = epoch;
     cluster_.on_view(*this);
   }
+  if (peer_->job_ended()) cluster_.note_end(*this);
 }
 
 void Process::take(Input&& input) {
@@ -250,6 +260,14 @@ void Process::complete(CallId call, Outcome&& outcome) {
 }
 
 void Process::log(std::string_view line) { cluster_.note(*this, line); }
+
+bool Process::job_has_ended() { return cluster_.ended(); }
+
+bool Process::has_exited(Member /*who*/, const Address& address) {
+  const Process& other = cluster_.processes()[index_at(address)];
+  return other.dead() && other.powered() &&
+         (cluster_.model().one_machine || other.site().node == site_.node);
+}
 
 Outcome Process::snapshot(RangeId /*range*/, std::string_view /*description*/) {
   return {.status = Status::kInvalid};  // There is no file system here.

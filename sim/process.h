@@ -60,6 +60,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] bool live() const { return state_ == State::kLive; }
   [[nodiscard]] bool finished() const { return finished_; }  // It has called close or leave.
   [[nodiscard]] bool leaving() const { return leaving_; }
+  [[nodiscard]] bool failed() const { return failed_; }  // It leaves after an error.
   [[nodiscard]] bool dead() const { return state_ >= State::kKilled; }
   [[nodiscard]] bool powered() const { return state_ != State::kPoweredOff; }
   [[nodiscard]] bool paused() const { return pauses_ > 0; }
@@ -93,6 +94,8 @@ class Process final : Host, Transport, Sleeper {
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   Outcome snapshot(RangeId range, std::string_view description) override;
+  bool job_has_ended() override;
+  bool has_exited(Member who, const Address& address) override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 
   StreamPtr dial(LinkId link, const Address& address) override;
@@ -124,6 +127,7 @@ class Process final : Host, Transport, Sleeper {
   State state_ = State::kJoining;
   bool finished_ = false;
   bool leaving_ = false;
+  bool failed_ = false;
   uint32_t pauses_ = 0;
   Dice dice_;
   std::unique_ptr<Peer> peer_;

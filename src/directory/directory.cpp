@@ -23,6 +23,7 @@ constexpr const char* kJobFile = "holdfast.job";
 constexpr std::string_view kFormat = "holdfast 2\n";
 constexpr size_t kMaxFileBytes = size_t{16} << 10;
 constexpr size_t kMaxContacts = 64;
+constexpr size_t kMaxJobsRemembered = 16;
 constexpr int kMaxRevisions = 100;
 
 // The record goes inside a Value, for its checksum.
@@ -95,8 +96,13 @@ void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(jo
 bool Directory::revise_job(Revision revise) const {
   for (int count = 0; count < kMaxRevisions; ++count) {
     const std::optional<JobRecord> old = read_job();
-    const std::optional<JobRecord> job = revise(old);
+    std::optional<JobRecord> job = revise(old);
     if (!job) return false;
+    if (old) {
+      std::vector<Secret>& before = job->finished_before = old->finished_before;
+      if (old->finished && old->secret != job->secret) before.insert(before.begin(), old->secret);
+      before.resize(std::min(before.size(), kMaxJobsRemembered));
+    }
     if (path_.empty() || job == old || swap_job(old, *job)) return true;
   }
   errno = EBUSY;

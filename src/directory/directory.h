@@ -41,12 +41,17 @@ struct JobRecord {
   bool finished = false;
   // With a rendezvous, a host that is new to the job may lack it.
   std::optional<JobIdentity> identity;
+  // The last jobs that finished in this directory, for ranks that they left behind.
+  std::vector<Secret> finished_before;
 
+  [[nodiscard]] bool has_finished(const Secret& job) const {
+    return job == secret ? finished : std::ranges::count(finished_before, job) > 0;
+  }
   [[nodiscard]] bool superseded_by(const BatchJob& job) const {
     return identity && job.supersedes(identity->batch_job);
   }
   bool operator==(const JobRecord&) const = default;
-  HOLDFAST_FIELDS(secret, host, contacts, finished, identity)
+  HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before)
 };
 
 JobRecord record_of(const Secret& secret, const View& view);

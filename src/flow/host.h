@@ -23,6 +23,9 @@ class Host {
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
   // Whether the job's record said that it has ended, when it was last read. Does not block.
   virtual bool job_has_ended() { return false; }
+  // Whether this machine's kernel says that the process at `address` has ended. False for other
+  // machines: a refused connection proves nothing, as firewalls refuse too.
+  virtual bool has_exited(Member /*who*/, const Address& /*address*/) { return false; }
 };
 
 }  // namespace holdfast::core

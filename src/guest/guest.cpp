@@ -76,14 +76,21 @@ void Guest::search() {
 void Guest::review_search() {
   if (attached_ && pending_.empty()) return search_.reset();
   review_.set_after(kReviewInterval);
-  if (pinned_ || !search_) return;
+  if (!search_) return;
   background_.post([directory = directory_, latest = latest_] {
     auto job = directory.read_job();
     const std::lock_guard lock(latest->mutex);
     latest->job = std::move(job);
   });
   const std::lock_guard lock(latest_->mutex);
-  if (latest_->job && latest_->job->secret == job_.secret && *latest_->job != job_) {
+  if (!latest_->job) return;
+  const bool same_job = latest_->job->secret == job_.secret;
+  if (attached_ &&
+      (latest_->job->has_finished(job_.secret) || (!same_job && search_->all_refused()))) {
+    job_ended_ = true;
+    search_.reset();
+    for (const CallId id : pending_ids()) give_up(id);
+  } else if (same_job && !pinned_ && *latest_->job != job_) {
     job_ = *latest_->job;
     search();
   }

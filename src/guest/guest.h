@@ -83,6 +83,7 @@ class Guest final : public Machine {
   Directory directory_;
   JobRecord job_;
   bool attached_ = false;
+  bool job_ended_ = false;
   bool pinned_ = false;  // To one rank.
   std::shared_ptr<LatestRecord> latest_ = std::make_shared<LatestRecord>();
   std::optional<JobSearch> search_;

@@ -21,6 +21,7 @@ Duration limit_of(const Call& call) {
 }  // namespace
 
 void Guest::submit(CallId id, Call&& call, Duration waited) {
+  if (job_ended_) return calls.complete(id, {Status::kClosed});
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
   if (call.op == Op::kWait) {
@@ -219,7 +220,7 @@ void Guest::give_up(CallId id) {
   } else if (call.author && may_have_happened(id)) {
     finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(call.author->id, call.key)});
   } else {
-    finish(id, {.status = Status::kUnavailable});
+    finish(id, {.status = job_ended_ ? Status::kClosed : Status::kUnavailable});
   }
 }
 

@@ -8,6 +8,7 @@
 #include "flow/host.h"
 #include "flow/lateness.h"
 #include "flow/settings.h"
+#include "flow/silence_clock.h"
 #include "membership/view/view.h"
 #include "wire/stats.h"
 
@@ -27,9 +28,19 @@ struct Context {
   Congestion congestion;
   Lateness lateness;
   bool stranded = false;  // A recovery has abandoned this rank's view.
+  bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
+  SilenceClock silence_clock;
 
-  // Whether this process is out of the job for good, so that all its calls end kClosed.
+  // Whether a restart or a recovery has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const { return stranded || !view->is_current(self); }
+  [[nodiscard]] bool job_ended() const { return told_of_end || view->closing(); }
+  // Whether this process is out of the job for good, so that all its calls end kClosed.
+  [[nodiscard]] bool closed() const { return job_ended() || replaced(); }
+  // The time without this rank's own pauses. Measure how long others have been silent with it.
+  [[nodiscard]] Time awake() const { return silence_clock.at(now); }
+  [[nodiscard]] bool has_exited(Member who) const {
+    return host.has_exited(who, view->state(who.rank).address);
+  }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
   [[nodiscard]] Duration backstop() const {

@@ -11,7 +11,6 @@
 #include "membership/lifecycle/joins.h"
 #include "membership/lifecycle/readmission.h"
 #include "membership/lifecycle/recoveries.h"
-#include "membership/lifecycle/roll_call.h"
 #include "membership/view/restoring.h"
 #include "wire/codec.h"
 
@@ -27,6 +26,8 @@ class Membership::Roles {
         congestion_(context.congestion),
         lateness_(context.lateness),
         router_(router),
+        silence_clock_(context.silence_clock),
+        told_of_end_(context.told_of_end),
         tell_owner_(std::move(on_view)),
         broadcast_(context, context.view, context.stranded, router,
                    [this](const ViewNews& news, bool moved) { adopt(news, moved); }),
@@ -42,7 +43,7 @@ class Membership::Roles {
   };
 
   [[nodiscard]] bool replaced() const { return context_.replaced(); }
-  [[nodiscard]] bool active() const { return !replaced() && !closer_.job_closed(); }
+  [[nodiscard]] bool active() const { return !context_.closed(); }
 
   void adopt(const ViewNews& news, bool standings_changed) {
     changed_ = true;
@@ -108,9 +109,8 @@ class Membership::Roles {
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
     node_death_check_.on_probe_answer(from, sent);
-    upkeep_.on_probe_answer(from, sent);
+    upkeep_.on_probe_answer(from, sent, answer.finished);
     recoveries_.on_probe_answer(from, sent);
-    roll_call_.on_answer(from, answer.finished);
   }
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
@@ -184,6 +184,8 @@ class Membership::Roles {
   void handle(Member from, Epoch /*epoch*/, Farewell&& farewell) {
     closer_.on_farewell(from, farewell);
   }
+
+  void handle(Member /*from*/, Epoch /*epoch*/, Roll&& /*roll*/) { closer_.on_roll(); }
 
   [[nodiscard]] bool trusts(Member from, Epoch epoch) const {
     return epoch.era != context_.view->epoch().era || acceptor_.listens_to(from, *context_.view);
@@ -263,6 +265,8 @@ class Membership::Roles {
   Congestion& congestion_;
   Lateness& lateness_;
   const Router& router_;
+  SilenceClock& silence_clock_;
+  bool& told_of_end_;
   std::function<void(const ViewNews&)> tell_owner_;
   ViewBroadcast broadcast_;
   Acceptor acceptor_;
@@ -280,8 +284,8 @@ class Membership::Roles {
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, council_client_, recoveries_};
-  RollCall roll_call_{context_};
-  Closer closer_{context_, council_client_, roll_call_};
+  Closer closer_{context_, told_of_end_, council_client_, [this] {
+ changed_ = true; tell_owner_({}); }};
   std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
   Time due_ = kNever;
   bool changed_ = true;
@@ -301,7 +305,7 @@ void Membership::on_heard(Member from, Epoch epoch) {
   roles.note_reachable(from);
   roles.heartbeats_.on_heard(from);
   roles.suspicions_.on_heard(from);
-  roles.roll_call_.on_heard();
+  roles.closer_.on_heard(from);
   if (epoch > roles.context_.view->epoch()) {
     roles.broadcast_.want(from, epoch);
     roles.recoveries_.on_later_view(from, epoch);
@@ -325,7 +329,6 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
     roles.note_reachable(peer);
     roles.suspicions_.on_refused(peer);
     roles.witness_.on_refused(peer);
-    roles.roll_call_.on_refused(peer);
     roles.recoveries_.on_refused(peer);
   } else {
     roles.suspicions_.on_broken(peer);
@@ -365,6 +368,10 @@ void Membership::on_wake(Time due) {
   if (now >= due) roles_->lateness_.note(now - due, now);
 }
 
-Time Membership::tick() { return roles_->tick(); }
+Time Membership::tick() {
+  const Time due = roles_->tick();
+  roles_->silence_clock_.on_run(roles_->context_.now, due);
+  return due;
+}
 
 }  // namespace holdfast::core

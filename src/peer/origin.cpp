@@ -18,7 +18,7 @@ constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
   if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument, began);
-  if (context_.replaced()) return context_.host.complete(id, {Status::kClosed});
+  if (context_.closed()) return context_.host.complete(id, {Status::kClosed});
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }

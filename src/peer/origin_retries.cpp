@@ -55,7 +55,7 @@ void Origin::on_view(const ViewNews& news) {
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.on_readmitted();
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {
-    if (context_.replaced()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    if (context_.closed()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
     if (pending.state == State::kQueued) continue;
     const bool moved = !goes_to_rank(pending.call.op) &&
                        view.range(pending.range).generation != pending.generation;
@@ -64,7 +64,7 @@ void Origin::on_view(const ViewNews& news) {
       woken.push_back(number);
     }
   }
-  if (context_.replaced()) return;
+  if (context_.closed()) return;
   std::ranges::sort(woken);
   for (const uint64_t number : woken) {
     Pending& pending = sent_.at(number);
@@ -97,7 +97,7 @@ Time Origin::tick() {
   const Duration margin = review_margin();
   if (sent_.empty()) due_at_ = kNever;
   if (std::exchange(margin_, margin) < margin || now >= due_at_) run_due();
-  const Time admit_at = gate_.tick(context_.replaced() ? kNever : now + margin, *this);
+  const Time admit_at = gate_.tick(context_.closed() ? kNever : now + margin, *this);
   return std::min({due_at_, admit_at, tickets_.tick(margin)});
 }
 
@@ -135,7 +135,7 @@ void Origin::on_too_late(uint64_t number) {
 
 void Origin::on_waited_out(uint64_t number) {
   Pending& pending = find(number);
-  if (context_.replaced() || context_.now + margin_ >= pending.deadline)
+  if (context_.closed() || context_.now + margin_ >= pending.deadline)
     return expire(number, pending);
   // A wait or a settle, which has longer than other calls, takes a new place in the line.
   pending.queued_until =
@@ -146,7 +146,7 @@ void Origin::on_waited_out(uint64_t number) {
 }
 
 void Origin::expire(uint64_t number, Pending& pending) {
-  const bool replaced = context_.replaced();
+  const bool replaced = context_.closed();
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
   if (!is_write(pending.call.op) || !sent_.contains(number)) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.

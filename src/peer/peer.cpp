@@ -331,6 +331,7 @@ void Peer::link_lost(Member peer, LinkLoss loss) { parts_->link_lost(peer, loss)
 Time Peer::flush() { return parts_->flush(); }
 
 bool Peer::replaced() const { return parts_->context.replaced(); }
+bool Peer::job_ended() const { return parts_->context.job_ended(); }
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 bool Peer::is_backed_up() const { return parts_->is_backed_up(); }

@@ -35,6 +35,7 @@ class Peer {
 
   // Whether a restart or a recovery has put this process out of the job for good.
   [[nodiscard]] bool replaced() const;
+  [[nodiscard]] bool job_ended() const;
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;

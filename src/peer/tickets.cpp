@@ -38,7 +38,7 @@ void Tickets::settle(CallId id, uint64_t ticket, Time began) {
     context_.host.complete(id, {.status = Status::kInvalid, .ticket = ticket});
   } else if (const std::optional<Outcome>& outcome = found->second) {
     context_.host.complete(id, Outcome(*outcome));
-  } else if (context_.replaced()) {
+  } else if (context_.closed()) {
     context_.host.complete(id, {Status::kClosed});  // No range answers this process any more.
   } else {
     askers_.push_back({id, ticket, began + context_.settings.call_deadline});

@@ -14,6 +14,7 @@
 #include "runtime/background_tasks.h"
 #include "runtime/links.h"
 #include "runtime/loop_endpoint.h"
+#include "runtime/socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -97,6 +98,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   void stop(std::string_view failure) override {
     stopping_ = true;
+    if (peer_->job_ended()) keeper_.confirm_end(peer_->view());
     if (failure.empty()) {
       reactor().poll_all();
       reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
@@ -132,10 +134,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     background_.post(
         [directory = Directory(config_.dir), secret = net_.identity.secret, ended = job_ended_] {
           const auto job = directory.read_job();
-          if (job && job->secret == secret && job->finished) *ended = true;
+          if (job && job->has_finished(secret)) *ended = true;
         });
     return *job_ended_;
   }
+  bool has_exited(Member /*who*/, const Address& address) override { return is_vacant_here(address); }
 
   void receive(Member from, Envelope&& envelope) override {
     if (!stopping_) peer_->receive(from, std::move(envelope));

@@ -36,7 +36,18 @@ void RecordKeeper::review(const View& view) {
   if (record == written_) return;
   written_ = record;
   // With a rendezvous, rank 0 has recorded the launch only on its own host.
-  const bool first = view.epoch() == Epoch{} && !config_.rendezvous.empty();
+  post(std::move(record), view.epoch() == Epoch{} && !config_.rendezvous.empty());
+}
+
+void RecordKeeper::confirm_end(const View& view) {
+  if (config_.dir.empty() || written_.finished) return;
+  if (view.closing() && !view.is_seated(identity_.self) && config_.rendezvous.empty()) return;
+  JobRecord record = record_of(identity_.secret, view);
+  record.finished = true;
+  post(std::move(record), false);
+}
+
+void RecordKeeper::post(JobRecord record, bool first) {
   record.identity = {config_.batch_job, config_.snapshot_id};
   background_.post([directory = Directory(config_.dir), log = config_.log, record, first] {
     try {

@@ -16,9 +16,13 @@ class RecordKeeper {
 
   // Call once for each view.
   void review(const View& view);
+  // Call before stopping, if the job has ended. Ranks and guests that were left behind depend on
+  // the record saying so, and its keeper may have died or missed the last view.
+  void confirm_end(const View& view);
 
  private:
   [[nodiscard]] bool is_keeper(const View& view) const;
+  void post(JobRecord record, bool first);
 
   const RankConfig& config_;
   const Identity& identity_;

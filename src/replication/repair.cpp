@@ -47,7 +47,10 @@ bool Repair::is_listed(Member member) const {
 // The ranks that are up among those that the placement rule wants.
 Members Repair::wanted_ranks() {
   const View& view = *services_.context.view;
-  const bool serves = view.serves(term_.range);
+  // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
+  const bool can_wait = view.serves(term_.range) &&
+                        std::ranges::none_of(view.range(term_.range).holders,
+                                             [&](Member who) { return view.is_leaving(who.rank); });
   const auto in_force = [&](const RanksUntil& ranks, Rank rank) {
     const auto found = ranks.find(rank);
     if (found == ranks.end() || found->second <= services_.context.now) return false;
@@ -57,7 +60,7 @@ Members Repair::wanted_ranks() {
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return !in_force(full_, rank);
-    return serves && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
+    return can_wait && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
   });
   Members wanted;
   for (const Rank rank : placement) {

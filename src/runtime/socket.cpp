@@ -104,6 +104,13 @@ Descriptor dial_socket(const Address& target, const Address& source) {
   return socket;
 }
 
+// A socket that shares its address can be bound wherever no other listens.
+bool is_vacant_here(const Address& address) {
+  if (!is_loopback(address) && route_source(address).ip != address.ip) return false;
+  const Descriptor socket = tcp_socket(address);
+  return socket && bind_to(socket, address);
+}
+
 Descriptor accept_socket(const Descriptor& listener) {
   return Descriptor(
       [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });

@@ -20,6 +20,10 @@ Descriptor accept_socket(const Descriptor& listener);
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
 
+// Whether `address` is one of this machine's, and nothing listens there. It asks the kernel and
+// sends nothing, so no firewall can forge the answer.
+bool is_vacant_here(const Address& address);
+
 Address local_address(const Descriptor& socket);
 // It has no IP unless the socket is connected.
 Address remote_address(const Descriptor& socket);

@@ -45,9 +45,13 @@ enum class Op : uint8_t {
   kRecover,  // `value` is a Recovery; returns once a view includes it.
   kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
   kClose,    // Returns once the view is closing; kTimeout after `timeout`.
-  kLeave,    // Returns once this rank has handed over all that it holds, or the job has closed.
+  // Returns once this rank has handed over all that it holds, or the job has closed. With
+  // `argument` kAfterError it may return sooner, but never with a last copy.
+  kLeave,
   kLast = kLeave,
 };
+
+inline constexpr uint64_t kAfterError = 1;
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }
 constexpr bool is_of_cut(Op op) { return op == Op::kCut || op == Op::kCheckCut; }

@@ -169,9 +169,14 @@ struct Farewell {
   HOLDFAST_FIELDS(is_answer)
 };
 
+// The sender and every rank before the receiver on the ring have finished or exited.
+struct Roll {
+  HOLDFAST_FIELDS()
+};
+
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt,
                  Prepare, Promise, Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate,
-                 Farewell>;
+                 Farewell, Roll>;
 
 }  // namespace holdfast::core

@@ -52,7 +52,8 @@ enum class Departure : uint8_t {
   kNone,
   kAsked,      // Its copies and its seat go to others.
   kConfirmed,  // It has seen a view that says so, and the floor no longer counts on it.
-  kLast = kConfirmed,
+  kReleased,   // Its program has failed. It goes though lists name it, as each has another holder.
+  kLast = kReleased,
 };
 
 struct RankState {

@@ -109,6 +109,117 @@ TEST(Close, WaitsThroughACutOfAnyLength) {
   }
 }
 
+// Closes all ranks but one, which is returned.
+Rank close_all_but_a_worker(Troupe& job, std::vector<CallId>& calls) {
+  const Rank worker = job.ranks_where([&](Rank rank) {
+    return !job.view().is_seated(job.view().member(rank));
+  }).at(0);
+  job.actor(worker).exits_on_outcome = true;
+  calls = close_running(job, 1h);
+  job.actor(worker).exits_on_outcome = false;
+  job.run(1s);
+  return worker;
+}
+
+void expect_open_until_the_worker_closes(Troupe& job, std::vector<CallId> calls) {
+  job.run(10s);
+  EXPECT_TRUE(job.outcomes.empty());
+  std::ranges::copy(close_running(job), std::back_inserter(calls));
+  EXPECT_LT(time_to_succeed(job, calls), 2s);
+}
+
+TEST(Close, CountsNoSilenceWhileTheJobIsFrozenOrTheNetworkIsOut) {
+  for (const bool frozen : {true, false}) {
+    WarmTroupe job(12, 1, 0);
+    std::vector<CallId> calls;
+    const Rank worker = close_all_but_a_worker(job, calls);
+    const auto others = job.ranks_where([&](Rank rank) { return rank != worker; });
+    job.set({worker}, State::kPaused);
+    job.run(1s);
+    frozen ? job.set(others, State::kPaused) : job.drop([](const Letter&) { return true; });
+    job.run(1min);
+    job.set(others, State::kRunning);
+    job.fate = nullptr;
+    job.run(20s);
+    job.set({worker}, State::kRunning);
+    expect_open_until_the_worker_closes(job, calls);
+  }
+}
+
+TEST(Close, TakesNoRefusalForADeath) {
+  for (const bool only_the_worker : {true, false}) {
+    WarmTroupe job(12, 1, 0);
+    std::vector<CallId> calls;
+    const Rank worker = close_all_but_a_worker(job, calls);
+    job.reject([&](const Letter& letter) {
+      return !only_the_worker || letter.from.rank == worker || letter.to.rank == worker;
+    });
+    job.run(only_the_worker ? 25s : 2min);
+    EXPECT_EQ(job.view().is_dead(job.view().member(worker)), only_the_worker);
+    job.fate = nullptr;
+    expect_open_until_the_worker_closes(job, calls);
+  }
+}
+
+TEST(Close, WaitsForASuspendedRankThatStillAnswers) {
+  WarmTroupe job(12, 1, 0);
+  std::vector<CallId> calls;
+  const Rank worker = close_all_but_a_worker(job, calls);
+  job.cut_off(worker);
+  job.run(2s);
+  job.drop([&](const Letter& letter) { return letter.from.rank == worker && letter.is<Petition>(); });
+  job.run(1min);
+  EXPECT_FALSE(job.view().is_up(worker));
+  job.fate = nullptr;
+  expect_open_until_the_worker_closes(job, calls);
+}
+
+TEST(Close, GivesUpOnARankThatDiedOnAnotherMachineAndNamesIt) {
+  WarmTroupe job(12, 1, 0);
+  job.one_machine = false;
+  job.set({{7}}, State::kKilled);
+  EXPECT_LT(time_to_succeed(job, close_running(job)), 34s);
+  EXPECT_THAT(job.log, testing::Contains(testing::ContainsRegex("closed without node .*7")));
+}
+
+// Their ring neighbours have gone, so only the record can tell them.
+TEST(Close, RanksThatWereLeftBehindTogetherLearnIt) {
+  WarmTroupe job(16, 2, 4, 8);
+  job.directory_reachable = true;
+  const std::vector<Rank> behind = job.domain_of({0});
+  job.set(behind, State::kSilent);
+  time_to_succeed(job, close_running(job));
+  job.set(behind, State::kRunning);
+  const auto all_know = [&] {
+    return std::ranges::all_of(behind, [&](Rank rank) { return job.actor(rank).context.closed(); });
+  };
+  EXPECT_LT(job.run_until(all_know), 4s);
+}
+
+TEST(Close, MakesNoRankHearFromAllWithOrWithoutACouncil) {
+  for (const bool council_dies : {false, true}) {
+    WarmTroupe job(64, 8, 8, 32);
+    if (council_dies) {
+      job.set(job.ranks_where([&](Rank rank) { return job.view().is_seated({rank}); }),
+              State::kKilled);
+    }
+    std::map<Rank, std::set<Rank>> heard_from;
+    job.drop([&](const Letter& letter) {
+      if (job.actor(letter.to.rank).state == State::kRunning) {
+        heard_from[letter.to.rank].insert(letter.from.rank);
+      }
+      return false;
+    });
+    job.actor({300}).exits_on_outcome = true;
+    auto calls = close_running(job);
+    job.run(3s);
+    calls.push_back(job.call({300}, {.op = Op::kClose, .timeout = 50s}));
+    EXPECT_LT(time_to_succeed(job, calls), 3s);
+    for (const auto& [rank, senders] : heard_from) EXPECT_LT(senders.size(), 128U) << rank.value;
+    EXPECT_EQ(job.count("closed_without_council") > 0, council_dies);
+  }
+}
+
 TEST(Close, EndsInALargeJobForARankThatFindsEveryPortClosed) {
   WarmTroupe job(100, 2, 25, 8);
   job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);

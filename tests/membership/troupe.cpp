@@ -98,6 +98,8 @@ Duration Troupe::run_until(const std::function<bool()>& done, Duration limit) {
         deliver(std::move(letter));
       } else if (chosen == Fate::kHold) {
         held_.push_back(std::move(letter));
+      } else if (chosen == Fate::kReject) {
+        actors_.at(letter.from)->losses.emplace_back(letter.to, LinkLoss::kRefused);
       }
     }
     for (auto& entry : actors_) entry.second->step();

@@ -29,7 +29,7 @@ struct Letter {
 class Troupe {
  public:
   enum class State : uint8_t { kRunning, kPaused, kFrozen, kSilent, kKilled };
-  enum class Fate : uint8_t { kDeliver, kDrop, kHold };
+  enum class Fate : uint8_t { kDeliver, kDrop, kHold, kReject };
   using Letters = std::function<bool(const Letter&)>;
 
   // One process. A frozen one is paused with its clock stopped.
@@ -45,6 +45,11 @@ class Troupe {
     Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
     bool job_has_ended() override {
       return troupe_.directory_reachable && troupe_.view().closing();
+    }
+    bool has_exited(Member who, const Address& /*address*/) override {
+      const auto found = troupe_.actors_.find(who);
+      return troupe_.one_machine && found != troupe_.actors_.end() &&
+             found->second->state == State::kKilled;
     }
     [[nodiscard]] Time now() const override { return context.now; }
     [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
@@ -82,6 +87,7 @@ class Troupe {
   // Starts the ranks at different moments of a heartbeat period, as real ones do.
   void stagger();
   void drop(const Letters& which) { treat(which, Fate::kDrop); }
+  void reject(const Letters& which) { treat(which, Fate::kReject); }  // As a firewall does.
   void hold(const Letters& which) { treat(which, Fate::kHold); }
   void cut_off(Rank rank);  // Drops all that it sends and is sent.
   void release_held();
@@ -104,6 +110,7 @@ class Troupe {
   std::function<Fate(const Letter&)> fate;
   std::function<LinkState(Member from, Member to)> link_state;  // If unset, all are open.
   bool directory_reachable = false;
+  bool one_machine = true;  // So that a rank can tell when another has exited.
   std::vector<std::string> log;
   std::map<CallId, Outcome> outcomes;
   std::set<Rank> ever_suspended;

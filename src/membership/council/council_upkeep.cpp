@@ -23,7 +23,8 @@ CouncilUpkeep::CouncilUpkeep(const Context& context) : context_(context), review
   if (context.view->epoch() != Epoch{}) on_view(true);
 }
 
-void CouncilUpkeep::on_probe_answer(Member from, Time sent) {
+void CouncilUpkeep::on_probe_answer(Member from, Time sent, bool finished) {
+  last_call_.on_probe_answer(from, sent, finished);
   if (sent >= probed_) std::erase(unconfirmed_, from);
 }
 
@@ -31,10 +32,10 @@ void CouncilUpkeep::on_view(bool standings_changed) {
   const View& view = *context_.view;
   if (standings_changed) {
     // Entries closer than a review apart are merged, which bounds their number.
-    if (!recent_.empty() && recent_.back().second >= context_.now) {
+    if (!recent_.empty() && recent_.back().second >= context_.awake()) {
       recent_.back().first = view.epoch();
     } else {
-      recent_.emplace_back(view.epoch(), context_.now + kReviewPeriod);
+      recent_.emplace_back(view.epoch(), context_.awake() + kReviewPeriod);
     }
   }
   const bool on_duty = is_first_seat_up(view, context_.self);
@@ -57,7 +58,7 @@ void CouncilUpkeep::review() {
   const Time now = context_.now;
   const View& view = *context_.view;
   seats_in_question_ = forget_old() || seats_in_question_;
-  closing_ = everyone_finished();
+  closing_ = last_call_.may_close(settled_);
   if (now < calm_at_) {
     review_at_ = calm_at_;
     return;
@@ -77,12 +78,12 @@ void CouncilUpkeep::review() {
   // A restarted rank is in the view a moment before it listens.
   const Duration pause =
       unconfirmed_.empty() ? kReviewPeriod : doubled(kProbeRetry, probes_++, kReviewPeriod);
-  review_at_ = recent_.empty() && seats_.empty() ? kNever : now + pause;
+  review_at_ = std::min(last_call_.due(), recent_.empty() && seats_.empty() ? kNever : now + pause);
 }
 
 bool CouncilUpkeep::forget_old() {
   const Epoch before = settled_;
-  while (!recent_.empty() && context_.now >= recent_.front().second + kExpectedBack) {
+  while (!recent_.empty() && context_.awake() >= recent_.front().second + kExpectedBack) {
     settled_ = recent_.front().first.next();
     recent_.pop_front();
   }
@@ -92,15 +93,6 @@ bool CouncilUpkeep::forget_old() {
 bool CouncilUpkeep::is_expected_back(Rank rank) const {
   const RankState& state = context_.view->state(rank);
   return state.standing == Standing::kSilent && state.since >= settled_;
-}
-
-bool CouncilUpkeep::everyone_finished() const {
-  const View& view = *context_.view;
-  for (uint32_t index = 0; index < view.layout().size(); ++index) {
-    const Rank rank{index};
-    if (!view.state(rank).finished && (view.is_up(rank) || is_expected_back(rank))) return false;
-  }
-  return true;
 }
 
 std::vector<Member> CouncilUpkeep::better_council() const {

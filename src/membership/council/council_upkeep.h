@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "membership/context.h"
+#include "membership/council/last_call.h"
 
 namespace holdfast::core {
 
@@ -13,7 +14,7 @@ class CouncilUpkeep {
  public:
   explicit CouncilUpkeep(const Context& context);
 
-  void on_probe_answer(Member from, Time sent);
+  void on_probe_answer(Member from, Time sent, bool finished);
   void on_view(bool standings_changed);
   Time tick();
 
@@ -23,19 +24,19 @@ class CouncilUpkeep {
  private:
   [[nodiscard]] bool seats_ready() const { return !seats_.empty() && unconfirmed_.empty(); }
   [[nodiscard]] bool is_expected_back(Rank rank) const;
-  [[nodiscard]] bool everyone_finished() const;
   [[nodiscard]] std::vector<Member> better_council() const;
   void review();
   // Returns whether a suspension has just passed kExpectedBack, so that its rank may lose its seat.
   bool forget_old();
 
   const Context& context_;
-  std::deque<std::pair<Epoch, Time>> recent_;  // When this rank saw standings change.
+  std::deque<std::pair<Epoch, Time>> recent_;  // When standings changed, by Context::awake.
   Epoch settled_;  // Ranks suspended before this view are not expected back.
   Time review_at_;
   // Seats are not reviewed before this, as a failure may be only partly known.
   Time calm_at_;
   bool seats_in_question_ = true;
+  LastCall last_call_{context_};
   bool closing_ = false;
   std::vector<Member> seats_;        // The council to propose, if it differs.
   std::vector<Member> unconfirmed_;  // Its members that have yet to answer a probe.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "flow/timing.h"
+#include "membership/view/release.h"
 #include "membership/view/restoring.h"
 
 namespace holdfast::core {
@@ -104,7 +105,9 @@ void prune(Requests& requests, const View& view) {
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
   prune_list(requests.loads, &LoadReport::share,
              [&](const LoadReport& each) { return is_stale(each, view.restore()); });
+  const std::vector<Member> released = releasable(view, requests.leaves);
   prune_list(requests.leaves, &Leave::member, [&](const Leave& each) {
+    if (each.step == Departure::kReleased) return !std::ranges::binary_search(released, each.member);
     return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
   });
   // A confirmation goes before a rival's claim, or two processes could undo each other for ever.

@@ -4,30 +4,32 @@
 
 #include "flow/timing.h"
 #include "membership/council/council_client.h"
-#include "membership/lifecycle/roll_call.h"
+#include "membership/view/announcements.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kFarewellWait = milliseconds(250);
-constexpr uint32_t kMaxNeighboursTried = 6;
-constexpr uint32_t kMaxSuspendedTold = 16;
-constexpr size_t kMaxKnowOfClose = 64;
 constexpr size_t kMaxPending = 1024;
 constexpr Duration kLongestTimeout = std::chrono::years(100);
+// A failing rank tries a whole hand-over for this long, as that leaves no range short of a copy.
+constexpr Duration kHandOverAfterError = seconds(5);
+constexpr Duration kReleaseRetry = seconds(1);
 
 }  // namespace
 
 void Closer::on_call(CallId id, const Call& call) {
-  finished_ = true;
-  leaving_ = leaving_ || call.op == Op::kLeave;
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
-  if (call.op == Op::kLeave) report_at_ = context_.now + kExpectedBack;
-  const Duration timeout = call.op == Op::kLeave ? kLongestTimeout : call.timeout;
-  pending_.push_back({id, context_.now + std::min(timeout, kLongestTimeout)});
-  if (job_closed()) return;
+  const bool leaves = call.op == Op::kLeave;
+  finished_ = true;
+  if (leaves && !std::exchange(leaving_, true)) report_at_ = context_.now + kExpectedBack;
+  if (leaves && call.argument == kAfterError) {
+    release_at_ = std::min(release_at_, context_.now + kHandOverAfterError);
+  }
+  pending_.push_back(
+      {id, context_.now + (leaves ? kLongestTimeout : std::min(call.timeout, kLongestTimeout))});
+  if (context_.job_ended()) return;
   council_client_.request({.finished = {context_.self}});
-  roll_call_.start();
+  roll_call_.on_finished();
   on_view();
 }
 
@@ -38,30 +40,40 @@ void Closer::on_call(CallId id, const Call& call) {
 void Closer::on_view() {
   const View& view = *context_.view;
   const Member self = context_.self;
+  if (view.closing() && !std::exchange(saw_closing_, true)) log_absentees();
   if (!leaving_) return;
   const RankState& state = view.state(self.rank);
-  if (state.departure == asked_ && asked_ != Departure::kConfirmed) {
+  if (state.departure == asked_ && asked_ < Departure::kConfirmed) {
     asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
     council_client_.request({.leaves = {{self, asked_}}});
   }
+  left_ = false;
   if (!view.has_handed_over(self)) return;
   left_ = view.is_dead(self);
-  if (!left_ && state.departure == Departure::kConfirmed &&
+  if (!left_ && state.departure >= Departure::kConfirmed &&
       std::exchange(accused_since_, state.since) != state.since) {
     council_client_.accuse(self, true);
   }
 }
 
-void Closer::on_farewell(Member from, const Farewell& farewell) {
-  told_at_ = std::min(told_at_, context_.now);
-  if (know_of_close_.size() < kMaxKnowOfClose) know_of_close_.push_back(from);
-  if (!farewell.is_answer) context_.send(from, Farewell{.is_answer = true});
+void Closer::log_absentees() const {
+  const View& view = *context_.view;
+  std::vector<Rank> absent = view.suspended();
+  std::erase_if(absent, [&](Rank rank) { return view.state(rank).finished; });
+  if (absent.empty() || !view.is_seated(context_.self)) return;
+  const std::vector<Change> last = view.last_changes(1);
+  if (last.empty() || last.front().author != context_.self) return;
+  context_.host.log(fmt::format("view {}: the job has closed without {}, which never called close",
+                                view.epoch().value, describe_ranks(view.layout(), absent)));
 }
 
-void Closer::on_link_lost(Member peer) {
-  for (Walk& walk : walks_) {
-    if (walk.awaited == peer) walk.give_up_at = std::min(walk.give_up_at, context_.now);
-  }
+void Closer::on_farewell(Member from, const Farewell& farewell) {
+  farewells_.on_farewell(from, farewell);
+  note_end();
+}
+
+void Closer::note_end() {
+  if (!std::exchange(told_of_end_, true)) on_told_();
 }
 
 void Closer::end_all(Status status) {
@@ -70,60 +82,24 @@ void Closer::end_all(Status status) {
   }
 }
 
-void Closer::advance(Walk& walk, bool forward) {
-  const View& view = *context_.view;
-  while (!walk.done) {
-    if (walk.tried > 0 && std::ranges::count(know_of_close_, walk.awaited) > 0) break;
-    if (context_.now < walk.give_up_at) return;
-    if (walk.tried == kMaxNeighboursTried || ++walk.steps >= view.layout().size()) break;
-    const Rank self = context_.self.rank;
-    const Member next = view.member(forward ? view.ring().after(self, walk.steps)
-                                            : view.ring().before(self, walk.steps));
-    // A paused rank finds this in its socket when it wakes, however long the others are gone.
-    if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) {
-      context_.send(next, Farewell{});
-    }
-    if (!view.is_up(next)) continue;
-    if (walk.tried++ > 0) context_.count("farewell_passed_on");
-    walk.awaited = next;
-    walk.give_up_at = context_.now + kFarewellWait;
+Time Closer::look_for_end() {
+  const Time next = std::min(roll_call_.tick(), record_check_.tick());
+  if (roll_call_.everyone_is_done()) {
+    context_.count("closed_without_council");
+    note_end();
+  } else if (record_check_.job_has_ended()) {
+    context_.count("left_behind");
+    note_end();
   }
-  walk.done = true;
+  return next;
 }
 
-Time Closer::tick() {
+Time Closer::hurry_hand_over() {
   const Time now = context_.now;
-  const Time next_roll_call = roll_call_.tick();
-  Time next = kNever;
-  if (job_closed()) {
-    advance(walks_[0], true);
-    advance(walks_[1], false);
-    for (const Walk& walk : walks_) {
-      if (!walk.done) next = std::min(next, walk.give_up_at);
-    }
-    // Others may depend on this rank to pass the view down the buckets, which is the fast way.
-    if (!context_.view->closing() && now < told_at_ + kFarewellWait) {
-      next = std::min(next, told_at_ + kFarewellWait);
-    }
-    if (next == kNever) end_all(Status::kOk);
-  } else if (left_ && !pending_.empty()) {
-    context_.count("handed_over");
-    end_all(Status::kOk);
-  } else if (roll_call_.nobody_left_to_serve()) {
-    context_.count("closed_without_council");
-    end_all(Status::kOk);
-  }
-  std::erase_if(pending_, [&](const Pending& pending) {
-    if (now < pending.deadline) {
-      next = std::min(next, pending.deadline);
-      return false;
-    }
-    context_.host.complete(pending.id, {job_closed() ? Status::kOk : Status::kTimeout});
-    return true;
-  });
-  if (pending_.empty() || job_closed()) {
-    roll_call_.stop();
-    return next;
+  if (now >= release_at_) {
+    release_at_ = now + kReleaseRetry;
+    council_client_.request({.leaves = {{context_.self, Departure::kReleased}}});
+    return now;  // For the request to be sent.
   }
   if (now >= report_at_) {
     report_at_ = kNever;
@@ -132,7 +108,35 @@ Time Closer::tick() {
         "finished; see `holdfast status`",
         context_.self.rank.value));
   }
-  return std::min({next, next_roll_call, report_at_});
+  return std::min(release_at_, report_at_);
+}
+
+Time Closer::expire_calls() {
+  Time next = kNever;
+  std::erase_if(pending_, [&](const Pending& pending) {
+    if (context_.now < pending.deadline) {
+      next = std::min(next, pending.deadline);
+      return false;
+    }
+    context_.host.complete(pending.id, {context_.job_ended() ? Status::kOk : Status::kTimeout});
+    return true;
+  });
+  return next;
+}
+
+Time Closer::tick() {
+  Time next = context_.job_ended() ? kNever : look_for_end();
+  if (context_.job_ended()) {
+    next = farewells_.tick();
+    if (next == kNever) end_all(Status::kOk);
+  } else if (!left_) {
+    next = std::min(next, hurry_hand_over());
+  } else if (!pending_.empty()) {
+    const bool released = context_.view->state(context_.self.rank).departure == Departure::kReleased;
+    context_.count(released ? "released_after_error" : "handed_over");
+    end_all(Status::kOk);
+  }
+  return std::min(next, expire_calls());
 }
 
 }  // namespace holdfast::core

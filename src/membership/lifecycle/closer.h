@@ -1,62 +1,65 @@
 #pragma once
 
-#include <array>
+#include <functional>
 #include <vector>
 
-#include "membership/context.h"
+#include "membership/lifecycle/farewells.h"
+#include "membership/lifecycle/record_check.h"
+#include "membership/lifecycle/roll_call.h"
 
 namespace holdfast::core {
 
 class CouncilClient;
-class RollCall;
 
-// Serves Op::kClose and Op::kLeave. A process exits as soon as the call returns, so before that it
-// makes sure, by a Farewell, that its neighbours on the ring know that the job has closed. As every
-// rank does so, all of them learn it.
+// Serves Op::kClose and Op::kLeave, and is the one way out of the job. A process drops its copies
+// when either call succeeds, which takes a decided view that lets it go, or the end of the job.
 class Closer {
  public:
-  Closer(const Context& context, CouncilClient& council_client, RollCall& roll_call)
-      : context_(context), council_client_(council_client), roll_call_(roll_call) {}
+  // `told_of_end` is that of `context`, and `on_told` runs when it has become true.
+  Closer(const Context& context, bool& told_of_end, CouncilClient& council_client,
+         std::function<void()> on_told)
+      : context_(context),
+        told_of_end_(told_of_end),
+        council_client_(council_client),
+        on_told_(std::move(on_told)) {}
 
   void on_call(CallId id, const Call& call);
   void on_view();
+  void on_heard(Member from) { record_check_.on_heard(from); }
+  void on_roll() { roll_call_.on_roll(); }
   void on_farewell(Member from, const Farewell& farewell);
-  void on_link_lost(Member peer);
+  void on_link_lost(Member peer) { farewells_.on_link_lost(peer); }
   void end_all(Status status);
   Time tick();
 
   [[nodiscard]] bool finished() const { return finished_; }
-  // Whether the job is known to have closed, from a view or from a neighbour.
-  [[nodiscard]] bool job_closed() const { return context_.view->closing() || told_at_ != kNever; }
 
  private:
   struct Pending {
     CallId id;
     Time deadline;
   };
-  // Walks one way round the ring, until a rank that is up has answered.
-  struct Walk {
-    uint32_t steps = 0;
-    uint32_t tried = 0;
-    Member awaited;
-    Time give_up_at = Time::min();
-    bool done = false;
-  };
 
-  void advance(Walk& walk, bool forward);
+  void note_end();
+  Time look_for_end();
+  Time hurry_hand_over();
+  Time expire_calls();
+  void log_absentees() const;
 
   const Context& context_;
+  bool& told_of_end_;
   CouncilClient& council_client_;
-  RollCall& roll_call_;
+  std::function<void()> on_told_;
+  Farewells farewells_{context_};
+  RollCall roll_call_{context_};
+  RecordCheck record_check_{context_};
   std::vector<Pending> pending_;
-  std::array<Walk, 2> walks_;
-  std::vector<Member> know_of_close_;
-  // When the first Farewell arrived.
-  Time told_at_ = kNever;
-  Time report_at_ = kNever;  // A hand-over that lasts this long says so.
+  Time report_at_ = kNever;   // A hand-over that lasts this long says so.
+  Time release_at_ = kNever;  // When a rank that has failed asks to go without one.
   bool finished_ = false;
   bool leaving_ = false;
   bool left_ = false;
+  bool saw_closing_ = false;
   Departure asked_ = Departure::kNone;
   // RankState::since when this rank last asked to be declared dead.
   std::optional<Epoch> accused_since_;

@@ -8,67 +8,52 @@ namespace {
 
 constexpr Duration kFirstRoundAfter = milliseconds(500);
 constexpr Duration kRound = seconds(1);
-constexpr uint32_t kLeastAskedAtOnce = 64;
 
 }  // namespace
 
-void RollCall::start() {
-  if (due_ != kNever) return;
-  done_.resize(context_.layout().size());
-  due_ = context_.now + kFirstRoundAfter;
+void RollCall::on_finished() { due_ = std::min(due_, context_.now + kFirstRoundAfter); }
+
+void RollCall::on_roll() {
+  if (!std::exchange(has_roll_, true) && due_ != kNever) due_ = context_.now;
 }
 
-void RollCall::stop() {
-  done_.clear();
-  nobody_left_ = false;
-  unanswered_seats_.clear();
-  due_ = kNever;
+bool RollCall::council_is_gone() const {
+  const std::vector<Member>& seats = context_.view->council();
+  const auto left = std::ranges::count_if(
+      seats, [&](Member seat) { return seat == context_.self || !context_.has_exited(seat); });
+  return static_cast<size_t>(left) < majority_of(seats.size());
 }
 
-void RollCall::on_answer(Member from, bool finished) {
-  std::erase(unanswered_seats_, from);
-  if (finished) on_refused(from);
-}
-
-void RollCall::on_refused(Member peer) {
-  if (!done_.empty() && context_.view->is_current(peer)) done_[peer.rank.value] = peer.incarnation;
-}
-
-bool RollCall::is_done(Member who) const {
+bool RollCall::can_skip(Rank rank) const {
   const View& view = *context_.view;
-  return who == context_.self || view.is_dead(who) || view.state(who.rank).finished ||
-         done_[who.rank.value] == who.incarnation;
+  return (view.state(rank).finished && !view.is_up(rank)) || context_.has_exited(view.member(rank));
 }
 
-bool RollCall::council_is_missing() const {
-  const size_t seats = context_.view->council().size();
-  return unanswered_seats_.size() + majority_of(seats) > seats;
-}
-
-void RollCall::ask_the_rest() {
-  const uint32_t size = context_.layout().size();
-  const uint32_t at_once = std::max(context_.settings.link_budget, kLeastAskedAtOnce);
-  // All the ranks of a large job may be doing this, so one that still hears others skips most
-  // rounds, at random.
-  if (heard_in_round_ && context_.random() % size >= at_once) return;
-  context_.count("roll_called");
-  uint32_t asked = 0;
-  for (uint32_t seen = 0; seen < size && asked < at_once; ++seen) {
-    const Member who = context_.view->member({next_to_ask_++ % size});
-    if (is_done(who)) continue;
-    context_.send(who, Probe{stamp_of(context_.now)});
-    ++asked;
+bool RollCall::is_first() const {
+  const Ring& ring = context_.view->ring();
+  const Rank self = context_.self.rank;
+  for (uint32_t steps = 1; steps <= ring.position(self); ++steps) {
+    if (!can_skip(ring.before(self, steps))) return false;
   }
-  nobody_left_ = asked == 0 || context_.host.job_has_ended();
+  return true;
 }
 
+void RollCall::pass_on() {
+  const Ring& ring = context_.view->ring();
+  const Rank self = context_.self.rank;
+  context_.count("roll_called");
+  for (uint32_t steps = 1; ring.position(self) + steps < context_.layout().size(); ++steps) {
+    if (const Rank next = ring.after(self, steps); !can_skip(next)) {
+      return context_.send(next, Roll{});
+    }
+  }
+  everyone_is_done_ = true;
+}
+
+// The roll is passed on again in every round, as the next rank may have exited with it.
 Time RollCall::tick() {
   if (context_.now < due_) return due_;
-  if (council_is_missing()) ask_the_rest();
-  heard_in_round_ = false;
-  unanswered_seats_ = context_.view->council();
-  std::erase(unanswered_seats_, context_.self);
-  for (const Member seat : unanswered_seats_) context_.send(seat, Probe{stamp_of(context_.now)});
+  if (council_is_gone() && (has_roll_ || is_first())) pass_on();
   return due_ = context_.now + kRound;
 }
 

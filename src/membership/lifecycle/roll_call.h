@@ -1,44 +1,35 @@
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "membership/context.h"
 
 namespace holdfast::core {
 
-// Lets a job close when its council is gone. A rank that waits in close checks on the seats now and
-// then. If most are missing it asks every rank, and may leave once each has finished or died, or
-// the job's directory says that it has ended.
+// Ends a job whose council can never decide again, as most of its seats are known to have exited.
+// One Roll goes round the ring, from each rank that has finished to the next that still runs, so no
+// rank hears from more than its neighbour. If it gets all the way, nobody is left to serve.
 //
-// Silence is never enough: the silent may be running behind a cut cable, and this rank may hold
-// their last copies.
+// Neither silence nor a refusal lets it pass a rank. That rank may be at work behind a cut cable or
+// a firewall, and those that have finished may hold its last copies.
 class RollCall {
  public:
   explicit RollCall(const Context& context) : context_(context) {}
 
-  void start();
-  void stop();
-  void on_heard() { heard_in_round_ = true; }
-  void on_answer(Member from, bool finished);
-  void on_refused(Member peer);
+  void on_finished();
+  void on_roll();
   Time tick();
 
-  [[nodiscard]] bool nobody_left_to_serve() const { return nobody_left_; }
+  [[nodiscard]] bool everyone_is_done() const { return everyone_is_done_; }
 
  private:
-  [[nodiscard]] bool is_done(Member who) const;
-  [[nodiscard]] bool council_is_missing() const;
-  void ask_the_rest();
+  [[nodiscard]] bool council_is_gone() const;
+  [[nodiscard]] bool can_skip(Rank rank) const;
+  [[nodiscard]] bool is_first() const;
+  void pass_on();
 
   const Context& context_;
-  // By rank: the process that is known to have finished or died. Empty unless started.
-  std::vector<std::optional<Incarnation>> done_;
-  std::vector<Member> unanswered_seats_;  // In this round.
-  uint32_t next_to_ask_ = 0;
-  bool heard_in_round_ = false;
-  bool nobody_left_ = false;
-  Time due_ = kNever;
+  Time due_ = kNever;  // Until this rank has finished.
+  bool has_roll_ = false;
+  bool everyone_is_done_ = false;
 };
 
 }  // namespace holdfast::core

@@ -128,6 +128,7 @@ bool View::has_abandoned(Epoch other) const {
 bool View::is_seated(Member who) const { return std::ranges::count(council_, who) > 0; }
 
 bool View::has_handed_over(Member who) const {
+  if (state(who.rank).departure == Departure::kReleased) return true;
   return is_leaving(who.rank) && !is_seated(who) && ranges_of(who).empty();
 }
 

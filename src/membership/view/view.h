@@ -79,8 +79,8 @@ class View {
   }
   // Whether the rank may be given a copy or a seat.
   [[nodiscard]] bool takes_roles(Rank rank) const { return is_up(rank) && !is_leaving(rank); }
-  // Whether a rank that is leaving has no copy and no seat left. Takes time in proportion to the
-  // job.
+  // Whether a rank that is leaving has no copy and no seat left, or was released from its copies.
+  // Takes time in proportion to the job.
   [[nodiscard]] bool has_handed_over(Member who) const;
   [[nodiscard]] const std::vector<Rank>& suspended() const { return suspended_; }  // Sorted.
   // More nodes are silent than one domain plus 5%: overload is likelier than so many failures.

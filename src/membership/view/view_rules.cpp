@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "kademlia/placement.h"
+#include "membership/view/release.h"
 #include "membership/view/restoring.h"
 #include "membership/view/view.h"
 
@@ -77,6 +78,10 @@ std::vector<Member> View::apply_standings(const Change& change) {
     }
   }
   apply_departures(change);
+  for (const Member who : releasable(*this, change.leaves)) {
+    ranks_[who.rank.value].departure = Departure::kReleased;
+    set(who, Standing::kDead);
+  }
   last_holders_.reset();
   apply_joins(change, set);
   if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
@@ -93,7 +98,7 @@ void View::apply_departures(const Change& change) {
     if (is_current(who)) ranks_[who.rank.value].finished = true;
   }
   for (const Leave& leave : change.leaves) {
-    if (!is_current(leave.member)) continue;
+    if (!is_current(leave.member) || leave.step == Departure::kReleased) continue;
     RankState& leaver = ranks_[leave.member.rank.value];
     leaver.finished = true;
     leaver.departure = std::max(leaver.departure, leave.step);
@@ -239,7 +244,7 @@ void View::index_suspended() {
 // The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list
 // ever being made without it.
 void View::index_departures() {
-  const auto stays = [](const RankState& each) { return each.departure != Departure::kConfirmed; };
+  const auto stays = [](const RankState& each) { return each.departure < Departure::kConfirmed; };
   staying_.reset();
   if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
 }

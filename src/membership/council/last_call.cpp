@@ -1,0 +1,98 @@
+#include "membership/council/last_call.h"
+
+#include "flow/timing.h"
+#include "membership/view/seating.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kCallRound = seconds(1);
+constexpr Duration kTimeToAnswer = 2 * kCallRound;
+constexpr size_t kMostCalledInRound = 128;
+
+// The ranks that the user has declared dead, and that have not been up since.
+std::vector<bool> declared_dead(const View& view) {
+  std::vector<bool> declared(view.layout().size());
+  const std::vector<Change> changes = view.last_changes(SIZE_MAX);
+  uint64_t epoch = view.epoch().value - changes.size();
+  for (const Change& change : changes) {
+    ++epoch;
+    for (const Recovery& recovery : change.recoveries) {
+      for (const Rank rank : recovery.dead) {
+        if (rank.value < declared.size() && view.state(rank).since.value <= epoch) {
+          declared[rank.value] = true;
+        }
+      }
+    }
+  }
+  return declared;
+}
+
+}  // namespace
+
+std::vector<Member> LastCall::absent() const {
+  const View& view = *context_.view;
+  const std::vector<bool> declared = declared_dead(view);
+  std::vector<Member> absent;
+  for (const Rank rank : view.suspended()) {
+    const Member who = view.member(rank);
+    if (view.state(rank).finished || declared[rank.value] || context_.has_exited(who)) continue;
+    absent.push_back(who);
+  }
+  return absent;
+}
+
+bool LastCall::may_close(Epoch recent) {
+  const View& view = *context_.view;
+  const Time round_ends = std::exchange(due_, kNever);
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.is_up(rank) && !view.state(rank).finished) return false;
+  }
+  const std::vector<Member> awaited = absent();
+  if (awaited.empty()) return true;
+
+  if (round_ends == kNever) {
+    called_ = 0;
+    begin_round(awaited);
+  } else if (context_.now >= round_ends) {
+    judge_round();
+    begin_round(awaited);
+  } else {
+    due_ = round_ends;
+  }
+  return context_.awake() >= not_before_ && std::ranges::all_of(awaited, [&](Member who) {
+           return view.state(who.rank).since < recent;
+         });
+}
+
+// Without a majority the council could have let nobody return, so the wait begins again.
+void LastCall::judge_round() {
+  const size_t seats = context_.view->council().size();
+  if (silent_seats_.size() + majority_of(seats) <= seats) return;
+  context_.count("last_call_without_majority");
+  not_before_ = context_.awake() + kExpectedBack;
+}
+
+void LastCall::begin_round(const std::vector<Member>& absent) {
+  const Probe probe{stamp_of(context_.now)};
+  if (called_ < absent.size()) not_before_ = std::max(not_before_, context_.awake() + kTimeToAnswer);
+  for (size_t count = std::min(absent.size(), kMostCalledInRound); count > 0; --count) {
+    context_.send(absent[called_++ % absent.size()], Probe(probe));
+  }
+  silent_seats_ = context_.view->council();
+  std::erase(silent_seats_, context_.self);
+  for (const Member seat : silent_seats_) context_.send(seat, Probe(probe));
+  round_began_ = context_.now;
+  due_ = context_.now + kCallRound;
+}
+
+void LastCall::on_probe_answer(Member from, Time sent, bool finished) {
+  if (due_ == kNever) return;
+  if (sent >= round_began_) std::erase(silent_seats_, from);
+  const View& view = *context_.view;
+  if (finished || !view.is_current(from) || view.state(from.rank).finished) return;
+  context_.count("absent_rank_answered");
+  not_before_ = context_.awake() + kExpectedBack;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+// Decides, on the council's first seat, whether the job may close. That is plain if every rank has
+// finished or is known to have exited. Any other is absent, and may yet be at work: paused, or
+// behind a cable or a firewall. So this seat calls the absent, and also the other seats, whose
+// answers show that an absent rank could have returned meanwhile.
+class LastCall {
+ public:
+  explicit LastCall(const Context& context) : context_(context) {}
+
+  // Ranks that were suspended in view `recent` or later are still expected back.
+  bool may_close(Epoch recent);
+  void on_probe_answer(Member from, Time sent, bool finished);
+
+  // When to ask may_close again, if no view comes first.
+  [[nodiscard]] Time due() const { return due_; }
+
+ private:
+  [[nodiscard]] std::vector<Member> absent() const;
+  void judge_round();
+  void begin_round(const std::vector<Member>& absent);
+
+  const Context& context_;
+  Time due_ = kNever;
+  Time round_began_;
+  std::vector<Member> silent_seats_;  // In this round.
+  size_t called_ = 0;                 // Probes sent to the absent, which take turns.
+  Time not_before_ = Time::min();     // By Context::awake.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/view/view.h"
+
+namespace holdfast::core {
+
+// Those of `leaves` that ask for Departure::kReleased and may all be granted it at once, sorted.
+// None has a seat, and each range that lists one keeps a holder that is up.
+std::vector<Member> releasable(const View& view, std::span<const Leave> leaves);
+
+}  // namespace holdfast::core
