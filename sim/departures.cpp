@@ -13,15 +13,18 @@ void Departures::depart(const Ranks& ranks, Op op, Span absence, uint64_t argume
                  cluster_.view().is_current(other.member());
         });
     if (!process.live() || process.leaving() || !another_works_on) continue;
-    cluster_.announce(fmt::format("{} {}{}", op == Op::kLeave ? "leave" : "close", rank.value, argument == kAfterError ? " after an error" : ""));
-    process.call({.op = op, .argument = argument, .timeout = 24h}, [=, this, &process](std::optional<Outcome> outcome) {
-      if (!outcome || process.dead()) return;
-      cluster_.kill(process);
-      if (absence == kForGood) return;
-      cluster_.agenda().after(absence, [this, rank] {
-        if (!restarts_stopped_ && cluster_.process(rank).dead()) cluster_.restart(rank);
-      });
-    });
+    cluster_.announce(fmt::format("{} {}{}", op == Op::kLeave ? "leave" : "close", rank.value,
+                                  argument == kAfterError ? " after an error" : ""));
+    process.call({.op = op, .argument = argument, .timeout = 24h},
+                 [=, this, &process](std::optional<Outcome> outcome) {
+                   if (!outcome || process.dead()) return;
+                   cluster_.kill(process);
+                   if (absence == kForGood) return;
+                   cluster_.agenda().after(absence, [this, rank] {
+                     if (!restarts_stopped_ && cluster_.process(rank).dead())
+                       cluster_.restart(rank);
+                   });
+                 });
   }
 }
 

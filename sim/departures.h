@@ -11,7 +11,9 @@ class Departures {
 
   void close(const Ranks& ranks) { depart(ranks, Op::kClose, kForGood); }
   // Each is started again `absence` after it has gone.
-  void leave(const Ranks& ranks, Span absence, bool after_error = false) { depart(ranks, Op::kLeave, absence, after_error ? kAfterError : 0); }
+  void leave(const Ranks& ranks, Span absence, bool after_error = false) {
+    depart(ranks, Op::kLeave, absence, after_error ? kAfterError : 0);
+  }
   void stop_restarts() { restarts_stopped_ = true; }
 
  private:

@@ -32,7 +32,9 @@ Span trouble_the_close(Cluster& cluster, Injector& injector, Rank worker, Dice& 
     const Span length = dice.magnitude(20s, 2min);
     const Span all = lead + length + dice.magnitude(10ms, 3s);
     after({}, [=, &injector] { injector.apply(FaultKind::kPause, {worker}, all); });
-    after(lead, [=, &injector] { injector.apply(FaultKind::kPause, injector.all_but({worker}), length); });
+    after(lead, [=, &injector] {
+      injector.apply(FaultKind::kPause, injector.all_but({worker}), length);
+    });
     return start + all;
   }
   Ranks side = injector.all_but({});
@@ -134,7 +136,8 @@ void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dic
     });
   }
 
-  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); }, worker_is_late + 1min)) {
+  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); },
+                                  worker_is_late + 1min)) {
     throw Violation("close", "it never returned");
   }
 }

@@ -154,7 +154,8 @@ void Nemesis::strike(Trouble trouble, const Ranks& victims) {
     case Trouble::kEarlyClose:
       return departures_.close(victims);
     case Trouble::kLeave:
-      return departures_.leave(victims, dice_.chance(0.25) ? kForGood : length, plan_.programs_fail);
+      return departures_.leave(victims, dice_.chance(0.25) ? kForGood : length,
+                               plan_.programs_fail);
     case Trouble::kRecover:
       return recover_through(cluster_.processes()[dice_.below(cluster_.processes().size())]);
     case Trouble::kLostViews:

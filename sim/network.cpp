@@ -204,7 +204,8 @@ void Network::receive(Segment& segment) {
   TcpFlow& flow = *segment.flow;
   Socket& from = flow.from();
   if (is_rejected(from)) {
-    reset(from, draw_latency(), segment.extent.first->signal == Signal::kSyn ? Signal::kRefusal : Signal::kReset);
+    reset(from, draw_latency(),
+          segment.extent.first->signal == Signal::kSyn ? Signal::kRefusal : Signal::kReset);
     from.connection().broken = true;
     return flow.abandon();
   }

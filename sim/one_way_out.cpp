@@ -52,8 +52,9 @@ void OneWayOut::on_end(const Process& process) {
          waited_since(view.state(worker.rank()).since) >= kExpectedBack / kFastestClock)) {
       continue;
     }
-    throw Violation("one way out", fmt::format("{} ended the job while {} works",
-                                               describe(process.member()), describe(worker.member())));
+    throw Violation("one way out",
+                    fmt::format("{} ended the job while {} works", describe(process.member()),
+                                describe(worker.member())));
   }
 }
 

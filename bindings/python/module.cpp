@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
 #include <memory>
 
@@ -19,6 +20,7 @@ using detail::Handle;
 
 // Only the main thread runs signal handlers. Their exception stays set until the call returns.
 int interrupted(void* main_thread) {
+  if (Py_IsInitialized() == 0) return 0;
   if (PyThread_get_thread_ident() != reinterpret_cast<uintptr_t>(main_thread)) return 0;
   const py::gil_scoped_acquire gil;
   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ? 1 : 0;
@@ -140,9 +142,24 @@ struct Store {
     checked(without_gil([&] { return holdfast_close(store.get(), seconds); }));
   }
 
-  void leave() const {
+  // Python's exit handlers cannot see the status that the process will exit with, but C's can.
+  // Returns whether one has been set. This object is then never freed.
+  [[nodiscard]] bool close_at_exit() const {
+#ifdef __GLIBC__
+    const auto close_unless_failed = [](int status, void* raw) {
+      if (status == 0) holdfast_close(static_cast<holdfast_store*>(raw), HOLDFAST_FOREVER);
+    };
+    if (on_exit(close_unless_failed, store.get()) != 0) return false;
+    py::cast(this).release();
+    return true;
+#else
+    return false;
+#endif
+  }
+
+  void leave(bool after_error) const {
     without_gil([&] {
-      holdfast_leave(store.get());
+      (after_error ? holdfast_leave_after_error : holdfast_leave)(store.get());
       return 0;
     });
     if (PyErr_Occurred() != nullptr) throw py::error_already_set();  // Ctrl-C cut it short.
@@ -247,6 +264,7 @@ PYBIND11_MODULE(_native, module) {
       .def("rank", [](const Store& self) { return holdfast_rank(self.store.get()); })
       .def("size", [](const Store& self) { return holdfast_size(self.store.get()); })
       .def("close", &Store::close)
+      .def("close_at_exit", &Store::close_at_exit)
       .def("leave", &Store::leave)
       .def("down_ranks", &Store::down_ranks)
       .def("run", &Store::run)

@@ -110,12 +110,16 @@ HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
 /* Keeps serving until every rank that is up has called it, and then stops. Collective, like
  * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
  * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
- * begins to leave. Closing a closed store does nothing. */
+ * begins to leave, and another close waits for that. Closing a closed store does nothing. */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
  * can take its copies, it serves on, as in holdfast_close. A process that exits with the store open
- * does the same. */
+ * does the same. If the wait is interrupted, the rank serves on. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
+/* The same for a program that has failed and must end. If the hand-over is not done in 5 s, it
+ * stops as soon as each of its copies has another holder that is up. So does a process that exits
+ * with a status other than 0. */
+HOLDFAST_API void holdfast_leave_after_error(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);
 

@@ -84,8 +84,11 @@ class Store {
   // Closes, so that a rank that finishes early keeps serving its share. While an exception unwinds
   // it leaves instead, as the other ranks may be waiting for this one.
   ~Store() {
-    if (store_ && std::uncaught_exceptions() <= exceptions_) {
+    if (!store_) return;
+    if (std::uncaught_exceptions() <= exceptions_) {
       holdfast_close(raw(), HOLDFAST_FOREVER);
+    } else {
+      leave_after_error();
     }
   }
 
@@ -93,6 +96,7 @@ class Store {
     return Result(holdfast_close(raw(), timeout.count()));
   }
   void leave() { holdfast_leave(raw()); }
+  void leave_after_error() { holdfast_leave_after_error(raw()); }
 
   [[nodiscard]] int rank() const { return holdfast_rank(raw()); }
   [[nodiscard]] int size() const { return holdfast_size(raw()); }

@@ -5,6 +5,7 @@
 
 #include "api/failure.h"
 #include "api/process_exit.h"
+#include "api/session.h"
 #include "base/memory_reserve.h"
 
 // What the files of the C API share.

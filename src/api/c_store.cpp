@@ -42,7 +42,11 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
 }
 
 void holdfast_leave(holdfast_store* store) {
-  guarded([&] { session_of(store)->leave(/*interruptible=*/true); });
+  guarded([&] { session_of(store)->leave(Leaving::kInGoodOrder, /*interruptible=*/true); });
+}
+
+void holdfast_leave_after_error(holdfast_store* store) {
+  guarded([&] { session_of(store)->leave(Leaving::kAfterError, /*interruptible=*/true); });
 }
 
 void holdfast_free(holdfast_store* store) {

@@ -1,17 +1,22 @@
 #pragma once
 
-#include "api/session.h"
+#include <memory>
 
 namespace holdfast::core {
 
+class Session;
+
 // Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
 void hand_over_at_exit(const std::shared_ptr<Session>& session);
+
+// Whether the program has called exit with a status other than 0.
+bool is_exiting_with_error();
 
 // Marks this thread as inside the library. A signal handler that calls exit there may have
 // interrupted it while it held the rank's lock, so nothing can be handed over.
 class InsideLibrary {
  public:
-  InsideLibrary();
+  explicit InsideLibrary(bool may_hold_locks = true);
   InsideLibrary(const InsideLibrary&) = delete;
   InsideLibrary& operator=(const InsideLibrary&) = delete;
   ~InsideLibrary();

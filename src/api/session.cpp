@@ -1,12 +1,12 @@
 #include "api/session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "api/failure.h"
+#include "api/process_exit.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -105,25 +105,35 @@ std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> j
 }
 
 void Session::close(Duration timeout) {
-  if (forked() || leaving_ || stopped_) return;
+  if (forked() || stopped_) return;
+  // An exit handler or a destructor is calling, and the other ranks may be waiting for this one.
+  if (is_exiting_with_error()) return leave(Leaving::kAfterError);
   closing_ = true;
   const auto deadline = Clock::now() + timeout;
+  const bool gave_up_before = way_out_.is_leaving();
+  const auto left = [&] { return std::max(time_until(deadline), Duration(1)); };
+  const auto is_saved = [&](Duration slice) { return !autosaver_ || autosaver_->may_close(slice); };
   bool closed = false;
   try {
-    closed = finish_work(timeout) && (local_ == nullptr || wait_for_other_ranks(deadline));
+    if (gave_up_before) {
+      closed = stop_when_let_go(left(), /*interruptible=*/true);
+    } else if (finish_work(timeout) && block(left(), is_saved)) {
+      way_out_.ask_to_close(left());
+      closed = stop_when_let_go(left(), /*interruptible=*/true);
+    }
   } catch (...) {
-    begin_hand_over();
+    way_out_.ask_to_leave(Leaving::kInGoodOrder);
     throw;
   }
   if (closed) {
-    const absl::Cleanup stopping = [this] { stop(); };
     if (autosaver_) autosaver_->check_last_snapshot();
     return;
   }
-  begin_hand_over();
+  way_out_.ask_to_leave(Leaving::kInGoodOrder);
   throw Failure(HOLDFAST_TIMEOUT,
-                "not every rank called close in time, so this one is leaving; give close a longer "
-                "timeout");
+                gave_up_before ? "this rank is still handing its copies over; wait for longer"
+                               : "not every rank called close in time, so this one is leaving; "
+                                 "give close a longer timeout");
 }
 
 bool Session::finish_work(Duration timeout) const {
@@ -133,52 +143,25 @@ bool Session::finish_work(Duration timeout) const {
   });
 }
 
-bool Session::wait_for_other_ranks(Clock::time_point deadline) {
-  const auto is_saved = [&](Duration slice) { return autosaver_->may_close(slice); };
-  if (autosaver_ && !block(time_until(deadline), is_saved)) return false;
-  // Shared with the callback, as an interruption leaves the call behind.
-  const auto answer = std::make_shared<std::optional<Status>>();
-  const Duration timeout = std::max(time_until(deadline), Duration(1));
-  endpoint_->start({.op = Op::kClose, .timeout = timeout},
-                   [answer](Outcome&& outcome) { *answer = outcome.status; });
-  return block(timeout,
-               [&](Duration slice) {
-                 return endpoint_->drive([&] { return answer->has_value(); }, slice);
-               }) &&
-         (*answer == Status::kOk || *answer == Status::kClosed);
-}
-
-void Session::begin_hand_over() {
-  if (leaving_.exchange(true)) return;
-  if (local_ == nullptr) {
-    handed_over_ = true;
-  } else {
-    endpoint_->start({.op = Op::kLeave}, [this](Outcome&& /*outcome*/) { handed_over_ = true; });
-  }
-}
-
-void Session::hand_over(bool interruptible) {
-  begin_hand_over();
-  while (!handed_over_ && !(interruptible && interrupted_ && interrupted_())) {
-    endpoint_->drive([&] { return handed_over_.load(); }, kSlice);
-  }
-}
-
-void Session::leave(bool interruptible) {
+void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
   closing_ = true;
-  hand_over(interruptible);
-  stop();
+  way_out_.ask_to_leave(is_exiting_with_error() ? Leaving::kAfterError : how);
+  while (!stop_when_let_go(1h, interruptible)) continue;
 }
 
-void Session::stop() {
+// The only place that stops the rank.
+bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
+  const auto is_let_go = [&](Duration slice) { return way_out_.wait_for(slice); };
+  if (!(interruptible ? block(timeout, is_let_go) : is_let_go(kSlice))) return false;
   const std::scoped_lock lock(mutex_);
-  if (stopped_.exchange(true)) return;
+  if (stopped_.exchange(true)) return true;
   endpoint_->shutdown();
   if (writer_) writer_->stop();
   if (autosaver_) autosaver_->stop();
   for (const Job& job : jobs_) job.result.wait();
   jobs_.clear();
+  return true;
 }
 
 }  // namespace holdfast::core

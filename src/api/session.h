@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "api/autosaver.h"
+#include "api/way_out.h"
 #include "base/memory_reserve.h"
 #include "holdfast/holdfast.h"
 #include "rank/rank.h"
@@ -68,12 +69,13 @@ class Session {
   // If the system refuses a thread, vital jobs take turns on one from the reserve.
   std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
 
-  // If it fails, the rank goes on to hand its copies over, and leave() waits for that.
+  // If it fails, the rank goes on to hand its copies over. Another close, or leave, waits for that.
   void close(Duration timeout);
-  // Hands this rank's copies over, and stops. With `interruptible`, the user can cut that short.
-  void leave(bool interruptible = false);
-  // The same without stopping, so that other threads can still make calls.
-  void hand_over(bool interruptible);
+  // Hands this rank's copies over, and stops. With `interruptible`, the user can end the wait,
+  // which throws Failure. The rank then serves on.
+  void leave(Leaving how = Leaving::kInGoodOrder, bool interruptible = false);
+  // For the process's exit, which stops nothing, so that other threads can still make calls.
+  [[nodiscard]] WayOut& way_out() { return way_out_; }
 
  private:
   struct Job {
@@ -82,9 +84,7 @@ class Session {
   };
 
   [[nodiscard]] bool finish_work(Duration timeout) const;
-  bool wait_for_other_ranks(Clock::time_point deadline);
-  void begin_hand_over();
-  void stop();
+  bool stop_when_let_go(Duration timeout, bool interruptible);
 
   std::unique_ptr<Endpoint> endpoint_;
   std::shared_ptr<SnapshotWriter> writer_;
@@ -93,11 +93,10 @@ class Session {
   uint32_t size_;
   std::function<bool()> interrupted_;
   int process_;
+  WayOut way_out_{*endpoint_, local_ == nullptr};
 
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;
-  std::atomic<bool> leaving_ = false;
-  std::atomic<bool> handed_over_ = false;  // Or given up on that.
   std::atomic<bool> stopped_ = false;
   std::mutex mutex_;  // For jobs_, and held while stopping.
   std::list<Job> jobs_;

@@ -38,28 +38,17 @@ bool give_up_slice() {
   return false;
 }
 
-// Makes room for the library's allocations. Any other goes to the handler that was installed
-// before, or throws.
-class NewHandler {
- public:
-  NewHandler() { earlier = std::set_new_handler(handle); }
-  NewHandler(const NewHandler&) = delete;
-  NewHandler& operator=(const NewHandler&) = delete;
-  // The library may be unloaded.
-  ~NewHandler() {
-    if (std::get_new_handler() == handle) std::set_new_handler(earlier);
-  }
+// The shared library's own allocations need no handler (api/shared_library.cpp). This one is for
+// programs that link the library's objects, and for what the C++ runtime allocates on our behalf.
+// Any other allocation goes to the handler that was installed before, or throws.
+std::atomic<std::new_handler> earlier_handler = nullptr;
 
- private:
-  static void handle() {
-    if (ReserveAccess::make_room()) return;
-    const std::new_handler next = earlier;
-    if (next == nullptr) throw std::bad_alloc();
-    next();
-  }
-
-  static inline std::atomic<std::new_handler> earlier = nullptr;
-};
+void handle_failed_new() {
+  if (ReserveAccess::make_room()) return;
+  const std::new_handler next = earlier_handler;
+  if (next == nullptr) throw std::bad_alloc();
+  next();
+}
 
 }  // namespace
 
@@ -94,7 +83,8 @@ bool prepare_to_throw() noexcept {
 }
 
 void reserve::refill(uint64_t bytes) {
-  static const NewHandler handler;
+  [[maybe_unused]] static const std::new_handler once = earlier_handler =
+      std::set_new_handler(handle_failed_new);
   for (std::atomic<void*>& slot : reserve_slices) {
     if (slot != nullptr) continue;
     if (bytes < kReserveSliceBytes) break;

@@ -9,7 +9,6 @@ namespace holdfast::core {
 template <class T>
 class ThreadSlot {
  public:
-  // `at_thread_exit` must outlive this library, which may be unloaded.
   explicit ThreadSlot(void (*at_thread_exit)(void*) = nullptr) noexcept {
     pthread_key_create(&key_, at_thread_exit);
   }

@@ -27,7 +27,7 @@ struct Context {
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   Lateness lateness;
-  bool stranded = false;  // A recovery has abandoned this rank's view.
+  bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
   SilenceClock silence_clock;
 

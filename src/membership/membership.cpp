@@ -285,7 +285,9 @@ class Membership::Roles {
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, council_client_, recoveries_};
   Closer closer_{context_, told_of_end_, council_client_, [this] {
- changed_ = true; tell_owner_({}); }};
+                   changed_ = true;
+                   tell_owner_({});
+                 }};
   std::optional<EarlyBallot> early_;  // Waits for the view that it belongs to.
   Time due_ = kNever;
   bool changed_ = true;

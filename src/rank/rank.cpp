@@ -138,7 +138,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
         });
     return *job_ended_;
   }
-  bool has_exited(Member /*who*/, const Address& address) override { return is_vacant_here(address); }
+  bool has_exited(Member /*who*/, const Address& address) override {
+    return is_vacant_here(address);
+  }
 
   void receive(Member from, Envelope&& envelope) override {
     if (!stopping_) peer_->receive(from, std::move(envelope));

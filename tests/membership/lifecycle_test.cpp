@@ -111,9 +111,9 @@ TEST(Close, WaitsThroughACutOfAnyLength) {
 
 // Closes all ranks but one, which is returned.
 Rank close_all_but_a_worker(Troupe& job, std::vector<CallId>& calls) {
-  const Rank worker = job.ranks_where([&](Rank rank) {
-    return !job.view().is_seated(job.view().member(rank));
-  }).at(0);
+  const Rank worker =
+      job.ranks_where([&](Rank rank) { return !job.view().is_seated(job.view().member(rank)); })
+          .at(0);
   job.actor(worker).exits_on_outcome = true;
   calls = close_running(job, 1h);
   job.actor(worker).exits_on_outcome = false;
@@ -167,7 +167,8 @@ TEST(Close, WaitsForASuspendedRankThatStillAnswers) {
   const Rank worker = close_all_but_a_worker(job, calls);
   job.cut_off(worker);
   job.run(2s);
-  job.drop([&](const Letter& letter) { return letter.from.rank == worker && letter.is<Petition>(); });
+  job.drop(
+      [&](const Letter& letter) { return letter.from.rank == worker && letter.is<Petition>(); });
   job.run(1min);
   EXPECT_FALSE(job.view().is_up(worker));
   job.fate = nullptr;

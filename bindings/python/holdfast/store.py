@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import os
 import sys
+import threading
 from collections.abc import Iterable, Mapping
+from multiprocessing import parent_process
 from multiprocessing.util import Finalize
 from types import TracebackType
 from typing import Any, AnyStr, Union, overload
@@ -154,7 +156,12 @@ class Store:
 
     def leave(self) -> None:
         """Hands this rank's copies over and stops, without waiting for the others to finish."""
-        self._store.leave()
+        self._store.leave(False)
+        self._ending.cancel()
+
+    def leave_after_error(self) -> None:
+        """Leaves, but after 5 s only waits until it holds no range's last copy."""
+        self._store.leave(True)
         self._ending.cancel()
 
     def __enter__(self) -> Store:
@@ -170,11 +177,16 @@ class Store:
         if error is None or (isinstance(error, SystemExit) and not error.code):
             self.close()
         else:
-            self.leave()
+            self.leave_after_error()
 
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
-        self.__exit__(None, sys.exc_info()[1] or getattr(sys, "last_value", None), None)
+        error = sys.exc_info()[1] or getattr(sys, "last_value", None)
+        # Only an interpreter that is shutting down goes on to C's exit, which knows the status of a
+        # sys.exit. Whoever else runs this, as multiprocessing does, may call os._exit next.
+        reaches_exit = parent_process() is None and not threading.main_thread().is_alive()
+        if error is not None or not reaches_exit or not self._store.close_at_exit():
+            self.__exit__(None, error, None)
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"

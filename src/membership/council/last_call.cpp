@@ -75,7 +75,8 @@ void LastCall::judge_round() {
 
 void LastCall::begin_round(const std::vector<Member>& absent) {
   const Probe probe{stamp_of(context_.now)};
-  if (called_ < absent.size()) not_before_ = std::max(not_before_, context_.awake() + kTimeToAnswer);
+  if (called_ < absent.size())
+    not_before_ = std::max(not_before_, context_.awake() + kTimeToAnswer);
   for (size_t count = std::min(absent.size(), kMostCalledInRound); count > 0; --count) {
     context_.send(absent[called_++ % absent.size()], Probe(probe));
   }

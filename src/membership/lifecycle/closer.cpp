@@ -132,7 +132,8 @@ Time Closer::tick() {
   } else if (!left_) {
     next = std::min(next, hurry_hand_over());
   } else if (!pending_.empty()) {
-    const bool released = context_.view->state(context_.self.rank).departure == Departure::kReleased;
+    const bool released =
+        context_.view->state(context_.self.rank).departure == Departure::kReleased;
     context_.count(released ? "released_after_error" : "handed_over");
     end_all(Status::kOk);
   }

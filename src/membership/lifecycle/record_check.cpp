@@ -26,8 +26,7 @@ void RecordCheck::check() {
   const bool in_touch = view.is_up(context_.self) && (heard || !watched_ || watched_ != before);
   silent_rounds_ = in_touch ? 0 : silent_rounds_ + 1;
   const uint32_t spacing = 1 + view.layout().size() / kMostChecksInPeriod;
-  if (!in_touch &&
-      (silent_rounds_ <= kQuickChecks || silent_rounds_ % spacing == 0)) {
+  if (!in_touch && (silent_rounds_ <= kQuickChecks || silent_rounds_ % spacing == 0)) {
     context_.count("record_asked");
     job_has_ended_ = context_.host.job_has_ended();
   }

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+
+#include "runtime/endpoint.h"
+
+namespace holdfast::core {
+
+enum class Leaving : uint8_t { kNo, kInGoodOrder, kAfterError };
+
+// The gate that a process passes before it drops its copies, however it ends. Only the rank opens
+// it, by answering a close or a leave. No timeout, interruption or failed allocation does.
+class WayOut {
+ public:
+  // `endpoint` must be shut down before this is destroyed. A guest holds nothing, so its gate is
+  // always open.
+  WayOut(Endpoint& endpoint, bool is_guest) : endpoint_(endpoint), open_(is_guest ? 1 : 0) {}
+
+  void ask_to_close(Duration timeout);
+  void ask_to_leave(Leaving how) noexcept;
+  // Returns whether the gate is open. It takes no lock while it sleeps, and leaves the rank to its
+  // own thread, so a signal handler can exit meanwhile.
+  bool wait_for(Duration timeout) noexcept;
+
+  [[nodiscard]] bool is_leaving() const { return wanted_ != Leaving::kNo; }
+
+ private:
+  void send_leave() noexcept;
+  bool open_on(const Outcome& outcome);
+
+  Endpoint& endpoint_;
+  std::atomic<uint32_t> open_;  // A futex.
+  std::atomic<Leaving> wanted_ = Leaving::kNo;
+  std::atomic<Leaving> sent_ = Leaving::kNo;
+};
+
+}  // namespace holdfast::core
