@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "sim/overload.h"
+#include "sim/repair_run.h"
 #include "sim/scale.h"
 #include "sim/search.h"
 
@@ -25,9 +26,11 @@ struct Options {
   bool at_scale = false;
   sim::ScaleOptions scale;
   sim::OverloadOptions overload;
+  sim::RepairOptions repair;
   std::vector<std::string> faults;
   bool json = false;
   const CLI::App* overload_command = nullptr;
+  const CLI::App* repair_command = nullptr;
 };
 
 void name_the_crashing_seed(int signal) {
@@ -102,13 +105,16 @@ void print_tree(const sim::Report& report, size_t indent) {
   }
 }
 
+int print_report(const Options& options, const sim::Report& report) {
+  options.json ? fmt::print("{}\n", report.dump(2)) : print_tree(report, 0);
+  return report["ok"] == true ? 0 : 1;
+}
+
 template <class Run>
 int measure(const Options& options, Run run, sim::Report (*run_job)(const Run&)) {
   run.seed = options.seed.value_or(1);
   for (const std::string& fault : options.faults) run.faults.push_back(harness::parse_fault(fault));
-  const sim::Report report = run_job(run);
-  options.json ? fmt::print("{}\n", report.dump(2)) : print_tree(report, 0);
-  return report["ok"] == true ? 0 : 1;
+  return print_report(options, run_job(run));
 }
 
 CLI::Option* add_number(CLI::App& app, const char* name, auto& value, const char* help,
@@ -172,6 +178,28 @@ CLI::App* declare_overload(CLI::App& parent, Options& options) {
   return &app;
 }
 
+CLI::App* declare_repair(CLI::App& parent, Options& options) {
+  CLI::App& app = *parent.add_subcommand("repair", "Time a repair or a leave, beside a flood");
+  const auto add = [&](auto&&... arguments) { return add_number(app, arguments...); };
+  sim::RepairOptions& run = options.repair;
+  add("--nodes", run.job.nodes, "Nodes", 8, 100'000);
+  add("--ranks-per-node", run.job.ranks_per_node, "Ranks on each", 1, 256);
+  add("--domains", run.job.domains, "Chassis", 1, 100'000);
+  add("--copies", run.job.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
+  declare_link(run.job.link, add);
+  add("--range-megabytes", run.range_megabytes, "Data in each range", 0.1, 1e4);
+  add("--block-bytes", run.block_bytes, "Size of its values; 0: the calls'", 0, 1e8);
+  add("--value-bytes", run.job.value_bytes, "Size of each call's value", 1, 100'000);
+  app.add_flag("--gets", run.job.gets, "Flood with gets instead of puts");
+  add("--load", run.job.load, "Open loop at this multiple of capacity", 0, 1000);
+  add("--victims", run.victims, "So many holders of one range are killed", 1, 2);
+  app.add_flag("--leave", run.leave, "They leave instead");
+  add("--patience", run.patience, "Seconds to wait for full copies", 0, 3000);
+  app.add_option("--seed", run.job.seed, "Decides every random choice");
+  app.add_flag("--json", options.json, "Report as JSON");
+  return &app;
+}
+
 void declare_scale(CLI::App& app, Options& options) {
   auto* flag = app.add_flag("--scale", options.at_scale,
                             "Measure one large job, with modelled bandwidth and processor time");
@@ -216,12 +244,16 @@ void declare(CLI::App& app, Options& options) {
   declare_trace(app, options)->needs(seed);
   declare_scale(app, options);
   options.overload_command = declare_overload(app, options);
+  options.repair_command = declare_repair(app, options);
 }
 
 int simulate(const Options& options) {
   sim::OverloadOptions overload = options.overload;
   if (options.trace) overload.trace = options.filter;
   if (options.overload_command->parsed()) return measure(options, overload, sim::run_overload);
+  if (options.repair_command->parsed()) {
+    return print_report(options, sim::run_repair(options.repair));
+  }
   if (options.at_scale) return measure(options, options.scale, sim::run_at_scale);
   return options.trace ? replay(options) : search(options);
 }

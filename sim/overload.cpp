@@ -27,15 +27,6 @@ double ratio(auto part, auto whole) {
   return rounded(static_cast<double>(part) / std::max(static_cast<double>(whole), 1e-9));
 }
 
-Job job_for(const OverloadOptions& options) {
-  const uint32_t nodes_per_domain = (options.nodes + options.domains - 1) / options.domains;
-  return {.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
-          .copies = options.copies,
-          .settings = {.memory_budget = uint64_t{8} << 30},
-          .model = servers_on(options.link, options.processor_slowdown),
-          .first_generation = Stock::kGeneration.next()};
-}
-
 // A job that has just been launched, and the flood that it is to be offered.
 class FloodedJob {
  public:
@@ -85,7 +76,18 @@ class FloodedJob {
   Value value_;
 };
 
-// The best goodput of a closed loop, which is made deeper for as long as that helps.
+}  // namespace
+
+Job job_for(const OverloadOptions& options) {
+  const uint32_t nodes_per_domain = (options.nodes + options.domains - 1) / options.domains;
+  return {.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
+          .copies = options.copies,
+          .settings = {.memory_budget = uint64_t{8} << 30},
+          .model = servers_on(options.link, options.processor_slowdown),
+          .first_generation = Stock::kGeneration.next()};
+}
+
+// The loop is made deeper for as long as that helps.
 double measure_capacity(const OverloadOptions& options) {
   FloodedJob job(options);
   const Tally& tally = job.flood.tally();
@@ -107,6 +109,8 @@ double measure_capacity(const OverloadOptions& options) {
   }
   return best;
 }
+
+namespace {
 
 class OverloadRun {
  public:

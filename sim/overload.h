@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "sim/cluster.h"
 #include "sim/scale.h"
 #include "sim/trace.h"
 
@@ -42,6 +43,10 @@ struct OverloadOptions {
   uint64_t seed = 1;
   std::optional<TraceFilter> trace;  // To standard output.
 };
+
+Job job_for(const OverloadOptions& options);
+// The best goodput of a closed loop of such calls on such a job, in calls a second.
+double measure_capacity(const OverloadOptions& options);
 
 // Offers the load beside a light one of small calls, and waits for calm. The report's "ok" is false
 // if calm never came or a promise was broken.
