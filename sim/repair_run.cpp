@@ -84,8 +84,9 @@ class RepairRun {
     for (RangeId id; id.value < size_; id = id.next()) {
       lists_before_.push_back(cluster_.view().range(id).holders);
     }
-    Members holders = lists_before_[dice_.below(size_)];
-    dice_.shuffle(holders);
+    Dice dice(options_.job.seed);  // The same victims at any load.
+    Members holders = lists_before_[dice.below(size_)];
+    dice.shuffle(holders);
     std::vector<NodeId> nodes;
     for (const Member holder : holders) {
       if (nodes.size() < options_.victims) nodes.push_back(cluster_.layout().node_of(holder.rank));

@@ -16,7 +16,7 @@ struct Settings {
   Duration call_deadline = kCallDeadline;
   // How long a range that still serves waits for a silent holder before copying elsewhere.
   Duration repair_delay = std::chrono::seconds(30);
-  // Repair bytes a second, that a rank sends and that it receives, for ranges that still serve.
+  // The bytes a second that a rank sends for repair that is not urgent.
   uint64_t repair_rate = uint64_t{128} << 20;
   // All nodes share the job's directory, so a Recovery lists every restart.
   bool restarts_on_record = true;

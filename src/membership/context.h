@@ -7,6 +7,7 @@
 #include "flow/congestion.h"
 #include "flow/host.h"
 #include "flow/lateness.h"
+#include "flow/precedence.h"
 #include "flow/settings.h"
 #include "flow/silence_clock.h"
 #include "membership/view/view.h"
@@ -27,6 +28,7 @@ struct Context {
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   Lateness lateness;
+  mutable Precedence precedence;
   bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
   SilenceClock silence_clock;

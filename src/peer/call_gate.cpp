@@ -33,7 +33,16 @@ Window::Destination CallGate::destination_of(const Demand& demand) {
   return uint64_t{demand.range.value} * kKinds + kind_of(demand);
 }
 
-bool CallGate::is_held(const Demand& demand) const {
+uint64_t CallGate::bytes_moved_by(const Demand& demand) const {
+  return demand.is_write ? demand.value_bytes : small_answer_bytes_ + large_answer_bytes_;
+}
+
+bool CallGate::is_held(const Demand& demand) {
+  const Time ready_at = context_.precedence.ready_at(demand.range, bytes_moved_by(demand));
+  if (ready_at > context_.now) {
+    due_at_ = std::min(due_at_, ready_at);
+    return true;
+  }
   return !context_.view->serves(demand.range) || window_.is_stuck(destination_of(demand)) ||
          window_.has_its_share(destination_of(demand));
 }
@@ -78,7 +87,9 @@ bool CallGate::has_room(Lane lane, uint64_t bytes) {
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
-  return demand.is_write ? permit_write(demand) : permit_read(demand);
+  const std::optional<Permit> given = demand.is_write ? permit_write(demand) : permit_read(demand);
+  if (given) context_.precedence.on_call(demand.range, bytes_moved_by(demand), context_.now);
+  return given;
 }
 
 // A write's bytes cross the network once for each copy.

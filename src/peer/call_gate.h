@@ -82,7 +82,8 @@ class CallGate {
 
   static Kind kind_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
-  [[nodiscard]] bool is_held(const Demand& demand) const;
+  [[nodiscard]] uint64_t bytes_moved_by(const Demand& demand) const;
+  [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] bool has_time(const Demand& demand, Duration margin) const;
   std::optional<Permit> permit_write(const Demand& demand);
   std::optional<Permit> permit_read(const Demand& demand);

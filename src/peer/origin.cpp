@@ -194,6 +194,7 @@ void Origin::on(Reply&& reply) {
   Pending& pending = found->second;
   const Op op = pending.call.op;
   Outcome& outcome = reply.outcome;
+  context_.precedence.on_reply(pending.range, milliseconds(reply.path.rest_ms), context_.now);
   // The reply's epoch fetches any view that this rank lacks.
   if (reply.verdict == Verdict::kRefused) return note_setback(pending);
   if (reply.verdict == Verdict::kStreaming) {

@@ -123,6 +123,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
 
   void on_view(const ViewNews& news) {
     view_changed_ = true;
+    context.precedence.on_view(context.now, context.random);
     sender.on_view(news);
     ranges.on_view(news);
     receiver.on_view(news);
@@ -254,8 +255,8 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     return std::ranges::any_of(append.entries,
                                [&](const Entry& entry) { return is_stranger(entry.id.origin); });
   }
-  [[nodiscard]] bool names_stranger(const CopyStart& start) const {
-    return std::ranges::any_of(start.records,
+  [[nodiscard]] bool names_stranger(const CopyPage& page) const {
+    return std::ranges::any_of(page.records,
                                [&](const OriginImage& each) { return is_stranger(each.origin); });
   }
   static bool names_stranger(const auto& /*message*/) { return false; }

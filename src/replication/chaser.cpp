@@ -38,7 +38,7 @@ void Chaser::chase(Pipeline& pipeline) {
   chase_at_ = kNever;
   for (const Pipeline::Link& link : pipeline.links()) {
     if (!pipeline.owes(link)) continue;
-    if (link.round < pipeline.round() &&
+    if (link.round < pipeline.round() && !pipeline.can_drop(link) &&
         now - waiting_since_ >= kComplainAfter + services_.context.slack()) {
       services_.membership.complain(link.member);
     }

@@ -2,51 +2,69 @@
 
 #include <optional>
 
+#include "replication/copy_source.h"
 #include "replication/pipeline.h"
 
 namespace holdfast::core {
 
-// The sending end of one copy: answers a learner's manifests with what differs, at a set pace
-// or as fast as the network carries it, whichever is less.
+// The sending end of one copy: answers each of a learner's asks with a page, as fast as the network
+// carries it and the rank's repair rate allows. The learner joins the pipeline, and so can hold up
+// calls, only once it has been sent the whole table.
 class Copy {
  public:
-  Copy(const Services& services, const Replica& replica, Term term, Member learner,
-       uint32_t number);
+  // An urgent copy goes before calls and other copies, and keeps to no rate.
+  Copy(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
+       Member learner, uint32_t number, bool is_urgent);
   Copy(const Copy&) = delete;
   Copy& operator=(const Copy&) = delete;
   ~Copy();
 
   [[nodiscard]] Member learner() const { return learner_; }
   [[nodiscard]] uint32_t number() const { return number_; }
-  [[nodiscard]] bool done() const { return done_; }
-  // Once the learner confirms this round, it has applied the writes that the pages left out.
-  [[nodiscard]] uint64_t last_round() const { return last_round_; }
+  [[nodiscard]] bool done() const { return step_ == CopyStep::kDone; }
+  // Whether the learner has all that a holder has, in its table or its tail.
+  [[nodiscard]] bool is_complete() const;
+  // Since when the learner has not answered a CopyStart, or kNever.
+  [[nodiscard]] Time silent_since() const { return silent_since_; }
 
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   void on(CopyAsk&& ask);
+  void on_commit(const Entry& entry) { source_.on_commit(entry); }
   void on_link_lost();
-  Time tick(Pipeline& pipeline);
+  Time tick();
 
  private:
   void start();
-  [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit) const;
-  [[nodiscard]] seconds time_allowed() const;
-  [[nodiscard]] uint64_t rate() const;
-  [[nodiscard]] Duration stagger() const;
+  void join_pipeline();
+  [[nodiscard]] Time may_send_at();
+  void send_page(size_t byte_limit);
 
   const Services& services_;
   const Replica& replica_;
+  Pipeline& pipeline_;
   Term term_;
   Member learner_;
   uint32_t number_;
-  Version began_at_;  // The learner gets every later write from the log.
-  Time start_again_at_;
+  bool is_urgent_;
+  CopySource source_;
+  std::optional<Sequence> follows_after_;
+  bool has_joined_ = false;  // It has confirmed a round since.
+  Time start_again_at_ = kNever;
+  Time silent_since_ = kNever;
+
+  // The furthest ask so far, and the whole of it if it is unanswered.
+  CopyStep step_ = CopyStep::kRows;
+  std::string from_;
+  uint64_t first_ = 0;
   std::optional<CopyAsk> ask_;
-  std::string reached_;
-  uint64_t last_round_ = 0;
-  bool asked_ = false;
-  bool done_ = false;
-  Pacer pacer_;
+  bool has_waited_for_rate_ = false;
+
   Window::Ticket page_ = Window::kNoTicket;
+  uint64_t page_bytes_ = 0;
+  Precedence::Claim claim_{services_.context.precedence};
+  Time contends_until_ = Time::min();  // With calls, for the link.
+  // Once the learner confirms this round, it has applied the writes that the pages left out.
+  uint64_t last_round_ = 0;
 };
 
 }  // namespace holdfast::core

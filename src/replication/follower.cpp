@@ -27,12 +27,24 @@ Follower::Follower(const Services& services, Replica& replica, Term term, Member
 Follower::Follower(const Services& services, Replica& replica, Member primary,
                    const CopyStart& start)
     : Follower(services, replica, start.term, primary) {
-  replica_.restart(start);
-  matched_ = start.committed;
+  follows_log_ = false;
+  replica_.truncate_after(replica_.committed());
   learner_.emplace(services, replica, primary, start);
+  on(start);
+}
+
+void Follower::on(const CopyStart& start) {
+  if (follows_log_ || !start.follow_after) return learner_->on_page_lost();
+  follows_log_ = true;
+  matched_ = *start.follow_after;
+  replica_.restart_after(matched_);
 }
 
 void Follower::on(Append&& append) {
+  if (!follows_log_) return;
+  uint64_t bytes = 0;
+  for (const Entry& entry : append.entries) bytes += entry.value.size();
+  const Duration rest = services_.context.precedence.charge(bytes, services_.context.now);
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   const Lack lack = take(append);
@@ -51,7 +63,7 @@ void Follower::on(Append&& append) {
   if (learner_) learner_->give_up_if_over();
   const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
   services_.context.send(primary_, Appended{term_, learner_ ? learner_->copy() : 0, append.round,
-                                            matched_, lack, room >> 10});
+                                            matched_, lack, room >> 10, rest});
 }
 
 Lack Follower::take(Append& append) {

@@ -19,6 +19,7 @@ class Follower {
   // A learner.
   Follower(const Services& services, Replica& replica, Member primary, const CopyStart& start);
 
+  void on(const CopyStart& start);  // Of the same copy.
   void on(Append&& append);
   void on(Stage&& stage);
   [[nodiscard]] bool wants(const Stage& stage) const;
@@ -41,6 +42,7 @@ class Follower {
   Replica& replica_;
   Term term_;
   Member primary_;
+  bool follows_log_ = true;
   Sequence matched_;  // The log is known to equal this primary's up to here.
   absl::btree_map<WriteId, StagedValue> staged_;
   bool lacks_value_ = false;

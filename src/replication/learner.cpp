@@ -29,6 +29,7 @@ uint64_t repair_bytes(const CopyAsk& ask) { return manifest_bytes(ask.manifest);
 uint64_t repair_bytes(const CopyPage& page) {
   uint64_t bytes = manifest_bytes(page.drop);
   for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
+  for (const OriginImage& record : page.records) bytes += encoded_size(record);
   return bytes;
 }
 
@@ -38,7 +39,8 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
       primary_(primary),
       whole_bytes_(start.memory_bytes),
       ask_{start.term, start.copy},
-      ask_at_(services.context.now) {
+      ask_at_(services.context.now),
+      is_urgent_(start.is_urgent) {
   prepare_ask({});
   services_.repair.learners.push_back(this);
   give_up_if_over();
@@ -47,8 +49,6 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
 Learner::~Learner() { std::erase(services_.repair.learners, this); }
 
 void Learner::prepare_ask(std::string from) {
-  written_.clear();
-  asks_ = 0;
   ask_.from = std::move(from);
   ask_.to.clear();
   auto& manifest = ask_.manifest;
@@ -69,12 +69,12 @@ void Learner::prepare_ask(std::string from) {
 }
 
 uint64_t Learner::bytes_to_come() const {
-  if (ask_.step != CopyStep::kPage) return 0;
+  if (ask_.step != CopyStep::kRows) return 0;
   return whole_bytes_ - std::min(whole_bytes_, replica_.memory_bytes());
 }
 
 void Learner::give_up_if_over() {
-  if (ask_.step != CopyStep::kPage) return;
+  if (!is_copying()) return;
   // A failure starts many copies at once, and each must count on the others' room being taken.
   const uint64_t used = services_.memory_bytes();
   uint64_t needed = used;
@@ -92,14 +92,17 @@ void Learner::give_up_if_over() {
 }
 
 void Learner::give_up() {
-  if (ask_.step != CopyStep::kPage) return;
+  if (!is_copying()) return;
   services_.context.count("learner_full");
   ask_ = {ask_.term, ask_.copy, CopyStep::kFull};
   ask_at_ = services_.context.now;
 }
 
 void Learner::on(CopyPage&& page) {
-  if (page.copy != ask_.copy || ask_.step != CopyStep::kPage || page.from != ask_.from) return;
+  if (!is_copying() || std::tie(page.copy, page.step, page.from, page.first) !=
+                           std::tie(ask_.copy, ask_.step, ask_.from, ask_.first)) {
+    return;
+  }
   const bool is_starved = services_.spare_memory().bytes == 0 && !page.items.empty();
   if (is_starved || std::ranges::any_of(page.items, &Value::is_refused, &Item::value)) {
     return give_up();
@@ -113,32 +116,38 @@ void Learner::on(CopyPage&& page) {
       replica_.table.store(item.key, item.version, item.value);
     }
   }
+  for (const OriginImage& record : page.records) replica_.records.add_earlier(record);
 
   const uint64_t bytes = repair_bytes(page);
   context.stats.repair_bytes_received += bytes;
+  context.precedence.on_copied(bytes, context.now);
+  is_urgent_ = page.is_urgent;
+  is_at_rate_ = page.is_at_rate;
   ask_at_ = context.now;
-  ask_.rest = {};
-  if (page.to.empty()) {
-    ask_ = {ask_.term, ask_.copy, CopyStep::kDone};
-    written_.clear();
-    return;
+  asks_ = 0;
+  written_.clear();
+  if (page.step == CopyStep::kRows && !page.to.empty()) {
+    prepare_ask(std::move(page.to));
+    gives_way_ = !is_urgent_;
+  } else {
+    const bool is_last = page.step == CopyStep::kChanges && page.next == 0;
+    ask_ = {.term = ask_.term,
+            .copy = ask_.copy,
+            .step = is_last ? CopyStep::kDone : CopyStep::kChanges,
+            .first = page.next};
   }
-  if (context.view->serves(ask_.term.range)) {
-    services_.repair.in.spend(context.now, bytes, context.settings.repair_rate);
-    ask_.rest = services_.repair.in.free_at() - context.now;
-  }
-  prepare_ask(std::move(page.to));
   give_up_if_over();
 }
 
 void Learner::drop(const Fingerprint& fingerprint) {
   const auto& [key, version] = fingerprint;
   const std::optional<Row> row = replica_.table.find(key);
-  if (row && row->version() == version && !written_.contains(key)) replica_.table.erase(key);
+  const bool is_meant = row && (version == Fingerprint::kAnyVersion || row->version() == version);
+  if (is_meant && !written_.contains(key)) replica_.table.erase(key);
 }
 
 void Learner::on_commit(const Entry& entry) {
-  if (ask_.step != CopyStep::kPage || entry.effect == Effect::kNone) return;
+  if (!is_copying() || entry.effect == Effect::kNone) return;
   written_.insert(entry.key);
   for (const Item& item : parcel_of(entry)) written_.insert(item.key);
 }
@@ -147,16 +156,24 @@ void Learner::on_link_lost(Member peer) {
   if (peer == primary_) on_page_lost();
 }
 
-void Learner::on_page_lost() { ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause); }
+void Learner::on_page_lost() {
+  gives_way_ = false;
+  ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause);
+}
 
 Time Learner::tick() {
   const Context& context = services_.context;
+  if (gives_way_ && context.precedence.has(Precedence::Need::kUrgent)) {
+    return context.now + kSetbackPause;
+  }
   if (context.now >= ask_at_) {
+    gives_way_ = false;
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
-    ask_at_ =
-        context.now + ask_.rest + wait_before_repeat(ask_.step == CopyStep::kPage ? asks_++ : 0);
+    ask_at_ = context.now + wait_before_repeat(is_copying() ? asks_++ : 0);
   }
+  // A primary that leaves several asks unanswered is not sending.
+  claim_.set(need_of(is_copying() && !is_at_rate_ && asks_ <= 2, is_urgent_));
   return ask_at_;
 }
 

@@ -31,6 +31,7 @@ class Learner {
   [[nodiscard]] uint32_t copy() const { return ask_.copy; }
 
  private:
+  [[nodiscard]] bool is_copying() const { return ask_.step < CopyStep::kDone; }
   void prepare_ask(std::string from);
   void drop(const Fingerprint& fingerprint);
   [[nodiscard]] uint64_t bytes_to_come() const;
@@ -42,7 +43,11 @@ class Learner {
   CopyAsk ask_;
   Time ask_at_;
   uint32_t asks_ = 0;  // For this page.
-  // Keys that the log has written since the manifest was made. The page may be older than that
+  bool is_urgent_;     // Both as the primary last said.
+  bool is_at_rate_ = false;
+  Precedence::Claim claim_{services_.context.precedence};
+  bool gives_way_ = false;  // The ask waits while this rank has an urgent copy.
+  // Keys that the log has written since the ask was made. The page may be older than that
   // write, so for these keys the log decides.
   absl::btree_set<std::string> written_;
 };

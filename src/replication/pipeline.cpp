@@ -34,6 +34,7 @@ void Pipeline::add_learner(Member member, uint32_t copy) {
   const Sequence start = replica_.committed();
   links_.push_back(
       {.member = member, .copy = copy, .sent = start, .matched = start, .room = UINT64_MAX});
+  links_.back().awaited_since = services_.context.now;
   begin_round();
 }
 
@@ -82,6 +83,20 @@ uint64_t Pipeline::room() const {
   return least;
 }
 
+Duration Pipeline::rest() const {
+  Duration longest{};
+  for (const Link& link : links_) longest = std::max(longest, link.rest);
+  return longest;
+}
+
+Time Pipeline::waits_only_for(Member learner) const {
+  const Link* late = find(learner);
+  const bool is_last = late != nullptr && std::ranges::all_of(links_, [&](const Link& link) {
+                         return link.copy != 0 || link.round > late->round;
+                       });
+  return is_last && late->round < round_ ? late->awaited_since : kNever;
+}
+
 void Pipeline::use_room(uint64_t bytes) {
   for (Link& link : links_) link.room -= std::min(link.room, bytes);
 }
@@ -93,11 +108,17 @@ void Pipeline::on(Member from, const Appended& appended) {
   if (const Context& context = services_.context;
       link->round < round_ && appended.round == round_) {
     services_.congestion.note(context.now - round_began_, context.now);
+    if (!std::exchange(round_answered_, true)) {
+      context.precedence.on_quickest_answer(context.now - round_began_, context.lateness,
+                                            context.now);
+    }
   }
+  if (appended.round > link->round) link->awaited_since = services_.context.now;
   link->round = std::max(link->round, appended.round);
   // A follower may have committed more than this primary knows to be, but never holds more.
   link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
   link->room = appended.room_kib << 10;
+  link->rest = appended.rest;
   if (appended.lack == Lack::kValue) restage(*link);
   link->lacks_value = appended.lack == Lack::kValue;
   if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
@@ -165,11 +186,15 @@ void Pipeline::begin_round() {
     lease_->on_round_begun(round_ + 1, round_began_);
   }
   ++round_;
+  round_answered_ = false;
   round_wanted_ = false;
   shipped_ = replica_.last();
   announced_ = replica_.committed();
   announce_at_ = kNever;
-  for (Link& link : links_) ship(link);
+  for (Link& link : links_) {
+    if (link.round + 1 == round_) link.awaited_since = round_began_;
+    ship(link);
+  }
 }
 
 void Pipeline::ship(Link& link) {

@@ -11,7 +11,7 @@
 namespace holdfast::core {
 
 // A primary's links to its followers: it ships the log in numbered rounds, and knows what all of
-// them have. A learner counts like a holder from its first moment, so it can never fall behind
+// them have. A learner counts like a holder once it is added, so it can never fall behind
 // what is committed, and a promotion needs no further step to be safe.
 class Pipeline {
  public:
@@ -26,6 +26,8 @@ class Pipeline {
     bool lacks_value = false;
     Time restage_at = Time::min();
     uint32_t restages = 0;
+    Time awaited_since;  // To confirm another round, if it owes one.
+    Duration rest{};
   };
 
   Pipeline(const Services& services, const Replica& replica, Term term);
@@ -54,6 +56,13 @@ class Pipeline {
   // The least room that any copy has, as far as is known.
   [[nodiscard]] uint64_t room() const;
   void use_room(uint64_t bytes);
+  // The longest rest that a follower asks of the origins.
+  [[nodiscard]] Duration rest() const;
+  // Since when a learner has owed a round that all holders have confirmed, or kNever.
+  [[nodiscard]] Time waits_only_for(Member learner) const;
+  // The council may list the learners from now on, so they can no longer be removed.
+  void keep_learners() { keeps_learners_ = true; }
+  [[nodiscard]] bool can_drop(const Link& link) const { return link.copy != 0 && !keeps_learners_; }
 
   void on(Member from, const Appended& appended);
   void on_value_restaged(Member from);
@@ -76,6 +85,8 @@ class Pipeline {
   uint64_t round_ = 0;
   Time round_began_;
   bool round_wanted_ = false;
+  bool round_answered_ = false;  // By any follower.
+  bool keeps_learners_ = false;
   std::optional<Lease> lease_;  // Only in a job that chose leased reads.
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.

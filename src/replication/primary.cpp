@@ -25,7 +25,20 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       repair_(services, replica, pipeline_, term, awaited),
       leases_end_(leases_end) {}
 
+// A write's value goes out to each follower, and a read's comes from the table.
+void Primary::charge(Request& request) {
+  const Context& context = services_.context;
+  uint64_t bytes = request.value.size() * pipeline_.links().size();
+  if (request.op == Op::kGet) {
+    const std::optional<Row> row = replica_.table.find(request.key);
+    bytes = row ? row->value_size() : 0;
+  }
+  request.path.ask_for_rest(context.precedence.charge(bytes, context.now));
+}
+
 void Primary::on(Request&& request) {
+  request.path.rest_ms = 0;
+  if (services_.context.precedence.is_copying()) charge(request);
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
     // can have served before then, however long this rank was paused and whatever its clock says.
@@ -105,6 +118,7 @@ void Primary::advance() {
   if (!serves_) return;
   for (const Sequence matched = committable(); replica_.committed() < matched;) {
     reads_.on_commit(replica_.at(replica_.committed() + 1));
+    repair_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
   }
   for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
@@ -129,6 +143,7 @@ void Primary::advance() {
 
 Time Primary::flush() {
   if (services_.context.now < leases_end_) return std::min(leases_end_, pipeline_.flush());
+  if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
   const Time repair_at = repair_.tick();
   for (Request& request : staging_.take_ready()) {
     if (writes_.admit(request)) order(std::move(request));

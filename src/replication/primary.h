@@ -36,6 +36,7 @@ class Primary {
     Request request;
   };
 
+  void charge(Request& request);
   void order(Request&& request);
   void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
   void shed(Request&& request);

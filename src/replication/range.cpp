@@ -77,6 +77,7 @@ void Range::on(Member from, Staged&& staged) {
 
 void Range::on(Member from, CopyStart&& start) {
   const Context& context = services_.context;
+  if (learner() != nullptr && learner()->copy() == start.copy) return follower_->on(start);
   if (start.copy <= newest_copy_ || context.view->primary(id_) != from ||
       std::ranges::count(state_.holders, context.self)) {
     return;

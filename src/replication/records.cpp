@@ -4,12 +4,6 @@
 
 namespace holdfast::core {
 
-Records::Records(const std::vector<OriginImage>& image) {
-  for (const auto& [origin, released, results] : image) {
-    origins_[origin.rank] = {origin.incarnation, released, {results.begin(), results.end()}};
-  }
-}
-
 const WriteResult* Records::find(const WriteId& id) const {
   const auto found = origins_.find(id.origin.rank);
   if (found == origins_.end() || found->second.incarnation != id.origin.incarnation) return nullptr;
@@ -32,6 +26,17 @@ void Records::add(const Entry& entry) {
   origin.results.erase(origin.results.begin(), origin.lower_bound(origin.released));
   origin.results.emplace(origin.lower_bound(entry.id.number), entry.id.number, entry.result);
   if (origin.results.size() == 1) origin.results.shrink_to_fit();
+}
+
+void Records::add_earlier(const OriginImage& image) {
+  Origin& origin = origins_[image.origin.rank];
+  if (image.origin.incarnation < origin.incarnation) return;
+  if (image.origin.incarnation > origin.incarnation) origin = {image.origin.incarnation};
+  for (const auto& [number, result] : image.results) {
+    if (number < origin.released) continue;
+    origin.results.emplace(origin.lower_bound(number), number, result);
+  }
+  origin.released = std::max(origin.released, image.released);
 }
 
 size_t Records::size() const {

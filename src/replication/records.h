@@ -14,14 +14,13 @@ namespace holdfast::core {
 // so what stays is at most what it wrote here while its oldest call was open.
 class Records {
  public:
-  Records() = default;
-  explicit Records(const std::vector<OriginImage>& image);
-
   [[nodiscard]] const WriteResult* find(const WriteId& id) const;
   // Whether the origin has released this write or has restarted. Its result may be gone, so a
   // late duplicate must not be taken for a new write.
   [[nodiscard]] bool is_stale(const WriteId& id) const;
   void add(const Entry& entry);
+  // Adds what was known of an origin before all the entries that have been added.
+  void add_earlier(const OriginImage& image);
 
   [[nodiscard]] size_t size() const;
   [[nodiscard]] std::vector<OriginImage> image() const;

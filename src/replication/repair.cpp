@@ -7,7 +7,12 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kSkipFullRank = std::chrono::seconds(10);
+// A rank that is full or slow is passed over for this long.
+constexpr Duration kSkipRank = seconds(10);
+// A learner that alone holds up calls for this long is dropped. It keeps its table, so the next
+// try costs little. Each try is given twice as long, and after the last the rank is passed over.
+constexpr Duration kLearnerPatience = milliseconds(100);
+constexpr uint32_t kLearnerTries = 3;
 
 bool on_new_node(const Layout& layout, const Members& list, Member member) {
   return std::ranges::none_of(list, [&](Member other) {
@@ -29,6 +34,19 @@ Members filled_to_floor(const View& view, Members list, const Members& wanted) {
   return list;
 }
 
+// Neighbouring ranges have the same holders and want the same ranks. So that the copies which they
+// need first use different links, each holder begins with another of those ranks.
+Members in_turn(Member self, const Members& holders, const Members& wanted) {
+  Members others;
+  std::ranges::copy_if(wanted, std::back_inserter(others),
+                       [&](Member member) { return !contains(holders, member); });
+  if (others.empty()) return others;
+  std::ranges::sort(others);
+  const size_t place = std::ranges::count_if(holders, [&](Member holder) { return holder < self; });
+  std::ranges::rotate(others, others.begin() + place % others.size());
+  return others;
+}
+
 }  // namespace
 
 Repair::Repair(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
@@ -45,7 +63,7 @@ bool Repair::is_listed(Member member) const {
 }
 
 // The ranks that are up among those that the placement rule wants.
-Members Repair::wanted_ranks() {
+Members Repair::wanted_ranks(bool skips_slow) {
   const View& view = *services_.context.view;
   // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
   const bool can_wait = view.serves(term_.range) &&
@@ -59,7 +77,7 @@ Members Repair::wanted_ranks() {
   };
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
-    if (view.is_up(rank)) return !in_force(full_, rank);
+    if (view.is_up(rank)) return !in_force(full_, rank) && !(skips_slow && in_force(slow_, rank));
     return can_wait && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
   });
   Members wanted;
@@ -93,7 +111,8 @@ Members Repair::choose_list(const Members& wanted) const {
   }
 
   // The range is unavailable until the copies end, so make only those that the floor needs.
-  if (Members list = filled_to_floor(view, holders, wanted); view.meets_floor(list)) return list;
+  const Members candidates = in_turn(services_.context.self, holders, wanted);
+  if (Members list = filled_to_floor(view, holders, candidates); view.meets_floor(list)) return list;
   // The floor may be lower for a list of ranks that stay.
   const auto leaves = [&](Member holder) { return view.is_leaving(holder.rank); };
   holders.erase(std::remove_if(holders.begin(), holders.end(), leaves), holders.end());
@@ -104,7 +123,10 @@ void Repair::plan() {
   const Context& context = services_.context;
   plan_at_ = kNever;
   if (asked_) return;
-  next_list_ = choose_list(wanted_ranks());
+  next_list_ = choose_list(wanted_ranks(/*skips_slow=*/true));
+  if (!slow_.empty() && !context.view->meets_floor(next_list_)) {
+    next_list_ = choose_list(wanted_ranks(/*skips_slow=*/false));
+  }
   const bool meets_floor = context.view->meets_floor(next_list_);
   const RangeState& state = context.view->range(term_.range);
   if (context.view->closing() || !meets_floor ||
@@ -118,12 +140,20 @@ void Repair::plan() {
     if (!contains(next_list_, learner)) stop(learner);
   }
   if (!meets_floor) thin_if_no_room();
+  const bool is_urgent = needs_urgent_copies();
+  for (Copy& copy : copies_) copy.set_urgent(is_urgent);
   for (const Member member : next_list_) {
     if (is_listed(member) || contains(learners, member)) continue;
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
-    copies_.emplace_back(services_, replica_, term_, member, ++copies_begun_);
-    pipeline_.add_learner(member, copies_begun_);
+    copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent);
   }
+}
+
+bool Repair::needs_urgent_copies() const {
+  const View& view = *services_.context.view;
+  return !view.serves(term_.range) ||
+         std::ranges::any_of(view.range(term_.range).holders,
+                             [&](Member holder) { return view.is_leaving(holder.rank); });
 }
 
 // A range that does not serve cannot be erased from either, so no room would ever come free.
@@ -160,7 +190,7 @@ void Repair::on(Member from, CopyAsk&& ask) {
   } else if (ask.step != CopyStep::kFull) {
     copy->on(std::move(ask));
   } else if (!copy->done()) {
-    full_[from.rank] = context.now + kSkipFullRank;
+    full_[from.rank] = context.now + kSkipRank;
     plan_at_ = context.now;
   }
 }
@@ -171,24 +201,53 @@ void Repair::on_link_lost(Member peer) {
   }
 }
 
+// Slowness is no reason to accuse a learner: the range can do without it.
+Time Repair::drop_if_slow(const Copy& copy) {
+  const Context& context = services_.context;
+  const Member learner = copy.learner();
+  const auto after = [](Time since, Duration wait) { return since == kNever ? since : since + wait; };
+  const Time silent_at = after(copy.silent_since(), 2 * context.backstop());
+  Time slow_at = kNever;
+  if (context.view->serves(term_.range)) {
+    const auto tries = tries_.find(learner.rank);
+    const uint32_t earlier = tries == tries_.end() ? 0 : tries->second;
+    slow_at = after(pipeline_.waits_only_for(learner),
+                    doubled(kLearnerPatience, earlier, kResendBackstop) + context.slack());
+  }
+  if (context.now < std::min(silent_at, slow_at)) return std::min(silent_at, slow_at);
+  context.count("slow_learner_dropped");
+  if (context.now >= silent_at || ++tries_[learner.rank] >= kLearnerTries) {
+    slow_[learner.rank] = context.now + kSkipRank;
+  }
+  stop(learner);
+  return plan_at_ = context.now;
+}
+
 void Repair::promote_if_ready() {
-  // The inherited tail may hold acknowledged writes that this primary cannot tell from the rest.
-  const bool ready = std::ranges::all_of(copies_, [&](const Copy& copy) {
-    const Pipeline::Link& link = *pipeline_.find(copy.learner());
-    return copy.done() && link.round >= copy.last_round() && link.matched >= pipeline_.inherited();
-  });
-  if (!ready) return;
+  if (!std::ranges::all_of(copies_, &Copy::is_complete)) return;
+  pipeline_.keep_learners();
   asked_ = true;
   services_.context.count("promotion_asked");
   services_.membership.promote({term_.range, term_.generation, next_list_});
 }
 
 Time Repair::tick() {
-  if (services_.context.now >= plan_at_) plan();
-  Time next = plan_at_;
-  for (Copy& copy : copies_) next = std::min(next, copy.tick(pipeline_));
+  const Context& context = services_.context;
+  // The calls that waited for this generation go first.
+  if (replica_.committed() < pipeline_.inherited() && context.view->serves(term_.range)) {
+    return context.now + kSetbackPause;
+  }
+  Time next = kNever;
+  for (auto copy = copies_.begin(); !asked_ && copy != copies_.end();) {
+    next = std::min(next, drop_if_slow(*copy++));
+  }
+  if (context.now >= plan_at_) {
+    plan();
+    next = copies_.empty() ? kNever : context.now + kSetbackPause;
+  }
+  for (Copy& copy : copies_) next = std::min(next, copy.tick());
   if (!asked_ && !next_list_.empty()) promote_if_ready();
-  return next;
+  return std::min(next, plan_at_);
 }
 
 }  // namespace holdfast::core

@@ -21,6 +21,9 @@ class Repair {
 
   void on_view() { plan_at_ = services_.context.now; }
   void on(Member from, CopyAsk&& ask);
+  void on_commit(const Entry& entry) {
+    for (Copy& copy : copies_) copy.on_commit(entry);
+  }
   void on_link_lost(Member peer);
   Time tick();
 
@@ -28,10 +31,12 @@ class Repair {
 
  private:
   void plan();
-  [[nodiscard]] Members wanted_ranks();
+  [[nodiscard]] Members wanted_ranks(bool skips_slow);
   [[nodiscard]] Members choose_list(const Members& wanted) const;
   [[nodiscard]] bool is_listed(Member member) const;
+  [[nodiscard]] bool needs_urgent_copies() const;
   void thin_if_no_room();
+  Time drop_if_slow(const Copy& copy);  // Returns when to look again.
   void stop(Member learner);
   void promote_if_ready();
 
@@ -41,6 +46,8 @@ class Repair {
   Term term_;
   const RanksUntil& awaited_;
   RanksUntil full_;
+  RanksUntil slow_;
+  absl::btree_map<Rank, uint32_t> tries_;  // That ended as the learner held up calls.
   std::list<Copy> copies_;
   uint32_t copies_begun_ = 0;
   Members next_list_;  // Empty while the list is as it should be.

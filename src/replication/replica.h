@@ -72,11 +72,11 @@ class Replica {
     ++committed_;
   }
 
-  // Takes up the log at another place. The table stays, to be corrected by the copy.
-  void restart(const CopyStart& start) {
+  // Takes up the log at another place. The copy corrects the table, and brings the records.
+  void restart_after(Sequence sequence) {
     truncate_after(committed_);
-    committed_ = start.committed;
-    records = Records(start.records);
+    committed_ = sequence;
+    records = {};
   }
 
  private:

@@ -15,7 +15,6 @@ namespace holdfast::core {
 class Pacer {
  public:
   [[nodiscard]] Time free_at() const { return free_at_; }
-  void hold_until(Time time) { free_at_ = time; }
   void spend(Time now, uint64_t bytes, uint64_t bytes_per_second) {
     free_at_ = std::max(free_at_, now) + Duration(bytes * 1'000'000 / bytes_per_second);
   }
@@ -30,13 +29,18 @@ constexpr Duration wait_before_repeat(uint32_t repeats) {
   return doubled(2 * kResendBackstop, repeats, 16 * kResendBackstop);
 }
 
+constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
+  using enum Precedence::Need;
+  if (!waits_for_network) return kNothing;
+  return is_urgent ? kUrgent : kShare;
+}
+
 class Learner;
 
 // What a rank's copies, of all its ranges, take turns at.
 struct RepairShare {
   Window pages;  // Those that this rank has sent, until their learners ask for the next.
-  Pacer out;
-  Pacer in;
+  Pacer rate;
   std::vector<const Learner*> learners;
 };
 

@@ -146,6 +146,7 @@ void Writes::commit_next() {
   const auto newest = newest_by_key_.find(entry.key);
   if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
   if (auto& asker = askers_.front()) {
+    asker->ask_for_rest(pipeline_.rest());
     services_.replier.answer(std::move(*asker), outcome_of(entry.result));
   }
   askers_.pop_front();

@@ -35,6 +35,17 @@ enum class LinkState : uint8_t {
   kOpen,
 };
 
+// Such a page is not worth opening a second connection for. It takes a few packets.
+inline bool is_short(const CopyPage& page) {
+  constexpr size_t kMostBytes = size_t{16} << 10;
+  constexpr size_t kBytesOfARow = 16;
+  size_t bytes = kBytesOfARow * (page.drop.size() + page.items.size());
+  for (const Fingerprint& each : page.drop) bytes += each.key.size();
+  for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
+  for (const OriginImage& each : page.records) bytes += kBytesOfARow * (1 + each.results.size());
+  return bytes <= kMostBytes;
+}
+
 inline Lane lane_of(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message)) {
     return request->value.large() ? Lane::kBulk : Lane::kSmall;
@@ -42,8 +53,10 @@ inline Lane lane_of(const Message& message) {
   if (const auto* reply = std::get_if<Reply>(&message)) {
     return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
   }
+  if (const auto* page = std::get_if<CopyPage>(&message)) {
+    return is_short(*page) ? Lane::kSmall : Lane::kBulk;
+  }
   const bool bulk = std::holds_alternative<Stage>(message) ||
-                    std::holds_alternative<CopyPage>(message) ||
                     std::holds_alternative<TransferMessage>(message);
   return bulk ? Lane::kBulk : Lane::kSmall;
 }

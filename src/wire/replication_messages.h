@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "wire/request_messages.h"
@@ -61,7 +62,8 @@ struct Appended {
   Sequence matched = 0;
   Lack lack = Lack::kNothing;  // What keeps `matched` from rising.
   uint64_t room_kib = 0;       // For new user data.
-  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib)
+  Duration rest{};             // As in ReturnPath.
+  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest)
 };
 
 // A block goes to the followers before it is ordered, so that it holds up no other write.
@@ -91,14 +93,14 @@ struct OriginImage {
   HOLDFAST_FIELDS(origin, released, results)
 };
 
-// Primary to learner: follow the log after `committed`, and ask for the rest.
+// Primary to learner: ask for pages. It is sent again when the learner is to follow the log.
 struct CopyStart {
   Term term;
   uint32_t copy = 0;
-  Sequence committed = 0;
   uint64_t memory_bytes = 0;
-  std::vector<OriginImage> records;
-  HOLDFAST_FIELDS(term, copy, committed, memory_bytes, records)
+  bool is_urgent = false;
+  std::optional<Sequence> follow_after;
+  HOLDFAST_FIELDS(term, copy, memory_bytes, is_urgent, follow_after)
 };
 
 // Primary to learner: this copy is given up, and no promotion rests on it.
@@ -110,35 +112,46 @@ struct CopyStop {
 
 // One version of one key. A hash would not do, as restored keys may share a version too.
 struct Fingerprint {
+  static constexpr Version kAnyVersion = 0;
+
   std::string key;
   Version version = 0;
   HOLDFAST_FIELDS(key, version)
 };
 
-enum class CopyStep : uint8_t { kPage, kDone, kFull, kLast = kFull };
+// The table comes first; then the keys that were written meanwhile, and the records.
+enum class CopyStep : uint8_t { kRows, kChanges, kDone, kFull, kLast = kFull };
 
-// Learner to primary: the manifest of what it has from the key `from` until before `to`, in the
-// table's order. No key stands for the table's start or end.
+// Learner to primary. For rows: the manifest of what it has from the key `from` until before `to`,
+// in the table's order. No key stands for the table's start or end.
 struct CopyAsk {
   Term term;
   uint32_t copy = 0;
-  CopyStep step = CopyStep::kPage;
+  CopyStep step = CopyStep::kRows;
   std::string from;
   std::string to;
   std::vector<Fingerprint> manifest;  // In that order.
-  Duration rest{};                    // Before the page is sent, to keep to the learner's rate.
-  HOLDFAST_FIELDS(term, copy, step, from, to, manifest, rest)
+  uint64_t first = 0;                 // For changes: the place in their list.
+  HOLDFAST_FIELDS(term, copy, step, from, to, manifest, first)
 };
 
-// What differs from the manifest from the key `from` until before `to`.
+// What differs from the manifest from the key `from` until before `to`, or the changes from the
+// place `first` until before `next`.
 struct CopyPage {
   Term term;
   uint32_t copy = 0;
+  CopyStep step = CopyStep::kRows;
   std::string from;
   std::string to;
+  uint64_t first = 0;
+  uint64_t next = 0;        // 0 at the end.
+  bool is_urgent = false;   // The range does not serve, or a holder is leaving.
+  bool is_at_rate = false;  // The copy waits for its set rate, so calls need not yield to it.
   std::vector<Fingerprint> drop;
   std::vector<Item> items;
-  HOLDFAST_FIELDS(term, copy, from, to, drop, items)
+  std::vector<OriginImage> records;
+  HOLDFAST_FIELDS(term, copy, step, from, to, first, next, is_urgent, is_at_rate, drop, items,
+                  records)
 };
 
 }  // namespace holdfast::core

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -32,7 +34,13 @@ struct ReturnPath {
   // 0, any small value is welcome.
   uint32_t credit = 0;
   bool is_wait = false;  // So its answer may take longer than a call's deadline.
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait)
+  // Set by the primary: for how long to send the range no heavy call. See Precedence.
+  uint16_t rest_ms = 0;
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait, rest_ms)
+
+  void ask_for_rest(Duration rest) {
+    rest_ms = std::clamp<int64_t>(rest / std::chrono::milliseconds(1), rest_ms, UINT16_MAX);
+  }
 };
 
 // One attempt at a call, on its way through the buckets to `target`.

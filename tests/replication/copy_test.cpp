@@ -11,24 +11,31 @@ namespace {
 
 class Copying : public OneRank {
  protected:
-  // Makes `learned` equal to `replica`, and returns the pages that it took.
-  std::vector<CopyPage> copy_to(Replica& learned) {
+  // Makes `learned` equal to `replica`, and returns the pages that it took. `meanwhile` runs while
+  // each page of the table is on its way.
+  std::vector<CopyPage> copy_to(Replica& learned, const std::function<void(Copy&)>& meanwhile = {}) {
     Pipeline pipeline(services, replica, kTerm);
-    pipeline.add_learner(kOther, 1);
-    Copy copy(services, replica, kTerm, kOther, 1);
-    Learner learner(services, learned, kOther, CopyStart{kTerm, 1});
+    for (const Member holder : {kOther, Member{{2}}}) pipeline.remove_learner(holder);
+    Copy copy(services, replica, pipeline, kTerm, kOther, 1, /*is_urgent=*/false);
+    Follower follower(services, learned, kOther, CopyStart{kTerm, 1});
     std::vector<CopyPage> pages;
+    sent.clear();
     for (int step = 0; step < 10'000 && !copy.done(); ++step) {
-      context.now += milliseconds(500);
-      learner.tick();
-      copy.tick(pipeline);
+      context.now += milliseconds(100);
+      follower.tick();
+      copy.tick();
       for (Message& message : std::exchange(sent, {})) {
+        if (auto* start = std::get_if<CopyStart>(&message)) follower.on(*start);
+        if (auto* append = std::get_if<Append>(&message)) follower.on(std::move(*append));
+        if (auto* appended = std::get_if<Appended>(&message)) pipeline.on(kOther, *appended);
         if (auto* ask = std::get_if<CopyAsk>(&message)) copy.on(std::move(*ask));
-        if (auto* page = std::get_if<CopyPage>(&message))
-          learner.on(CopyPage(pages.emplace_back(*page)));
+        if (auto* page = std::get_if<CopyPage>(&message)) {
+          if (meanwhile && page->step == CopyStep::kRows) meanwhile(copy);
+          follower.learner()->on(CopyPage(pages.emplace_back(*page)));
+        }
       }
     }
-    EXPECT_TRUE(copy.done());
+    EXPECT_TRUE(copy.is_complete());
     return pages;
   }
 
@@ -42,7 +49,7 @@ class Copying : public OneRank {
 
   bool accepts(Learner& learner) {
     learner.tick();
-    return std::get<CopyAsk>(sent.back()).step == CopyStep::kPage;
+    return std::get<CopyAsk>(sent.back()).step == CopyStep::kRows;
   }
 };
 
@@ -64,6 +71,41 @@ TEST_F(Copying, KeysOfOnePositionAndVersionAreToldApartAndPaged) {
   }
   EXPECT_EQ(items, differing);
   EXPECT_TRUE(versions_in(learned) == versions_in(replica));
+}
+
+TEST_F(Copying, KeysThatChangeBehindAndAheadOfTheWalkArriveWithoutTheLog) {
+  constexpr uint64_t kKeys = 2000;
+  const Value value = Value::copy_of(std::string(1000, 'v'));
+  for (uint64_t number = 0; number < kKeys; ++number) {
+    replica.table.store(std::to_string(number), 5, value);
+  }
+  Replica learned;
+  copy_to(learned, [&](Copy& copy) {
+    for (int write = 0; write < 20; ++write) {
+      const Sequence sequence = replica.last() + 1;
+      replica.append({.generation = kTerm.generation,
+                      .id = {kOther, sequence},
+                      .released = sequence,
+                      .result = {Status::kOk, make_version(kTerm.generation, sequence)},
+                      .effect = sequence % 3 == 0 ? Effect::kErase : Effect::kStore,
+                      .key = std::to_string(context.random() % (2 * kKeys)),
+                      .value = value});
+      copy.on_commit(replica.at(sequence));
+      replica.commit_next();
+    }
+  });
+  EXPECT_GT(replica.committed(), 100);
+  EXPECT_EQ(learned.committed(), replica.committed());
+  EXPECT_TRUE(versions_in(learned) == versions_in(replica));
+}
+
+TEST_F(Copying, TheRecordsOfManyOriginsArePaged) {
+  for (uint32_t rank = 0; rank < 100'000; ++rank) {
+    replica.records.add({.id = {{Rank{rank}}, 9}, .released = 7, .result = {Status::kOk, rank}});
+  }
+  Replica learned;
+  for (const CopyPage& page : copy_to(learned)) EXPECT_LE(encoded_size(page), 64 << 10);
+  EXPECT_TRUE(encode(learned.records.image()) == encode(replica.records.image()));
 }
 
 TEST_F(Copying, CopiesThatStartTogetherShareTheRoom) {
@@ -96,8 +138,9 @@ TEST_F(Copying, ALearnerTakesNoMoreThanTheSystemWouldGive) {
 
 // The council may be about to list it, so it is too late to give up.
 TEST_F(Copying, ALearnerThatIsDoneRefusesWritesLikeAHolder) {
-  Follower follower(services, replica, kOther, CopyStart{kTerm, 1});
-  follower.learner()->on(CopyPage{kTerm, 1});
+  Follower follower(services, replica, kOther, {.term = kTerm, .copy = 1, .follow_after = 0});
+  follower.learner()->on(CopyPage{kTerm, 1, CopyStep::kRows});
+  follower.learner()->on(CopyPage{kTerm, 1, CopyStep::kChanges});
   spare.bytes = 0;
   follower.on(Append{.term = kTerm, .round = 1, .first = 1});
   EXPECT_EQ(std::get<Appended>(sent.back()).room_kib, 0);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/codec.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -56,10 +58,33 @@ TEST(Records, DoNotGrowWithHistory) {
 TEST(Records, TravelWithACopy) {
   Records records;
   records.add(write(kRestarted, 9, 7));
-  const Records copy(records.image());
+  Records copy;
+  for (const OriginImage& image : records.image()) copy.add_earlier(image);
   ASSERT_NE(copy.find({kRestarted, 9}), nullptr);
   EXPECT_EQ(copy.find({kRestarted, 9})->version, 109);
   EXPECT_TRUE(copy.is_stale({kRestarted, 6}));
+}
+
+// The log runs on while the records are paged, so a page may arrive after any later entry.
+TEST(Records, APageAndTheLaterLogGiveTheSameInEitherOrder) {
+  const std::vector<Entry> log{write(kOrigin, 5, 4),    write(kOrigin, 4, 4),
+                               write(kOrigin, 8, 5),    write(kOrigin, 6, 4),
+                               write(kOrigin, 9, 8),    write(kRestarted, 2, 1),
+                               write(kRestarted, 1, 1), write(kRestarted, 3, 2)};
+  for (size_t paged = 0; paged <= log.size(); ++paged) {
+    for (size_t arrives = paged; arrives <= log.size(); ++arrives) {
+      Records primary;
+      Records learner;
+      for (size_t index = 0; index < paged; ++index) primary.add(log[index]);
+      const std::vector<OriginImage> page = primary.image();
+      for (size_t index = paged; index < arrives; ++index) {
+        primary.add(log[index]);
+        learner.add(log[index]);
+      }
+      for (const OriginImage& image : page) learner.add_earlier(image);
+      EXPECT_EQ(encode(learner.image()), encode(primary.image())) << paged << ", " << arrives;
+    }
+  }
 }
 
 }  // namespace

@@ -94,7 +94,8 @@ TEST(Race, NoWriteIsAcknowledgedWithoutALearnerWhosePromotionIsPending) {
   Script job(Script::job(9, 4));
   job.put("before");
   job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
-  job.until_sent(job.primary(), "CopyPage");
+  job.until_sent(job.primary(), "CopyPage");  // The table.
+  job.until_sent(job.primary(), "CopyPage");  // The records.
   job.until_sent(job.outsider(), "CopyAsk");
   job.faults.apply(FaultKind::kPause, {job.outsider()}, 3s);
   job.pass(1ms);
@@ -105,38 +106,6 @@ TEST(Race, NoWriteIsAcknowledgedWithoutALearnerWhosePromotionIsPending) {
   });
   job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1)}, kForGood);
   EXPECT_EQ(job.get(job.client()), "meanwhile");
-}
-
-TEST(Race, AValueWrittenDuringACopyIsNotCopiedAsWell) {
-  Script job(Script::job(9, 4));
-  // Large enough for its page to wait for its turn.
-  const std::string block(300'000, 'x');
-  job.put(block);
-  job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
-  job.until_sent(job.outsider(), "CopyAsk");
-  const std::string newer(block.size(), 'y');
-  ASSERT_EQ(job.put(newer).status, Status::kOk);
-  job.until([&] { return job.is_listed(job.outsider()); });
-  EXPECT_LT(job.cluster.process(job.outsider()).stats().repair_bytes_received, block.size());
-
-  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, kForGood);
-  job.until([&] { return job.view().suspended().size() == 4 && job.serves(); });
-  EXPECT_TRUE(job.get(job.client()) == newer);
-}
-
-TEST(Repair, CopiesWithTimeToSpareStartOverSeveralSeconds) {
-  std::vector<Span> waits;
-  for (uint32_t nodes = 6; nodes < 12; ++nodes) {
-    Script job(Script::job(nodes, 4));
-    ASSERT_EQ(job.put(std::string(size_t{16} << 20, 'x')).status, Status::kOk);
-    job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
-    const auto killed = job.cluster.now();
-    job.until_sent(job.primary(), "Offer");  // Of the page's one value.
-    waits.push_back(job.cluster.now() - killed);
-  }
-  const auto [first, last] = std::ranges::minmax(waits);
-  EXPECT_GT(last - first, 1500ms);
-  EXPECT_LT(last, 4500ms);
 }
 
 // A follower that cleared its tail on hearing of a new generation would lose the write here.

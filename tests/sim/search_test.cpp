@@ -44,6 +44,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "replaced_process_told",
                            "settled_as_done",
                            "settled_as_never",
+                           "slow_learner_dropped",
                            "stage_refused",
                            "suspect_vouched_for",
                            "tail_inherited",

@@ -1,0 +1,75 @@
+#include "flow/precedence.h"
+
+#include <cmath>
+
+namespace holdfast::core {
+namespace {
+
+// For each byte of a copy, the calls that a rank serves get this much, and so do those it makes.
+constexpr double kShareBesideUrgent = 1.0 / 16;
+constexpr double kShareBesideOther = 1.0 / 2;
+// A rest is at most this multiple of the time for which the link has been full. So a short queue
+// costs calls little, even before the copy's rate is known.
+constexpr int kRestGrowth = 4;
+constexpr Duration kLongestRest = 4 * kPromisedBound;
+
+}  // namespace
+
+void Precedence::on_copied(uint64_t bytes, Time now) {
+  const double age = std::abs(std::chrono::duration<double>(now - copied_at_) / kHalfLife);
+  copied_bytes_ = copied_bytes_ * std::exp(-age) + static_cast<double>(bytes);
+  copied_at_ = now;
+}
+
+void Precedence::on_quickest_answer(Duration round_trip, const Lateness& lateness, Time now) {
+  answered_at_ = now;
+  least_round_trip_ = std::min(least_round_trip_, round_trip);
+  round_trip_ += (round_trip - round_trip_) / 8;
+  const Duration prompt = least_round_trip_ + 2 * (kLeastQueueDelay + lateness.usual());
+  if (std::min(round_trip, round_trip_) < prompt || !is_copying()) return;
+  if (now >= full_until_) full_since_ = now;
+  full_until_ = now + kWayBack;
+}
+
+Duration Precedence::add_to(Time& debt_ends, uint64_t bytes, Time now) {
+  if (bytes > 0) charged_at_ = now;
+  if (now < full_until_) {
+    const double share = has(Need::kUrgent) ? kShareBesideUrgent : kShareBesideOther;
+    const double allowed = std::max(share * copied_bytes_, 1.0);
+    const auto cost = std::chrono::duration_cast<Duration>(kHalfLife * (bytes / allowed));
+    const Duration longest = std::min(kRestGrowth * (now - full_since_), kLongestRest);
+    debt_ends = std::min(std::max(debt_ends, now) + cost, now + longest);
+  }
+  return std::max(debt_ends, now) - now;
+}
+
+Time Precedence::ready_at(RangeId range, uint64_t bytes) const {
+  if (bytes < kLeastHeldBytes) return Time::min();
+  const Time own = is_copying() ? called_until_ : Time::min();
+  const auto rest = rests_.find(range);
+  return rest == rests_.end() ? own : std::max(own, rest->second);
+}
+
+void Precedence::on_call(RangeId range, uint64_t bytes, Time now) {
+  if (bytes < kLeastHeldBytes) return;
+  if (is_copying()) add_to(called_until_, bytes, now);
+  // After a rest, one call finds out whether there is to be another.
+  if (const auto rest = rests_.find(range); rest != rests_.end()) rest->second = now + kWayBack;
+}
+
+void Precedence::on_reply(RangeId range, Duration rest, Time now) {
+  if (rest > Duration{}) {
+    rests_[range] = now + std::min(rest, kLongestRest);
+  } else if (!rests_.empty()) {
+    rests_.erase(range);
+  }
+}
+
+void Precedence::on_view(Time now, std::minstd_rand& random) {
+  absl::erase_if(rests_, [&](const auto& rest) { return rest.second + kLongestRest < now; });
+  for (auto& [range, until] : rests_) {
+    until = std::min(until, now + Duration(random() % kResendBackstop.count()));
+  }
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <random>
+
+#include "flow/lateness.h"
+
+namespace holdfast::core {
+
+// Makes calls yield to repair on a full link. Without this, calls and copies would each follow
+// their own window, and the calls of many origins crowd out one copy.
+//
+// While this rank sends or receives a copy and its link is full, calls get a share of the copy's
+// rate. No call waits at a holder for that. It is served, and charged to a debt that runs down at
+// that share. Its answer tells the origin to rest from the range for as long as the debt stands,
+// so the debt settles where the origins together send the share, however many they are.
+// See journal/repair-under-load.md.
+class Precedence {
+ public:
+  // A lighter call is never held. It costs less than the packet that it needs anyway.
+  static constexpr uint64_t kLeastHeldBytes = 1024;
+
+  // What a copy asks of the link. One that is idle, or waits for its set rate, needs nothing.
+  enum class Need : uint8_t { kNothing, kShare, kUrgent };
+  // Either end of a copy has one.
+  class Claim {
+   public:
+    explicit Claim(Precedence& precedence) : claims_(precedence.claims_) { ++count(); }
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim() { --count(); }
+
+    void set(Need need) {
+      --count();
+      need_ = need;
+      ++count();
+    }
+
+   private:
+    uint32_t& count() { return claims_[static_cast<size_t>(need_)]; }
+
+    std::array<uint32_t, 3>& claims_;
+    Need need_ = Need::kNothing;
+  };
+
+  [[nodiscard]] bool is_copying() const { return has(Need::kShare) || has(Need::kUrgent); }
+  [[nodiscard]] bool has(Need need) const { return claims_[static_cast<size_t>(need)] > 0; }
+  void on_copied(uint64_t bytes, Time now);
+
+  // The first answer to a message that went to several nodes. If even that is slow, the queue is
+  // at this rank's link. So a slow rank at a copy's other end does not hold back calls here.
+  void on_quickest_answer(Duration round_trip, const Lateness& lateness, Time now);
+  // Whether calls load a copy's link, and no such answer has come lately.
+  [[nodiscard]] bool wants_answer(Time now) const {
+    return charged_at_ > answered_at_ && now >= answered_at_ + kMostQueueDelay;
+  }
+
+  // At a holder: calls have moved so many bytes. Returns how long their origins are to rest.
+  Duration charge(uint64_t bytes, Time now) {
+    return is_copying() ? add_to(served_until_, bytes, now) : Duration{};
+  }
+
+  // At an origin: when a call that moves so many bytes may be sent.
+  [[nodiscard]] Time ready_at(RangeId range, uint64_t bytes) const;
+  void on_call(RangeId range, uint64_t bytes, Time now);
+  void on_reply(RangeId range, Duration rest, Time now);
+  // A copy ends with a view, so each resting range is soon tried again.
+  void on_view(Time now, std::minstd_rand& random);
+
+ private:
+  Duration add_to(Time& debt_ends, uint64_t bytes, Time now);
+
+  std::array<uint32_t, 3> claims_{};  // By need.
+  double copied_bytes_ = 0;           // In about the kHalfLife before copied_at_.
+  Time copied_at_;
+
+  Duration least_round_trip_ = Duration::max();
+  Duration round_trip_{};
+  Time answered_at_ = Time::min();
+  Time charged_at_ = Time::min();
+  Time full_since_;
+  Time full_until_ = Time::min();
+
+  Time served_until_ = Time::min();
+  Time called_until_ = Time::min();
+  absl::btree_map<RangeId, Time> rests_;
+};
+
+}  // namespace holdfast::core

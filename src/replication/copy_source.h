@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "replication/replica.h"
+
+namespace holdfast::core {
+
+// What the pages of one copy hold. Each key reaches the learner in one of three ways:
+//
+//   1. The walk through the table answers the learner's manifests with the rows that differ.
+//   2. A key that is written after the walk has passed it, and before the learner follows the log,
+//      is noted. Those changes are sent after the walk, and then the exactly-once records.
+//   3. The log brings every later write, so the pages leave those out.
+class CopySource {
+ public:
+  explicit CopySource(const Replica& replica) : replica_(replica) {}
+
+  void on_commit(const Entry& entry);  // Of each entry, until follow_log.
+  [[nodiscard]] size_t changes() const { return written_.size(); }
+  // The learner gets every write from the log that is not yet committed.
+  void follow_log(Generation generation);
+  [[nodiscard]] bool follows_log() const { return followed_from_.has_value(); }
+  // Whether the pages may have left out a write.
+  [[nodiscard]] bool relies_on_log(Generation generation) const;
+
+  // Changes may be asked for only after follow_log.
+  [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit);
+
+ private:
+  class Filler;
+
+  void note(const std::string& key);
+  void add_rows(Filler& filler, const CopyAsk& ask);
+  void add_changes(Filler& filler, const CopyAsk& ask) const;
+  [[nodiscard]] bool comes_by_log(const Row& row) const;
+
+  const Replica& replica_;
+  // The furthest that any page has reached. An older page may be the one that arrives.
+  std::string walked_to_;
+  bool walk_ended_ = false;
+  absl::btree_set<std::string> written_;
+  std::optional<Version> followed_from_;
+  // Both as they were then, so that a page that is sent again has the same places.
+  std::vector<std::string> changes_;
+  std::vector<OriginImage> records_;
+};
+
+}  // namespace holdfast::core

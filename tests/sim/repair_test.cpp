@@ -1,0 +1,114 @@
+// What repair may cost the calls, and what the calls may cost repair.
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "sim/repair_run.h"
+#include "tests/sim/script.h"
+
+namespace holdfast::sim {
+namespace {
+
+// A range that still serves has lost a holder, and its learner has just been sent the table.
+class Learning : public testing::Test {
+ protected:
+  Learning() {
+    job.put("before");
+    job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+    job.until_sent(job.primary(), "CopyPage");
+  }
+
+  // The learner stays healthy for everyone else.
+  void cut_learner_off(Span length) {
+    job.faults.obstruct({job.outsider()}, {job.primary()}, {}, length);
+  }
+
+  Span time_to_put(std::string_view value) {
+    const Instant began = job.cluster.now();
+    EXPECT_EQ(job.finish(job.start(job.primary(), Op::kPut, value)).status, Status::kOk);
+    return job.cluster.now() - began;
+  }
+
+  std::string what_the_learner_alone_has() {
+    job.until([&] { return job.is_listed(job.outsider()); });
+    job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, kForGood);
+    job.until([&] { return job.view().suspended().size() == 4 && job.serves(); });
+    return job.get(job.client());
+  }
+
+  Script job{Script::job(9, 4)};
+};
+
+TEST_F(Learning, ALearnerHoldsUpNoCallWhileItsTableIsCopied) {
+  cut_learner_off(60ms);
+  EXPECT_LT(time_to_put("behind the walk"), 1ms);
+  EXPECT_EQ(what_the_learner_alone_has(), "behind the walk");
+}
+
+TEST_F(Learning, AKeyThatIsErasedBehindTheWalkIsGone) {
+  cut_learner_off(60ms);
+  ASSERT_EQ(job.finish(job.start(job.primary(), Op::kErase)).status, Status::kOk);
+  EXPECT_EQ(what_the_learner_alone_has(), "not_found");
+}
+
+TEST_F(Learning, ASlowLearnerIsDroppedAndNotAccused) {
+  job.until_sent(job.primary(), "CopyStart");
+  cut_learner_off(160ms);
+  EXPECT_LT(time_to_put("without it"), 110ms);
+  EXPECT_GT(job.count("slow_learner_dropped"), 0);
+  job.until([&] { return job.is_listed(job.outsider()); });
+  EXPECT_EQ(job.count("self_suspended"), 0);
+  EXPECT_EQ(what_the_learner_alone_has(), "without it");
+}
+
+TEST(Learner, AValueThatIsWrittenBeforeItsPageIsSentOnce) {
+  Script job(Script::job(9, 4));
+  const std::string block(300'000, 'x');
+  job.put(block);
+  job.faults.obstruct({job.outsider()}, {job.primary()}, 30ms, 200ms);
+  job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
+  job.until_sent(job.outsider(), "CopyAsk");
+  const std::string newer(block.size(), 'y');
+  ASSERT_EQ(job.put(newer).status, Status::kOk);
+  job.until([&] { return job.is_listed(job.outsider()); });
+  EXPECT_LT(job.cluster.process(job.outsider()).traffic().bytes_received, block.size() * 3 / 2);
+
+  job.faults.apply(FaultKind::kKill, {job.holder(0), job.holder(1), job.holder(2)}, kForGood);
+  job.until([&] { return job.view().suspended().size() == 4 && job.serves(); });
+  EXPECT_TRUE(job.get(job.client()) == newer);
+}
+
+// Simulated time does not depend on the machine, so these limits are safe in a test.
+Report repaired(RepairOptions options, double load) {
+  options.job.load = load;
+  const Report report = run_repair(options);
+  EXPECT_EQ(report["ok"], true) << report.dump(2);
+  EXPECT_EQ(report["suspensions_of_healthy_ranks"], 0) << "load " << load;
+  return report;
+}
+
+TEST(RepairUnderLoad, KeysAreBackAboutAsSoonAsOnIdleLinks) {
+  const Report idle = repaired({}, 0);
+  // Two survivors send four ranges.
+  EXPECT_LT(idle["keys_back_s"], 1.15 * 2 * idle["one_copy_s"].get<double>());
+  for (const double load : {0.85, 4.7}) {
+    const Report report = repaired({}, load);
+    EXPECT_LT(report["keys_back_s"], 1.5 * idle["keys_back_s"].get<double>()) << "load " << load;
+    EXPECT_LT(report["full_copies_s"], 3 * idle["full_copies_s"].get<double>()) << "load " << load;
+    EXPECT_GT(report["goodput_meanwhile"], 0.7 * report["goodput_before"].get<double>());
+  }
+}
+
+TEST(RepairUnderLoad, RepairAndLeaveEndInAFloodOfPutsOrGets) {
+  for (const bool leave : {false, true}) {
+    RepairOptions options{.range_megabytes = 2, .victims = 1, .leave = leave};
+    options.job.nodes = 16;
+    options.job.gets = leave;
+    const double idle = repaired(options, 0)["full_copies_s"];
+    EXPECT_LT(repaired(options, 4.7)["full_copies_s"], 3 * idle) << "leave " << leave;
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::sim
