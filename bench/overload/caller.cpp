@@ -68,6 +68,10 @@ class Caller {
     if (verb == "batches") return run_batches(store_, keys_for(order), order);
     if (verb == "fill") return fill_and_thin(store_, order);
     if (verb == "snapshot") return save_snapshot(store_, order);
+    if (verb == "leave") {
+      holdfast_leave(store_);
+      return Outcomes{};
+    }
     const std::scoped_lock lock(state_mutex_);
     if (verb == "seen_down") return seen_down_;
     if (verb == "waits") {

@@ -10,11 +10,11 @@ from typing import Any
 UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 CHOICES = {
     "store": ("holdfast", "valkey"),
-    "link": ("loopback", "100m", "1g", "20kpps"),
+    "link": ("loopback", "10m", "100m", "1g", "20kpps"),
     "op": ("put", "get"),
     "callers": ("ranks", "guests"),
     "language": ("c", "python"),
-    "fault": ("kill", "silent"),
+    "fault": ("kill", "silent", "leave"),
 }
 
 

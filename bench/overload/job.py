@@ -143,6 +143,9 @@ class Job:
             self.stage.do("silence", node=node)
             return
         for victim in victims:
+            if fault == "leave":
+                victim.order("leave")
+                continue
             os.kill(victim.pid, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
 
     def restart(self, node: int) -> None:

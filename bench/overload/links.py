@@ -10,7 +10,7 @@ from .stage import NoNamespaces, Stage
 
 FRAME = 1514
 PAYLOAD = 1448  # Of a full frame, after Ethernet, IP and TCP with timestamps.
-BYTES_A_SECOND = {"100m": 100e6 / 8, "1g": 1e9 / 8, "20kpps": 20_000 * FRAME}
+BYTES_A_SECOND = {"10m": 10e6 / 8, "100m": 100e6 / 8, "1g": 1e9 / 8, "20kpps": 20_000 * FRAME}
 LARGEST_SEND = 80_000  # The kernel passes up to 64 KiB with their headers as one piece.
 
 

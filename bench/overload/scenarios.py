@@ -11,6 +11,7 @@ from dataclasses import replace
 from .case import Case
 from .job import Job, staged
 from .outcomes import Outcomes
+from .repair import repair
 from .stage import RunFailed, Setup
 from .trial import MIB, MOST_CALLS, Figures, Trial, sleep_until, soon
 
@@ -314,6 +315,7 @@ SCENARIOS: dict[str, tuple[Callable[[Job], Figures], str]] = {
     "restore": (restore, "link=1g size=64MiB count=2"),
     "rejoin": (rejoin, "size=1MB"),
     "failure": (failure, "times=0.8"),
+    "repair": (repair, "nodes=40 link=10m size=4000 count=2"),
     "waits": (waits, "nodes=3"),
     "flood": (flood, "size=30000 memory=64MiB"),
     "stopped": (stopped_guest, "size=1MB memory=64MiB callers=guests op=get"),
@@ -330,7 +332,9 @@ def check(case: Case) -> None:
         "Python runs only burst and batches": case.language == "c"
         or case.scenario in ("burst", "batches"),
         "loopback has no speed to halve": case.scenario != "halfspeed" or case.link != "loopback",
-        "its callers are ranks": case.scenario not in ("rejoin", "failure", "restore")
+        "repair needs shaped links": case.scenario != "repair" or case.link != "loopback",
+        "only in repair can a node leave": case.scenario == "repair" or case.fault != "leave",
+        "its callers are ranks": case.scenario not in ("rejoin", "failure", "repair", "restore")
         or case.callers == "ranks",
         "its callers are guests": case.scenario not in ("stopped", "slow")
         or case.callers == "guests",

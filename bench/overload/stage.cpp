@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/faults/network.h"
+#include "kademlia/placement.h"
 #include "tools/launcher/job.h"
 
 namespace holdfast::bench {
@@ -22,6 +23,7 @@ class Stage {
     if (verb == "wire") return wire(order.at("nodes"));
     if (verb == "launch") return launch(order);
     if (verb == "one_range") return keys_in_one_range(order.at("prefix"), order.at("count"));
+    if (verb == "ranges") return ranges();
     if (verb == "start") {
       tools::Launch launch{order.at("command"), order.at("environment")};
       place({order.at("node")}, launch);
@@ -69,6 +71,24 @@ class Stage {
       if (layout_.value().range_of(name).value == 0) names.push_back(name);
     }
     return {{"names", names}};
+  }
+
+  // For each range, one of its keys and the nodes that hold it at launch.
+  [[nodiscard]] Json ranges() const {
+    const core::Layout& layout = layout_.value();
+    std::vector<Json> ranges(layout.size());
+    for (size_t index = 0, found = 0; found < ranges.size(); ++index) {
+      const std::string key = std::to_string(index);
+      const core::RangeId range = layout.range_of(key);
+      if (!ranges[range.value].is_null()) continue;
+      Json nodes = Json::array();
+      for (const core::Rank rank : core::place(layout, range, [](core::Rank) { return true; })) {
+        nodes.push_back(rank.value / (layout.size() / layout.node_count()));
+      }
+      ranges[range.value] = {{"key", key}, {"nodes", nodes}};
+      ++found;
+    }
+    return {{"ranges", ranges}};
   }
 
   void place(core::NodeId node, tools::Launch& launch) const {

@@ -124,19 +124,22 @@ void Copy::send_page(size_t byte_limit) {
   CopyPage page = source_.page_for(*std::exchange(ask_, std::nullopt), byte_limit);
   page.is_urgent = is_urgent_;
   page.is_at_rate = std::exchange(has_waited_for_rate_, false);
-  contends_until_ = page.is_at_rate ? Time::min() : context.now + kSilentBackstops * kResendBackstop;
-  if (page.step == CopyStep::kChanges && page.next == 0 && source_.relies_on_log(term_.generation)) {
+  contends_until_ =
+      page.is_at_rate ? Time::min() : context.now + kSilentBackstops * kResendBackstop;
+  if (page.step == CopyStep::kChanges && page.next == 0 &&
+      source_.relies_on_log(term_.generation)) {
     last_round_ = pipeline_.want_round();
   }
   page_bytes_ = repair_bytes(page);
   context.stats.repair_bytes_sent += page_bytes_;
-  if (!is_urgent_) services_.repair.rate.spend(context.now, page_bytes_, context.settings.repair_rate);
+  if (!is_urgent_)
+    services_.repair.rate.spend(context.now, page_bytes_, context.settings.repair_rate);
   // The learner paces a value that is only offered, and takes its time to ask again.
   if (!services_.blocks.send(learner_, std::move(page), byte_limit, kNever)) {
     const uint64_t cost = std::max<uint64_t>(page_bytes_, 1);
-    page_ = services_.repair.pages.take(
-        is_urgent_ ? Window::Cost{cost} : Window::Cost{.bulk = cost}, learner_.rank.value,
-        context.now);
+    page_ =
+        services_.repair.pages.take(is_urgent_ ? Window::Cost{cost} : Window::Cost{.bulk = cost},
+                                    learner_.rank.value, context.now);
   }
 }
 

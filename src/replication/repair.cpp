@@ -112,7 +112,8 @@ Members Repair::choose_list(const Members& wanted) const {
 
   // The range is unavailable until the copies end, so make only those that the floor needs.
   const Members candidates = in_turn(services_.context.self, holders, wanted);
-  if (Members list = filled_to_floor(view, holders, candidates); view.meets_floor(list)) return list;
+  if (Members list = filled_to_floor(view, holders, candidates); view.meets_floor(list))
+    return list;
   // The floor may be lower for a list of ranks that stay.
   const auto leaves = [&](Member holder) { return view.is_leaving(holder.rank); };
   holders.erase(std::remove_if(holders.begin(), holders.end(), leaves), holders.end());
@@ -205,7 +206,9 @@ void Repair::on_link_lost(Member peer) {
 Time Repair::drop_if_slow(const Copy& copy) {
   const Context& context = services_.context;
   const Member learner = copy.learner();
-  const auto after = [](Time since, Duration wait) { return since == kNever ? since : since + wait; };
+  const auto after = [](Time since, Duration wait) {
+    return since == kNever ? since : since + wait;
+  };
   const Time silent_at = after(copy.silent_since(), 2 * context.backstop());
   Time slow_at = kNever;
   if (context.view->serves(term_.range)) {

@@ -56,8 +56,8 @@ inline Lane lane_of(const Message& message) {
   if (const auto* page = std::get_if<CopyPage>(&message)) {
     return is_short(*page) ? Lane::kSmall : Lane::kBulk;
   }
-  const bool bulk = std::holds_alternative<Stage>(message) ||
-                    std::holds_alternative<TransferMessage>(message);
+  const bool bulk =
+      std::holds_alternative<Stage>(message) || std::holds_alternative<TransferMessage>(message);
   return bulk ? Lane::kBulk : Lane::kSmall;
 }
 

@@ -13,7 +13,8 @@ class Copying : public OneRank {
  protected:
   // Makes `learned` equal to `replica`, and returns the pages that it took. `meanwhile` runs while
   // each page of the table is on its way.
-  std::vector<CopyPage> copy_to(Replica& learned, const std::function<void(Copy&)>& meanwhile = {}) {
+  std::vector<CopyPage> copy_to(Replica& learned,
+                                const std::function<void(Copy&)>& meanwhile = {}) {
     Pipeline pipeline(services, replica, kTerm);
     for (const Member holder : {kOther, Member{{2}}}) pipeline.remove_learner(holder);
     Copy copy(services, replica, pipeline, kTerm, kOther, 1, /*is_urgent=*/false);
