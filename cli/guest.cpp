@@ -31,6 +31,7 @@ std::string KeyArgument::bytes() const {
 
 core::Value ask(core::Endpoint& job, core::Call call) {
   core::Outcome outcome = job.run(std::move(call));
+  if (outcome.is_lost) throw core::Failure(HOLDFAST_LOST);
   if (outcome.status != core::Status::kOk) throw core::Failure(core::translate(outcome.status));
   return std::move(outcome.value);
 }

@@ -266,7 +266,8 @@ void Aftermath::audit(const std::vector<std::string>& keys) {
     const bool lost = is_lost(cluster_.layout().range_of(key));
     const Answer answer = [=](std::optional<Outcome> outcome) {
       --*left;
-      if (outcome && (outcome->status == Status::kUnavailable) == lost) return;
+      if (outcome && (outcome->status == Status::kUnavailable) == lost && outcome->is_lost == lost)
+        return;
       throw Violation("audit",
                       fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
                                   outcome ? describe(*outcome) : "no answer"));

@@ -14,6 +14,8 @@ class Clients {
   Clients(Cluster& cluster, harness::History& history, harness::WorkloadOptions options,
           uint64_t seed);
 
+  // From now on that share of the workload's calls has this retry_for.
+  void retry(double share, Duration retry_for) { retrying_ = {share, retry_for}; }
   // The workload's next call on this process.
   void act(Process& process);
   // A recorded call. A write that ends unknown is settled later, by the same process.
@@ -40,6 +42,7 @@ class Clients {
   uint64_t seed_;
   Dice dice_;
   std::deque<harness::Workload> workloads_;  // By process.
+  std::pair<double, Duration> retrying_;
   size_t in_flight_ = 0;
   bool stopped_ = false;
 };

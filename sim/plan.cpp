@@ -175,6 +175,9 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.programs_fail = endings.chance(0.5);
   plan.job.model.one_machine = endings.chance(0.5);
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
+  Dice retrying(seed ^ hash_of("retry_for"));
+  plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
+  plan.retry_for = retrying.one_of<Duration>({3s, 15s});
   return plan;
 }
 

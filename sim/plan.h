@@ -44,6 +44,8 @@ struct Plan {
   Job job;
   harness::WorkloadOptions workload;
   double calls_per_second = 0;
+  double retrying_share = 0;  // Of the calls. Those have `retry_for`.
+  Duration retry_for{};
   double scan_chance = 0;  // And that of a lookup.
   bool short_of_memory = false;
 

@@ -30,6 +30,7 @@ class Trial final : Observer {
     if (plan_.overload != Overload::kNone) {
       overloads_.emplace(cluster_, injector_, clients_, plan_, ~side_seed);
     }
+    clients_.retry(plan_.retrying_share, plan_.retry_for);
     cluster_.watch(*this);
   }
 

@@ -13,7 +13,7 @@ module holdfast
             holdfast_cursor_free
   public :: HOLDFAST_OK, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
             HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN, HOLDFAST_CANCELLED, HOLDFAST_FULL, &
-            HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED
+            HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED, HOLDFAST_LOST
   public :: holdfast_open, holdfast_attach, holdfast_close, holdfast_leave, holdfast_down_ranks, &
             holdfast_get, holdfast_get_into, holdfast_put, holdfast_put_if, holdfast_erase, &
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
@@ -29,6 +29,7 @@ module holdfast
     real :: timeout = 0
     type(c_funptr) :: all_gather = c_null_funptr
     type(c_ptr) :: context = c_null_ptr
+    real :: retry_for = 0
   end type
 
   type, public :: holdfast_store
@@ -91,6 +92,7 @@ contains
     type(holdfast_options) :: given
     character(len(given%dir) + 1), allocatable, target :: texts(:)
     type(c_ptr) :: text(10)
+    type(raw_options) :: raw
     integer :: i
     if (present(options)) given = options
     texts = [character(len(texts)) :: given%dir, given%node, given%domain, given%topology, &
@@ -99,10 +101,11 @@ contains
       texts(i) = trim(texts(i))//c_null_char
       text(i) = c_loc(texts(i))
     end do
-    call adopt(begin(raw_options(text(1), given%rank, given%size, text(2), text(3), text(4), &
-                                 text(5), text(6), given%copies, text(7), given%links, text(8), &
-                                 text(9), text(10), given%timeout, given%all_gather, &
-                                 c_null_funptr, given%context), store%raw), outcome)
+    raw = raw_options(text(1), given%rank, given%size, text(2), text(3), text(4), text(5), &
+                      text(6), given%copies, text(7), given%links, text(8), text(9), text(10), &
+                      given%timeout, given%all_gather, c_null_funptr, given%context, &
+                      given%retry_for)
+    call adopt(begin(raw, c_sizeof(raw), store%raw), outcome)
     store%rank = raw_rank(store%raw)
     store%size = raw_size(store%raw)
   end subroutine

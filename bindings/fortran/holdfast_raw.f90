@@ -41,6 +41,7 @@ module holdfast_raw
     real(c_double) :: timeout
     type(c_funptr) :: all_gather, interrupted
     type(c_ptr) :: context
+    real(c_double) :: retry_for
   end type
 
   type, bind(c) :: raw_entry
@@ -66,15 +67,17 @@ module holdfast_raw
       integer(c_size_t), value :: size
     end subroutine
 
-    type(raw_result) function raw_open(options, store) bind(c, name="holdfast_open")
+    type(raw_result) function raw_open(options, size, store) bind(c, name="holdfast_open_sized")
       import
       type(raw_options), intent(in) :: options
+      integer(c_size_t), value :: size
       type(c_ptr), intent(out) :: store
     end function
 
-    type(raw_result) function raw_attach(options, store) bind(c, name="holdfast_attach")
+    type(raw_result) function raw_attach(options, size, store) bind(c, name="holdfast_attach_sized")
       import
       type(raw_options), intent(in) :: options
+      integer(c_size_t), value :: size
       type(c_ptr), intent(out) :: store
     end function
 

@@ -25,7 +25,7 @@ bool has_settle(py::handle calls) {
 
 }  // namespace
 
-Batch::Batch(const py::iterable& each, py::handle source) {
+Batch::Batch(const py::iterable& each, py::handle source, bool retries) {
   const bool plain = is_plain(source);
   const size_t size = plain ? py::len(source) : 0;
   if (size > HOLDFAST_MAX_BATCH) {
@@ -33,7 +33,7 @@ Batch::Batch(const py::iterable& each, py::handle source) {
     return;
   }
   calls.reserve(size);
-  bool may_skip = plain;
+  bool may_skip = plain && !retries;
   Pace pace;
   for (const py::handle call : each) {
     if (pace.step() > HOLDFAST_LONGEST_CONVERSION && may_skip && !calls.empty() &&

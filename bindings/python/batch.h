@@ -11,8 +11,8 @@ namespace holdfast::python {
 // Many calls, converted for the C API. Other threads run while it is made, read or destroyed.
 struct Batch {
   Batch() = default;
-  // `source` is what the user gave, and `each` its calls.
-  Batch(const py::iterable& each, py::handle source);
+  // `source` is what the user gave, and `each` its calls. A store that `retries` has time for all.
+  Batch(const py::iterable& each, py::handle source, bool retries);
   Batch(const Batch&) = delete;
   ~Batch();
 

@@ -64,7 +64,7 @@ struct Queue {
 
   // Returns the first call's tag, and the one after the last's.
   std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
-    const auto batch = std::make_shared<Batch>(each, each);
+    const auto batch = std::make_shared<Batch>(each, each, retries);
     const size_t count = batch->calls.size();
     const uint64_t first = next_tag;
     for (holdfast_call& call : batch->calls) call.tag = next_tag++;
@@ -103,6 +103,7 @@ struct Queue {
   }
 
   Handle<holdfast_queue> queue;
+  bool retries = false;
   std::map<uint64_t, Submitted> in_flight{};  // By the first call's tag.
   uint64_t next_tag = 0;
 };
@@ -180,7 +181,7 @@ struct Store {
   }
 
   [[nodiscard]] py::list batch(const py::iterable& each, py::handle source) const {
-    const Batch batch(each, source);
+    const Batch batch(each, source, retries());
     std::vector<holdfast_result> raw(batch.calls.size());
     without_gil([&] {
       return holdfast_batch_converted(store.get(), batch.calls.data(), raw.size(), batch.conversion,
@@ -194,7 +195,7 @@ struct Store {
   }
 
   [[nodiscard]] Task start(const py::iterable& each, py::handle source) const {
-    auto batch = std::make_unique<Batch>(each, source);
+    auto batch = std::make_unique<Batch>(each, source, retries());
     Handle<holdfast_task> task = create(holdfast_task_free, [&](holdfast_task** out) {
       return holdfast_start_converted(store.get(), batch->calls.data(), batch->calls.size(),
                                       batch->conversion, out);
@@ -218,8 +219,11 @@ struct Store {
 
   [[nodiscard]] Queue queue() const {
     return {create(holdfast_queue_free,
-                   [&](holdfast_queue** out) { return holdfast_queue_create(store.get(), out); })};
+                   [&](holdfast_queue** out) { return holdfast_queue_create(store.get(), out); }),
+            retries()};
   }
+
+  [[nodiscard]] bool retries() const { return holdfast_retries(store.get()) != 0; }
 
   template <class Raw, class Begin>
   Handle<Raw> on_prefix(void (*free)(Raw*), Begin begin, py::handle prefix) const {
@@ -252,7 +256,10 @@ PYBIND11_MODULE(_native, module) {
       .def_readwrite("links", &Options::links)
       .def_readwrite("restore", &Options::restore)
       .def_readwrite("reads", &Options::reads)
-      .def_readwrite("log", &Options::log);
+      .def_readwrite("log", &Options::log)
+      .def_property(
+          "retry_for", [](const Options& self) { return self.retry_for.count(); },
+          [](Options& self, double seconds) { self.retry_for = holdfast::Seconds(seconds); });
   py::class_<Task>(module, "Task")
       .def("done", &Task::done)
       .def("wait", &Task::wait)

@@ -37,6 +37,8 @@ const char* exception_name(holdfast_status status) {
       return "Conflict";
     case HOLDFAST_UNAVAILABLE:
       return "Unavailable";
+    case HOLDFAST_LOST:
+      return "Lost";
     case HOLDFAST_UNKNOWN:
       return "Unknown";
     case HOLDFAST_FULL:
@@ -130,7 +132,11 @@ py::object outcome_of(holdfast_op op, const holdfast_result& result) {
 }
 
 py::object returned(holdfast_op op, const holdfast_result& result) {
-  if (result.status == HOLDFAST_INTERRUPTED) raise(result);
+  if (result.status == HOLDFAST_INTERRUPTED || PyErr_Occurred() != nullptr) {
+    holdfast_result unwanted = result;
+    holdfast_release(&unwanted);
+    raise(result);
+  }
   py::object outcome = outcome_of(op, result);
   if (PyExceptionInstance_Check(outcome.ptr())) raise(outcome);
   return outcome;

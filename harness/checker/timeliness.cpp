@@ -74,7 +74,7 @@ void check_deadlines(const History& history, const IncidentIndex& incident_index
     const Time end = call.returned() ? response.end : last_call[request.client];
     const Duration took = incident_index.time_running(request.client.rank, request.begin, end);
     if (request.op != Op::kWait) verdict.slowest_call = std::max(verdict.slowest_call, took);
-    if (took - limits.call > (request.op == Op::kWait ? request.timeout : Duration{})) {
+    if (took - limits.call > request.timeout) {
       verdict.report(Flaw::kOverdue, history.key(key),
                      fmt::format("{} took {}", describe(call), to_text(took)));
     }

@@ -42,7 +42,7 @@ Request Request::of(core::Member client, const core::Call& call, Time begin) {
           .op = call.op,
           .argument = call.argument,
           .value = Fingerprint::of(call.value),
-          .timeout = call.timeout,
+          .timeout = call.timeout + call.retry_for,
           .begin = begin};
 }
 
@@ -57,6 +57,8 @@ Response Response::of(const core::Outcome& outcome, Time end) {
 
 Response Response::of(const Result& result, Time end) {
   static_assert(HOLDFAST_CLOSED == static_cast<int>(Status::kLast));
+  if (result.status() == holdfast::Status::kLost)
+    return {.status = Status::kUnavailable, .end = end};
   if (result.status() > holdfast::Status::kClosed) result.check();
   return {.status = static_cast<Status>(result.status()),
           .version = result.version(),

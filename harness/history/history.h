@@ -38,7 +38,7 @@ struct Request {
   bool audit = false;            // A get of the final audit: an old answer is a lost write.
   uint64_t argument = 0;
   Fingerprint value;
-  Duration timeout{};  // Of a wait.
+  Duration timeout{};  // Of a wait, and any retry_for.
   Time begin;          // Read before the call was made.
 
   static Request of(core::Member client, const core::Call& call, Time begin);

@@ -21,6 +21,9 @@ typedef struct holdfast_conversion {
   size_t skipped;
 } holdfast_conversion;
 
+/* For a store with retry_for, a binding converts all calls however long that takes. */
+HOLDFAST_API int holdfast_retries(const holdfast_store* store);
+
 /* Otherwise like holdfast_batch, holdfast_start and holdfast_submit. */
 HOLDFAST_API holdfast_status holdfast_batch_converted(holdfast_store* store,
                                                       const holdfast_call* calls, size_t count,

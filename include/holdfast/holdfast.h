@@ -3,7 +3,8 @@
  * Keys     are 1 to 1,024 bytes and values 0 bytes to 64 MiB; both may hold any bytes. Inputs are
  *          copied before a function returns, so the caller may reuse them at once.
  * Versions are above 0. They rise with each write of a key and never repeat, even after an erase.
- * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout.
+ * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout or
+ *          the store has `retry_for`.
  * Threads  may share every handle. Only a *_free function must not race with other uses of its
  *          handle. Handles may be freed in any order; once the store has closed or been freed,
  *          calls end with HOLDFAST_CLOSED. So do calls in a child made by fork().
@@ -15,6 +16,7 @@
 #include <math.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <string.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -26,6 +28,7 @@ extern "C" {
 #define HOLDFAST_MAX_BATCH (1 << 17)     /* Calls in one batch, task or submit. */
 #define HOLDFAST_MAX_IN_FLIGHT (1 << 17) /* Uncollected calls in one queue. */
 #define HOLDFAST_FOREVER HUGE_VAL        /* A timeout that never ends. */
+#define HOLDFAST_NO_RETRY (-HUGE_VAL)    /* A `retry_for` of 0, whatever the environment says. */
 
 /* ---- Results ---- */
 
@@ -40,8 +43,9 @@ typedef enum holdfast_status {
   HOLDFAST_FULL = 7,        /* The memory budget is used up; nothing changed. */
   HOLDFAST_INVALID_ARGUMENT = 8,
   HOLDFAST_CLOSED = 9,
-  HOLDFAST_FAILED = 10,     /* The system refused something: a file, a port, memory. */
-  HOLDFAST_INTERRUPTED = 11 /* The options' `interrupted` function asked to stop waiting. */
+  HOLDFAST_FAILED = 10,      /* The system refused something: a file, a port, memory. */
+  HOLDFAST_INTERRUPTED = 11, /* The options' `interrupted` function asked to stop waiting. */
+  HOLDFAST_LOST = 12 /* Like UNAVAILABLE, but every copy is gone, so repeating will not help. */
 } holdfast_status;
 
 /* What a function did. Fields that a function does not mention are 0. */
@@ -96,17 +100,39 @@ typedef struct holdfast_options {
    * own. If it returns non-zero, that function ends with HOLDFAST_INTERRUPTED. */
   int (*interrupted)(void* context);
   void* context; /* Passed to both. */
+
+  /* For so many seconds from its start a call waits, is repeated and is settled by the library, and
+   * only then ends UNAVAILABLE or UNKNOWN. A write still happens at most once. An interruption ends
+   * it sooner, as INTERRUPTED or UNKNOWN. Else 0, which keeps every call within 2 s. */
+  double retry_for;
 } holdfast_options;
 
 typedef struct holdfast_store holdfast_store;
 
-HOLDFAST_API holdfast_options holdfast_default_options(void);
+static inline holdfast_options holdfast_unset_options(void) {
+  holdfast_options options;
+  memset(&options, 0, sizeof options);
+  options.rank = -1;
+  return options;
+}
+#define holdfast_default_options() holdfast_unset_options()
+
 /* Makes this process a rank of the job. Collective, like MPI_Init, except that a rank that is
  * started again rejoins alone. `options` may be NULL. On failure *store is NULL. */
 HOLDFAST_API holdfast_result holdfast_open(const holdfast_options* options, holdfast_store** store);
 /* Connects to the running job in `dir` as a guest, which makes calls but stores nothing. */
 HOLDFAST_API holdfast_result holdfast_attach(const holdfast_options* options,
                                              holdfast_store** store);
+/* Later releases add options at the end, so both calls tell the library how many the program has.
+ */
+HOLDFAST_API holdfast_result holdfast_open_sized(const holdfast_options* options, size_t size,
+                                                 holdfast_store** store);
+HOLDFAST_API holdfast_result holdfast_attach_sized(const holdfast_options* options, size_t size,
+                                                   holdfast_store** store);
+#define holdfast_open(options, store) holdfast_open_sized(options, sizeof(holdfast_options), store)
+#define holdfast_attach(options, store) \
+  holdfast_attach_sized(options, sizeof(holdfast_options), store)
+
 /* Keeps serving until every rank that is up has called it, and then stops. Collective, like
  * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
  * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
@@ -131,7 +157,8 @@ HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ran
                                                  size_t capacity);
 
 /* ---- One key. Every key is linearizable. Any write may end FULL or UNKNOWN, and any call
- * UNAVAILABLE, INVALID_ARGUMENT or CLOSED. A write that is OK sets `version` to the new one. ----
+ * UNAVAILABLE, LOST, INVALID_ARGUMENT or CLOSED. A write that is OK sets `version` to the new one.
+ * ----
  */
 
 /* OK with `value`, `size` and `version`, or NOT_FOUND. */

@@ -26,6 +26,7 @@ enum class Status : int {
   kClosed = HOLDFAST_CLOSED,
   kFailed = HOLDFAST_FAILED,
   kInterrupted = HOLDFAST_INTERRUPTED,
+  kLost = HOLDFAST_LOST,
 };
 
 inline const char* to_string(Status status) {

@@ -42,6 +42,7 @@ struct Options {
   std::string reads{};
   std::string log{};
   Seconds timeout{};
+  Seconds retry_for{};
 
   // Points into these options.
   [[nodiscard]] holdfast_options raw() const {
@@ -61,6 +62,7 @@ struct Options {
     raw.reads = reads.c_str();
     raw.log = log.c_str();
     raw.timeout = timeout.count();
+    raw.retry_for = retry_for.count();
     return raw;
   }
 };

@@ -17,8 +17,17 @@ void collect(Queue& queue, std::span<holdfast_result> results) {
     queue.take_in_place(results);
     return queue.uncollected() == 0;
   };
-  // Only waits may be cut short: a write's outcome must be reported.
-  while (!queue.only_waits_run()) finished(Session::kSlice);
+  // A write's outcome must be reported, so an interruption only ends the retrying.
+  const bool retries = is_patient(queue.session().call_options().retry_for);
+  while (!queue.only_waits_run()) {
+    if (finished(Session::kSlice) || !retries || !queue.is_interrupted()) continue;
+    queue.stop_retrying();
+    while (!finished(Session::kSlice)) continue;
+    for (holdfast_result& result : results) {
+      if (result.status != HOLDFAST_UNAVAILABLE && result.status != HOLDFAST_CANCELLED) continue;
+      result = tagged(result_of(HOLDFAST_INTERRUPTED), result.tag);
+    }
+  }
   queue.take_in_place(results);
   queue.session().block(checked_timeout(HOLDFAST_FOREVER), [&](Duration slice) {
     if (queue.uncollected() > 0 && queue.session().closing()) throw Failure(HOLDFAST_CLOSED);
@@ -33,14 +42,18 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_
     return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), call.tag);
   }
   // A thread has only one such call under way, so a small one need not wait for room.
-  if (call.op == HOLDFAST_WAIT || charge_of(call) >= kLargeValueBytes) {
+  const CallOptions& options = session->call_options();
+  if (call.op == HOLDFAST_WAIT || charge_of(call) >= kLargeValueBytes ||
+      is_patient(options.retry_for)) {
     holdfast_result result;
     run_batch(session, {&call, 1}, {}, {&result, 1});
     return result;
   }
   const ReserveAccess access(Need::kVital);
   const Session::Work work(*session);
-  return translate(Shape(call), session->endpoint().run(translate(call)));
+  Call own = translate(call);
+  own.is_alone = true;
+  return translate(Shape(call), session->endpoint().run(std::move(own)), options.knows_lost);
 }
 
 void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,

@@ -12,7 +12,7 @@ namespace holdfast::core {
 // Throws Failure.
 holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_call& call);
 
-// Gives every call a result, whatever happens, within 2 s or the timeout of a wait among them.
+// Gives every call a result, whatever happens, within 2 s, retry_for or a wait's timeout.
 void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,
                holdfast_conversion conversion, std::span<holdfast_result> results) noexcept;
 

@@ -73,7 +73,7 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
     }
     Session& session = *session_of(store);
     auto job = [&session, text = checked_prefix(prefix, prefix_size)] {
-      return erase_prefix(session.endpoint(), session.size(), text);
+      return erase_prefix(session.endpoint(), session.size(), text, session.call_options());
     };
     const ReserveAccess access(Need::kVital);
     return new holdfast_task{store->session, start_job(session, Need::kVital, job)};
@@ -160,7 +160,8 @@ holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t 
     Session& session = *session_of(store);
     const Session::Work work(session);
     return new holdfast_cursor{store->session, Scanner(session.endpoint(), session.size(),
-                                                       checked_prefix(prefix, prefix_size))};
+                                                       checked_prefix(prefix, prefix_size),
+                                                       session.call_options().retry_for)};
   });
 }
 
@@ -172,6 +173,9 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
     const Status status = cursor->scanner.step(cursor->items);
     if (status == Status::kNotFound) return result_of(HOLDFAST_NOT_FOUND, "the scan is complete");
     if (status == Status::kClosed) return result_of(HOLDFAST_CLOSED);
+    if (status != Status::kOk && cursor->scanner.is_lost()) {
+      return lost_result(cursor->session->call_options().knows_lost);
+    }
     if (status != Status::kOk) {
       return result_of(HOLDFAST_UNAVAILABLE,
                        "some keys are unavailable, so the scan is not complete; try again, "

@@ -1,16 +1,35 @@
 // The C API: results, opening and closing.
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "api/boundary.h"
 #include "api/opening.h"
 #include "api/translate.h"
+#include "config/options.h"
+#include "holdfast/binding.h"
 
 using namespace holdfast::core;
 
+// The options as they were before they had a size.
+struct FirstOptions {
+  alignas(holdfast_options) std::array<char, offsetof(holdfast_options, retry_for)> bytes;
+};
+
 namespace {
 
-holdfast_options or_default(const holdfast_options* options) {
-  return options != nullptr ? *options : holdfast_default_options();
+// A program may have been built with a header that has fewer options than this library, or more.
+holdfast_options or_default(const holdfast_options* options, size_t size) {
+  holdfast_options all = holdfast_default_options();
+  if (options != nullptr) std::memcpy(&all, options, std::min(size, sizeof all));
+  return all;
+}
+
+holdfast_store* store_of(const std::shared_ptr<Session>& session, const holdfast_options& options,
+                         size_t size) {
+  session->set_call_options({.retry_for = retry_for_of(options, process_environment),
+                             .knows_lost = size > sizeof(FirstOptions)});
+  return new holdfast_store{session};
 }
 
 }  // namespace
@@ -23,18 +42,39 @@ const char* holdfast_status_name(holdfast_status status) { return name_of(status
 
 const char* holdfast_version() { return HOLDFAST_VERSION; }
 
-holdfast_options holdfast_default_options() { return {.rank = -1}; }
-
-holdfast_result holdfast_open(const holdfast_options* options, holdfast_store** store) {
+holdfast_result holdfast_open_sized(const holdfast_options* options, size_t size,
+                                    holdfast_store** store) {
   return create(store, [&] {
-    const std::shared_ptr<Session> session = open_session(or_default(options));
+    const holdfast_options all = or_default(options, size);
+    const std::shared_ptr<Session> session = open_session(all);
     hand_over_at_exit(session);
-    return new holdfast_store{session};
+    return store_of(session, all, size);
   });
 }
 
-holdfast_result holdfast_attach(const holdfast_options* options, holdfast_store** store) {
-  return create(store, [&] { return new holdfast_store{attach_session(or_default(options))}; });
+holdfast_result holdfast_attach_sized(const holdfast_options* options, size_t size,
+                                      holdfast_store** store) {
+  return create(store, [&] {
+    const holdfast_options all = or_default(options, size);
+    return store_of(attach_session(all), all, size);
+  });
+}
+
+// What programs call that were built before the options had a size. The brackets keep the macros
+// of the same names out.
+extern "C" HOLDFAST_API FirstOptions(holdfast_default_options)() {
+  const holdfast_options all = holdfast_default_options();
+  FirstOptions first{};
+  std::memcpy(&first, &all, sizeof first);
+  return first;
+}
+
+holdfast_result(holdfast_open)(const holdfast_options* options, holdfast_store** store) {
+  return holdfast_open_sized(options, sizeof(FirstOptions), store);
+}
+
+holdfast_result(holdfast_attach)(const holdfast_options* options, holdfast_store** store) {
+  return holdfast_attach_sized(options, sizeof(FirstOptions), store);
 }
 
 holdfast_result holdfast_close(holdfast_store* store, double timeout) {
@@ -52,6 +92,10 @@ void holdfast_leave_after_error(holdfast_store* store) {
 void holdfast_free(holdfast_store* store) {
   guarded([&] { session_of(store)->leave(); });
   destroy(store);
+}
+
+int holdfast_retries(const holdfast_store* store) {
+  return store != nullptr && is_patient(store->session->call_options().retry_for) ? 1 : 0;
 }
 
 int holdfast_rank(const holdfast_store* store) {

@@ -20,11 +20,14 @@ constexpr auto kPatience = 30s;
 
 class Eraser {
  public:
-  explicit Eraser(Endpoint& endpoint) : endpoint_(endpoint) {}
+  Eraser(Endpoint& endpoint, const CallOptions& options) : endpoint_(endpoint), options_(options) {}
 
   int64_t run(Scanner& scanner) {
     std::vector<Item> items;
     for (Status status{}; (status = scanner.step(items)) != Status::kNotFound;) {
+      if (status != Status::kOk && scanner.is_lost() && options_.knows_lost) {
+        throw Failure(HOLDFAST_LOST);
+      }
       if (status != Status::kOk) tolerate(status);
       // Items come range by range. Each window takes some from all, so that all work at once.
       const size_t windows = (items.size() + kWindowCalls - 1) / kWindowCalls;
@@ -66,6 +69,7 @@ class Eraser {
     for (size_t index = 0; index < targets.size(); ++index) {
       const auto& [item, maybe_erased] = targets[index];
       const Status status = outcomes[index].status;
+      if (outcomes[index].is_lost && options_.knows_lost) throw Failure(HOLDFAST_LOST);
       if (status == Status::kOk || status == Status::kConflict || status == Status::kNotFound) {
         if (status == Status::kOk || (maybe_erased && outcomes[index].version == 0)) ++erased_;
         last_progress_ = Clock::now();
@@ -80,25 +84,28 @@ class Eraser {
 
   void tolerate(Status status) const {
     if (status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
-    if (Clock::now() - last_progress_ > kPatience) {
+    const Duration patience = std::max<Duration>(kPatience, options_.retry_for);
+    if (std::chrono::ceil<Duration>(Clock::now() - last_progress_) > patience) {
       throw Failure(HOLDFAST_UNAVAILABLE,
-                    fmt::format("erased {} keys, but others were unavailable for 30 s; see "
+                    fmt::format("erased {} keys, but others were unavailable for {} s; see "
                                 "`holdfast status`, then erase the prefix again",
-                                erased_));
+                                erased_, patience / 1s));
     }
     std::this_thread::sleep_for(20ms);
   }
 
   Endpoint& endpoint_;
+  CallOptions options_;
   int64_t erased_ = 0;
   Clock::time_point last_progress_ = Clock::now();
 };
 
 }  // namespace
 
-int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix) {
+int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
+                     const CallOptions& options) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint).run(scanner);
+  return Eraser(endpoint, options).run(scanner);
 }
 
 }  // namespace holdfast::core

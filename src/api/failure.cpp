@@ -16,14 +16,14 @@ struct Words {
   const char* message;
 };
 
-constexpr std::array<Words, HOLDFAST_INTERRUPTED + 1> kWords{{
+constexpr std::array<Words, HOLDFAST_LOST + 1> kWords{{
     {"ok", ""},
     {"not found", "there is no such key"},
     {"timeout", "the timeout passed first; wait again if there is time"},
     {"conflict", "the key is at another version, and nothing changed; get it and decide again"},
     {"unavailable",
-     "the key's holders gave no safe answer within 2 s, and nothing was written; try again, and if "
-     "it lasts see `holdfast status`"},
+     "the key's holders gave no safe answer in time, and nothing was written; try again or set "
+     "retry_for, and if it lasts see `holdfast status`"},
     {"unknown", "the write may or may not have happened; pass its ticket to settle to find out"},
     {"cancelled", "the write did not happen and never will; it is safe to repeat"},
     {"full",
@@ -35,6 +35,9 @@ constexpr std::array<Words, HOLDFAST_INTERRUPTED + 1> kWords{{
      "this rank; make calls between open and close"},
     {"failed", "the system refused memory; free some, or lower HOLDFAST_MEMORY"},
     {"interrupted", "the call was interrupted"},
+    {"lost",
+     "every copy of the key is gone, so repeating the call will not help; restart the job from a "
+     "snapshot, or run `holdfast recover --reset-lost` to carry on without the lost keys"},
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {

@@ -50,6 +50,7 @@ RankOptions agreed_options(const holdfast_options& given) {
   RankOptions options;
   try {
     options = rank_options(given, process_environment);
+    retry_for_of(given, process_environment);
   } catch (const std::invalid_argument&) {
     share_verdict(given, 0);
     throw;
@@ -128,6 +129,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
 
 std::shared_ptr<Session> attach_session(const holdfast_options& given) {
   GuestConfig config = guest_options(given, process_environment);
+  retry_for_of(given, process_environment);
   const std::function<bool()> interrupted = config.interrupted;
   return std::make_shared<Session>(
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,

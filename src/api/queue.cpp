@@ -15,7 +15,8 @@ namespace holdfast::core {
 namespace {
 
 constexpr const char* kNotStarted =
-    "the 2 s ran out before this call started, as too many others were under way; repeat it";
+    "time ran out before this call started, as too many others were under way; repeat it, or set "
+    "retry_for";
 
 // A conversion can overrun only by its last call. That one must still get its chance.
 Duration time_of(holdfast_conversion conversion) {
@@ -25,9 +26,9 @@ Duration time_of(holdfast_conversion conversion) {
 }  // namespace
 
 struct Queue::Finished {
-  holdfast_result result() {
+  holdfast_result result(bool knows_lost) {
     if (fault != nullptr) return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), shape.tag);
-    holdfast_result result = translate(shape, std::move(outcome));
+    holdfast_result result = translate(shape, std::move(outcome), knows_lost);
     if (!started && result.status == HOLDFAST_UNAVAILABLE) result.message = kNotStarted;
     return result;
   }
@@ -100,6 +101,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
                    CallSource::Pace pace) {
   const auto began = Clock::now() - time_of(conversion);
   const auto group = std::make_shared<Group>();
+  is_interrupted_ = false;
   group->work.emplace(*session_);
   session_->check_not_forked();
   check_batch_size(calls.size());
@@ -114,7 +116,8 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
 
   // From here on every call must get its result.
   const ReserveAccess access(Need::kVital);
-  uncollected_ += calls.size();
+  const bool is_alone = (uncollected_ += calls.size()) == 1;
+  const Duration retry_for = session_->call_options().retry_for;
   for (uint32_t index = 0; index < calls.size(); ++index) {
     const holdfast_call& call = calls[index];
     if (index >= converted) {
@@ -127,21 +130,34 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     }
   }
   mailbox_->waits += group->members.size() - group->busy;
-  // Waiting for room must not keep the caller from earlier calls' results beyond their 2 s.
+  // Waiting for room must not keep the caller from earlier calls' results beyond their deadlines.
   const auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
   if (group->busy == 0) group->work.reset();
 
   const auto charge = [&](size_t place) { return charge_of(calls[group->members[place].index]); };
   const auto copy = [&](size_t place) {
     group->members[place].started = true;
-    return translate(calls[group->members[place].index]);
+    Call call = translate(calls[group->members[place].index]);
+    call.retry_for = retry_for;
+    call.is_alone = is_alone;
+    return call;
   };
-  session_->endpoint().start({group->members.size(), charge, copy, pace, -time_until(began),
-                              mailbox_.get(), time_until(oldest + kCallDeadline)},
-                             [group](size_t place, Outcome&& outcome) {
-                               group->finish(group->members[place], std::move(outcome));
-                             });
+  std::function<bool()> gives_up;
+  if (is_patient(retry_for)) gives_up = [this] { return is_interrupted(); };
+  session_->endpoint().start(
+      {group->members.size(), charge, copy, pace, -time_until(began), mailbox_.get(),
+       time_until(oldest) + std::max(kCallDeadline, retry_for), retry_for, std::move(gives_up)},
+      [group](size_t place, Outcome&& outcome) {
+        group->finish(group->members[place], std::move(outcome));
+      });
 }
+
+bool Queue::is_interrupted() {
+  if (!is_interrupted_ && session_->is_interrupted()) is_interrupted_ = true;
+  return is_interrupted_;
+}
+
+void Queue::stop_retrying() { session_->endpoint().stop_retrying(mailbox_.get()); }
 
 bool Queue::only_waits_run() const {
   const std::scoped_lock lock(mailbox_->mutex);
@@ -167,7 +183,9 @@ std::vector<Queue::Finished> Queue::take_finished(size_t most) {
 
 size_t Queue::take(std::span<holdfast_result> results) {
   std::vector<Finished> taken = take_finished(results.size());
-  std::ranges::transform(taken, results.begin(), &Finished::result);
+  const bool knows_lost = session_->call_options().knows_lost;
+  std::ranges::transform(taken, results.begin(),
+                         [&](Finished& call) { return call.result(knows_lost); });
   return taken.size();
 }
 
@@ -176,7 +194,7 @@ size_t Queue::take_in_place(std::span<holdfast_result> results) {
   size_t count = 0;
   while (mailbox_->count > 0) {
     for (Finished& call : take_finished(kAtOnce)) {
-      results[call.index] = call.result();
+      results[call.index] = call.result(session_->call_options().knows_lost);
       ++count;
     }
   }

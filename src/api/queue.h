@@ -27,6 +27,11 @@ class Queue {
   // For a queue with one submit: puts each finished call's result at that call's index.
   size_t take_in_place(std::span<holdfast_result> results);
 
+  // Asks the user, and remembers a yes until the next submit.
+  bool is_interrupted();
+  // Calls with retry_for end as if their time were up.
+  void stop_retrying();
+
   [[nodiscard]] size_t uncollected() const { return uncollected_; }
   // Whether every call has finished, waits aside.
   [[nodiscard]] bool only_waits_run() const;
@@ -42,6 +47,7 @@ class Queue {
   std::shared_ptr<Session> session_;
   std::shared_ptr<Mailbox> mailbox_;  // Outlives the queue while calls are in flight.
   std::atomic<size_t> uncollected_ = 0;
+  std::atomic<bool> is_interrupted_ = false;
 };
 
 }  // namespace holdfast::core

@@ -19,8 +19,11 @@ struct Scanner::Arrivals {
   std::vector<std::pair<Position, Outcome>> pages;
 };
 
-Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix)
-    : endpoint_(endpoint), prefix_(std::move(prefix)), arrivals_(std::make_shared<Arrivals>()) {
+Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for)
+    : endpoint_(endpoint),
+      prefix_(std::move(prefix)),
+      retry_for_(retry_for),
+      arrivals_(std::make_shared<Arrivals>()) {
   for (uint32_t range = 0; range < ranges; ++range) unread_.push_back({range});
 }
 
@@ -42,7 +45,8 @@ void Scanner::ask_more() {
                      .key = prefix_,
                      .value = position.key,
                      .argument = position.from,
-                     .target = position.range},
+                     .target = position.range,
+                     .retry_for = retry_for_},
                     [arrivals = arrivals_, position](Outcome&& outcome) {
                       arrivals->pages.emplace_back(position, std::move(outcome));
                     });
@@ -67,6 +71,7 @@ void Scanner::take_arrivals(std::vector<Item>& items) {
     }
     auto page = outcome.status == Status::kOk ? decode_value<Page>(outcome.value) : std::nullopt;
     if (!page) {
+      is_lost_ = outcome.is_lost;
       failure_ = outcome.status == Status::kClosed ? Status::kClosed : Status::kUnavailable;
       unread_.push_back(position);
       continue;

@@ -12,12 +12,14 @@ namespace holdfast::core {
 // Lists the keys with a prefix, reading several ranges at a time. Not thread-safe.
 class Scanner {
  public:
-  Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix);
+  Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for = {});
 
   // Replaces `items` with the next keys, perhaps none, within 2 s. Returns kOk, kNotFound once
   // every range has been read to its end, or why a range could not be read. A later step tries it
   // again.
   Status step(std::vector<Item>& items);
+  // Whether the last range that could not be read has lost every copy.
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
 
  private:
   struct Position {
@@ -32,6 +34,8 @@ class Scanner {
 
   Endpoint& endpoint_;
   std::string prefix_;
+  Duration retry_for_;
+  bool is_lost_ = false;
   std::deque<Position> unread_;
   size_t asked_ = 0;
   std::shared_ptr<Arrivals> arrivals_;  // Outlives the scanner while pages are on their way.

@@ -16,8 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxJobs = 64;
 
-ViewImage view_from(Endpoint& endpoint) {
-  const Outcome outcome = endpoint.run({.op = Op::kView});
+ViewImage view_from(Endpoint& endpoint, Duration retry_for = {}) {
+  const Outcome outcome = endpoint.run({.op = Op::kView, .retry_for = retry_for});
   if (outcome.status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
   auto image = decode_value<ViewImage>(outcome.value);
   if (outcome.status != Status::kOk || !image) {
@@ -50,7 +50,7 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
 std::vector<Rank> Session::down_ranks() {
   const Work work(*this);
   if (local_ != nullptr) return local_->down_ranks();
-  const ViewImage image = view_from(*endpoint_);
+  const ViewImage image = view_from(*endpoint_, call_options_.retry_for);
   std::vector<Rank> down;
   for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
     if (image.ranks[rank].is_down()) down.push_back({rank});

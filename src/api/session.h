@@ -28,6 +28,12 @@ inline Duration time_until(Clock::time_point deadline) {
   return std::chrono::ceil<Duration>(deadline - Clock::now());
 }
 
+// How a store makes the user's calls.
+struct CallOptions {
+  Duration retry_for{};
+  bool knows_lost = true;  // Else the program predates HOLDFAST_LOST, and hears UNAVAILABLE.
+};
+
 // What every handle of one store shares: the endpoint, and the order in which it closes.
 class Session {
  public:
@@ -56,6 +62,11 @@ class Session {
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }
+  [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
+  void set_call_options(const CallOptions& options) {
+    call_options_ = options;
+  }  // Before any call.
+  [[nodiscard]] bool is_interrupted() const { return interrupted_ && interrupted_(); }
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] bool closing() const { return closing_; }
   // In a forked child the locks may be held by threads that did not come along.
@@ -94,6 +105,7 @@ class Session {
   std::function<bool()> interrupted_;
   int process_;
   WayOut way_out_{*endpoint_, local_ == nullptr};
+  CallOptions call_options_;
 
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;

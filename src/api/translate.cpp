@@ -109,7 +109,13 @@ holdfast_result reported(const Shape& shape, holdfast_result result) {
   return tagged(result, shape.tag);
 }
 
-holdfast_result translate(const Shape& shape, Outcome&& outcome) {
+holdfast_result lost_result(bool knows_lost) {
+  return result_of(knows_lost ? HOLDFAST_LOST : HOLDFAST_UNAVAILABLE,
+                   result_of(HOLDFAST_LOST).message);
+}
+
+holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost) {
+  if (outcome.is_lost) return tagged(lost_result(knows_lost), shape.tag);
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
   result.number = outcome.number;

@@ -37,7 +37,8 @@ size_t charge_of(const holdfast_call& call);  // Of a valid call.
 Call translate(const holdfast_call& call);
 holdfast_status translate(Status status);
 // Copies the value to the caller's buffer, or makes the result own it.
-holdfast_result translate(const Shape& shape, Outcome&& outcome);
+holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost = true);
+holdfast_result lost_result(bool knows_lost);
 // The result as that call reports it. A settle that found nothing out leaves its write unknown:
 // "unavailable" would say that the write never happened, and the caller would repeat it.
 holdfast_result reported(const Shape& shape, holdfast_result result);

@@ -1,9 +1,11 @@
 #include "config/options.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <filesystem>
 
+#include "base/user_input.h"
 #include "config/memory.h"
 #include "config/site.h"
 #include "config/sources.h"
@@ -138,6 +140,16 @@ SeriesOptions series_options(const Environment& environment) {
   if (every.given()) series.every = every.as_seconds();
   if (keep.given()) series.keep = keep.as_number(1, kMostSnapshotsKept);
   return series;
+}
+
+Duration retry_for_of(const holdfast_options& options, const Environment& environment) {
+  if (options.retry_for == HOLDFAST_NO_RETRY) return {};
+  const Setting setting = Sources(environment).number("retry_for", options.retry_for);
+  double seconds = 0;
+  if (setting.given() && (!absl::SimpleAtod(setting.text, &seconds) || !(seconds >= 0))) {
+    setting.refuse("give 0 or more seconds");
+  }
+  return duration_of(seconds).value_or(Duration{});
 }
 
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment) {

@@ -23,6 +23,7 @@ struct RankOptions {
 AllGather all_gather_of(const holdfast_options& options);
 RankOptions rank_options(const holdfast_options& options, const Environment& environment);
 SeriesOptions series_options(const Environment& environment);
+Duration retry_for_of(const holdfast_options& options, const Environment& environment);
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment);
 
 }  // namespace holdfast::core

@@ -18,6 +18,9 @@ inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
 // A caller leaves even if its rank or guest has not ended the call.
 inline constexpr Duration kBackstop = kPromisedBound * 975 / 1000;
 
+// Whether a call's retry_for gives it longer than any call has.
+constexpr bool is_patient(Duration retry_for) { return retry_for > kCallDeadline; }
+
 // A guest and its gateway take each other for stopped after this long, while calls are under way.
 inline constexpr Duration kGuestSilence = std::chrono::milliseconds(600);
 

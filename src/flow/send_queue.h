@@ -28,7 +28,7 @@ class SendQueue {
     bytes_ -= cost_of(envelope);
     if (auto* request = std::get_if<Request>(&envelope.message)) {
       if (now >= request->expires) return std::nullopt;
-      if (request->expires != kNever) request->time_left = TimeLeft::until(request->expires, now);
+      request->note_departure(now);
     } else if (now >= queued + kLongestWaitForLink && is_repeated(envelope.message) && !empty()) {
       return std::nullopt;
     }

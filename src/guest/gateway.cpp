@@ -79,7 +79,8 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
     return answer(guest, GuestOutcome{request.number, {Status::kInvalid}});
   }
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
-  const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, kPromisedBound);
+  const Duration longest = std::clamp<Duration>(request.call.retry_for, kPromisedBound, 24h);
+  const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, longest);
   if (large_bytes_of(request) > 0) {
     waiting_.push_back({guest, {std::move(request), began}});
   } else {
@@ -91,7 +92,9 @@ bool Gateway::advance() {
   bool has_work = false;
   while (!waiting_.empty()) {
     const bool is_late =
-        reactor_.now() > waiting_.front().asked.began + kCallDeadline - kLeastTimeLeft;
+        reactor_.now() > waiting_.front().asked.began + kCallDeadline - kLeastTimeLeft &&
+        reactor_.now() >
+            waiting_.front().asked.began + waiting_.front().asked.request.call.retry_for;
     if (!is_late && !make_room()) break;
     auto [weak, asked] = std::move(waiting_.front());
     waiting_.pop_front();

@@ -45,6 +45,7 @@ class Guest final : public Machine {
     Flight flight;
     uint64_t answer_bytes = 0;      // If the gateway has said so.
     std::optional<Outcome> answer;  // While its value is on the way.
+    bool is_settling = false;       // A write with retry_for that a lost gateway may have made.
   };
   // Filled by a background task, as reading the file may block.
   struct LatestRecord {
@@ -72,6 +73,7 @@ class Guest final : public Machine {
   void send_echo();
   void on_answer(GuestOutcome&& answer);
   void on_value(CallId id, Value&& value);
+  bool tries_again(CallId id, const Outcome& outcome);
   void recall_calls();
   [[nodiscard]] bool may_have_happened(CallId id) const;
   void land(Pending& pending, bool answered);

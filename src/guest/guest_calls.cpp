@@ -24,10 +24,11 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (job_ended_) return calls.complete(id, {Status::kClosed});
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
+  if (is_patient(call.retry_for)) deadline -= kCallDeadline;
   if (call.op == Op::kWait) {
     if (waits_ >= kMaxWaits) return calls.complete(id, {Status::kUnavailable});
     ++waits_;
-    if (call.timeout <= kPromisedBound) {
+    if (call.timeout <= kPromisedBound && !is_patient(call.retry_for)) {
       call.timeout = std::min(call.timeout, kLongestGuestWait);
       deadline = began + kGuestDeadline;
     }
@@ -46,7 +47,9 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
 }
 
 void Guest::cancel(CallId id) {
-  if (pending_.contains(id)) finish(id, {Status::kCancelled});
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return;
+  found->second.call.op == Op::kWait ? finish(id, {Status::kCancelled}) : give_up(id);
 }
 
 Time Guest::flush() {
@@ -115,7 +118,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLan
   if (!is_held && !own.has_room(charge, now)) return false;
   // Only small calls wait for credit. The lane of large ones lets few through.
   if (&own == &small_ && credit_.taken() > 0 && credit_.room(now) == 0) return false;
-  if (is_write(call.op) && call.op != Op::kSettle) {
+  if (is_write(call.op) && call.op != Op::kSettle && !pending.is_settling) {
     if (!writes_.has_grant()) {
       if (!std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
       return false;
@@ -124,7 +127,9 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLan
   }
 
   GuestCall request{id, call, now - pending.began, answer_bytes};
-  if (lasts(call)) {
+  if (pending.is_settling) {
+    request.call = {.op = Op::kSettle, .key = call.key, .author = Authorship{call.author->id}};
+  } else if (call.op == Op::kWait || (lasts(call) && call.timeout > 0s)) {
     // A wait that is asked again has had its answer. It must not keep room if the key has gone.
     const Duration left = answer_bytes > 0 ? 0s : call.timeout - request.waited;
     request.call.timeout = std::max<Duration>(left, 1ms);
@@ -137,7 +142,9 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLan
     }
     request.call = std::move(*settlement);
   }
-  if (call.value.large()) request.value = exchange_->offer(id, std::move(request.call.value));
+  request.call.retry_for = call.retry_for;
+  if (request.call.value.large())
+    request.value = exchange_->offer(id, std::move(request.call.value));
   pending.flight = {&own, charge, now};
   own.on_sent(charge);
   unconfirmed_ += kHeaderBytes + call.key.size() + (&own == &small_ ? value_bytes : 0);
@@ -169,6 +176,7 @@ void Guest::on_answer(GuestOutcome&& answer) {
   }
   // From a settle, "unavailable" would be taken to mean that the write never happened.
   const bool untold = op == Op::kSettle && status == Status::kUnavailable;
+  if (tries_again(id, answer.outcome)) return;
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     exchange_->fetch(id, *answer.value);
@@ -184,6 +192,29 @@ void Guest::on_answer(GuestOutcome&& answer) {
   }
 }
 
+// The gateway does the waiting that retry_for asks for. Only the guest can give a write that was
+// cancelled a new name.
+bool Guest::tries_again(CallId id, const Outcome& outcome) {
+  Pending& pending = pending_[id];
+  Call& call = pending.call;
+  const Status status = outcome.status;
+  const bool has_failed = pending.is_settling ? status == Status::kCancelled
+                                              : status == Status::kUnavailable && !outcome.is_lost;
+  if (pending.is_settling && (status == Status::kUnavailable || status == Status::kInvalid)) {
+    give_up(id);
+  } else if (!has_failed || !is_patient(call.retry_for) || call.op == Op::kSettle) {
+    return false;
+  } else if (reactor_.now() + kCallDeadline / 2 >= pending.deadline) {
+    finish(id, {Status::kUnavailable});
+  } else {
+    land(pending, false);
+    if (const auto author = std::exchange(call.author, {})) writes_.release(author->id);
+    pending.is_settling = false;
+    lane(call.value.large()).waiting.push_front(id);
+  }
+  return true;
+}
+
 void Guest::on_value(CallId id, Value&& value) {
   // The caller may keep its values for ever, so they must not use up the reserve.
   if (value.is_refused() || reserve::is_critical()) return give_up(id);
@@ -193,13 +224,16 @@ void Guest::on_value(CallId id, Value&& value) {
 }
 
 // Reads and settles are sent again through the next gateway, and so are writes whose values had not
-// left. Any other write may already have happened.
+// left. Any other write may already have happened. With retry_for the next gateway settles it.
 void Guest::recall_calls() {
   small_.waiting.clear();
   large_.waiting.clear();
   for (const CallId id : pending_ids()) {
     Pending& pending = pending_[id];
-    if (may_have_happened(id)) {
+    if (may_have_happened(id) && is_patient(pending.call.retry_for)) {
+      land(pending, false);
+      pending.is_settling = true;
+    } else if (may_have_happened(id)) {
       give_up(id);
     } else {
       land(pending, false);
@@ -210,7 +244,8 @@ void Guest::recall_calls() {
 }
 
 bool Guest::may_have_happened(CallId id) const {
-  return pending_.at(id).call.author && !exchange_->is_offering(id);
+  const Pending& pending = pending_.at(id);
+  return pending.is_settling || (pending.call.author && !exchange_->is_offering(id));
 }
 
 void Guest::give_up(CallId id) {

@@ -4,7 +4,7 @@ namespace holdfast::core {
 namespace {
 
 // The messages of a call, without its key and value.
-constexpr uint64_t kCallBytes = 256;
+constexpr uint64_t kMessageBytes = 256;
 // From this size on a value takes the window's bulk lane, and lighter calls pass it.
 constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 // Receivers pace these writes, but not against each other: more at once would share this rank's
@@ -13,6 +13,8 @@ constexpr uint32_t kMostPulledWrites = 2;
 constexpr uint64_t kRunsPerWindow = 4;
 // These keep the window busy while their caller prepares more.
 constexpr size_t kShortQueueCalls = 2048;
+// A queue that is gone for less than this still stands.
+constexpr Duration kLongestBreak = kCallDeadline / 8;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr uint64_t kAnswersRemembered = 8;
@@ -25,12 +27,37 @@ void blend(uint64_t& mean, uint64_t sample) {
 
 CallGate::Kind CallGate::kind_of(const Demand& demand) {
   if (!demand.is_write) return kRead;
+  if (demand.value_bytes > kMostLoggedBytes) return kBlock;
   return demand.value_bytes < kHeavyBytes ? kLightWrite : kHeavyWrite;
 }
 
-// A range's kinds of call are apart, as each can be stuck while the others move.
+size_t CallGate::class_of(const Demand& demand) {
+  return (demand.goes_ahead ? size_t{kKinds} : 0) + kind_of(demand);
+}
+
+CallGate::LineId CallGate::line_of(const Demand& demand) {
+  return uint64_t{demand.range.value} * kClasses + class_of(demand);
+}
+
 Window::Destination CallGate::destination_of(const Demand& demand) {
   return uint64_t{demand.range.value} * kKinds + kind_of(demand);
+}
+
+// A write's bytes cross the network once for each copy.
+uint64_t CallGate::bytes_of(const Demand& demand) const {
+  if (demand.is_write) {
+    return kMessageBytes +
+           uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
+  }
+  return kMessageBytes + demand.key_bytes +
+         std::max<uint64_t>(small_answer_bytes_, demand.value_bytes);
+}
+
+CallGate::Limit CallGate::limit_of(const Demand& demand) const {
+  if (kind_of(demand) == kBlock) return kPulledWrites;
+  const uint64_t value_bytes =
+      std::max<uint64_t>(demand.is_write ? 0 : small_answer_bytes_, demand.value_bytes);
+  return value_bytes < kHeavyBytes ? kSmallLane : kBulkLane;
 }
 
 uint64_t CallGate::bytes_moved_by(const Demand& demand) const {
@@ -47,37 +74,60 @@ bool CallGate::is_held(const Demand& demand) {
          window_.has_its_share(destination_of(demand));
 }
 
-bool CallGate::has_time(const Demand& demand, Duration margin) const {
-  const double pulling = demand.value_bytes > kMostLoggedBytes ? pull_time_ : 0;
-  // A read that is too late after all only wastes its bytes, but a write ends as unknown.
-  const Duration spare = demand.is_write ? kWayBack : std::min(window_.overdue_after(), kWayBack);
-  const Duration needs = spare + std::min(2 * window_.delay(), kWayBack) +
-                         Duration(static_cast<int64_t>(2 * pulling * demand.value_bytes));
-  return demand.must_try || can_finish(needs, demand.began, demand.deadline - margin, context_.now);
+bool CallGate::has_stood_for(Duration span) const {
+  return context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= span;
+}
+
+// A burst may use nearly all of its time. But once the queue has outlasted a whole call, every call
+// leaves at the last moment, so that moment must allow for a slow one.
+bool CallGate::has_time(const Demand& demand) const {
+  const bool stands = has_stood_for(kCallDeadline - kWayBack);
+  Duration needs = std::min(2 * window_.delay(), kWayBack);
+  if (stands || limit_of(demand) == kPulledWrites) needs += kWayBack;
+  if (stands && kind_of(demand) == kBlock) {
+    needs += Duration(static_cast<int64_t>(2 * pull_time_ * demand.value_bytes));
+  }
+  return demand.must_try ||
+         can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
-  if (lines_[kind_of(demand)].empty() &&
-      (parked_.empty() || !parked_.contains(destination_of(demand)))) {
+  if (deadlines_.size() == held_calls_ && (lines_.empty() || !lines_.contains(line_of(demand)))) {
     window_.review(context_.now);
-    if (const auto given = is_held(demand) ? std::nullopt : permit(demand)) return given;
+    if (!is_held(demand) && has_time(demand)) {
+      if (const auto given = permit(demand)) return given;
+    }
   }
   enqueue(demand);
   return std::nullopt;
 }
 
 void CallGate::enqueue(const Demand& demand) {
-  Line& line = lines_[kind_of(demand)];
-  line.emplace_hint(line.end(), std::pair(demand.deadline, demand.number), demand);
-  by_destination_.emplace(destination_of(demand), std::pair(demand.deadline, demand.number));
+  const LineId id = line_of(demand);
+  const Place place(demand.began, demand.number);
+  Line& line = lines_[id];
+  if (line.empty() || place < line.begin()->first) {
+    auto& heads = heads_[class_of(demand)];
+    if (!line.empty()) heads.erase({line.begin()->first, id});
+    heads.emplace(place, id);
+  }
+  line.emplace_hint(line.end(), place, demand);
+  deadlines_.emplace_hint(deadlines_.end(), demand.deadline, demand.number);
 }
 
 void CallGate::withdraw(const Demand& demand) {
-  const std::pair place(demand.deadline, demand.number);
-  by_destination_.erase({destination_of(demand), place});
-  if (lines_[kind_of(demand)].erase(place) > 0) return;
-  const auto parked = parked_.find(destination_of(demand));
-  if (parked != parked_.end()) parked->second.erase(place);
+  const LineId id = line_of(demand);
+  const Place place(demand.began, demand.number);
+  const auto found = lines_.find(id);
+  if (found == lines_.end() || found->second.erase(place) == 0) return;
+  Line& line = found->second;
+  deadlines_.erase({demand.deadline, demand.number});
+  held_calls_ = std::min(held_calls_, deadlines_.size());
+  if (!line.empty() && line.begin()->first < place) return;
+  auto& heads = heads_[class_of(demand)];
+  heads.erase({place, id});
+  if (line.empty()) return lines_.erase(found);
+  heads.emplace(line.begin()->first, id);
 }
 
 bool CallGate::has_room(Lane lane, uint64_t bytes) {
@@ -87,44 +137,40 @@ bool CallGate::has_room(Lane lane, uint64_t bytes) {
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
-  const std::optional<Permit> given = demand.is_write ? permit_write(demand) : permit_read(demand);
+  const Limit limit = limit_of(demand);
+  const auto given =
+      limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand, limit);
   if (given) context_.precedence.on_call(demand.range, bytes_moved_by(demand), context_.now);
   return given;
 }
 
-// A write's bytes cross the network once for each copy.
-std::optional<CallGate::Permit> CallGate::permit_write(const Demand& demand) {
-  const Lane lane = kind_of(demand) == kHeavyWrite ? Lane::kBulk : Lane::kSmall;
-  const uint64_t bytes =
-      kCallBytes + uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
-  if (demand.value_bytes > kMostLoggedBytes) {
-    if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
-    const Time start_at =
-        last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
-    if (context_.now < start_at) {
-      due_at_ = std::min(due_at_, start_at);
-      return std::nullopt;
-    }
-    ++pulled_writes_;
-    last_pull_ = context_.now;
-    return Permit{.pulled_bytes = demand.value_bytes, .given = context_.now};
-  }
-  if (!has_room(lane, bytes)) return std::nullopt;
-  const Window::Cost cost = lane == Lane::kBulk ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
+std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand, Limit limit) {
+  const uint64_t bytes = bytes_of(demand);
+  if (!has_room(limit == kBulkLane ? Lane::kBulk : Lane::kSmall, bytes)) return std::nullopt;
+  const Window::Cost cost = limit == kBulkLane ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
+  if (!demand.is_write) return permit_read(demand, cost);
   return Permit{window_.take(cost, destination_of(demand), context_.now), demand.value_bytes};
 }
 
+std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
+  if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
+  const Time start_at =
+      last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
+  if (context_.now < start_at) {
+    due_at_ = std::min(due_at_, start_at);
+    return std::nullopt;
+  }
+  ++pulled_writes_;
+  last_pull_ = context_.now;
+  return Permit{.pulled_bytes = demand.value_bytes, .given = context_.now};
+}
+
 // A read never waits for room for a block. Without that room, a block is offered instead of sent.
-std::optional<CallGate::Permit> CallGate::permit_read(const Demand& demand) {
-  const uint64_t small = std::max<uint64_t>(small_answer_bytes_, demand.value_bytes);
-  const uint64_t bytes = kCallBytes + demand.key_bytes + small;
-  const bool is_heavy = small >= kHeavyBytes;
-  if (!has_room(is_heavy ? Lane::kBulk : Lane::kSmall, bytes)) return std::nullopt;
-  Window::Cost cost = is_heavy ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
+CallGate::Permit CallGate::permit_read(const Demand& demand, Window::Cost cost) {
   // These shares of the window add up to only a few windows, however many reads are out.
   const uint64_t half = window_.size() / 2;
-  uint64_t credit =
-      std::max(kAnswerTolerance * (kCallBytes + small), half / (1 + window_.flights()));
+  uint64_t credit = std::max(kAnswerTolerance * (bytes_of(demand) - demand.key_bytes),
+                             half / (1 + window_.flights()));
   if (large_answer_bytes_ <= half &&
       window_.room_at(Lane::kBulk, large_answer_bytes_) <= context_.now) {
     cost.bulk += large_answer_bytes_;
@@ -178,74 +224,78 @@ void CallGate::abandon(Permit& permit) {
 }
 
 bool CallGate::is_backed_up() const {
-  return context_.now < overloaded_until_ && by_destination_.size() >= kShortQueueCalls;
+  return deadlines_.size() >= held_calls_ + kShortQueueCalls && has_stood_for(kCallDeadline / 2);
 }
 
-Time CallGate::tick(Time expired, Caller& caller) {
+Time CallGate::tick(Duration margin, Caller& caller) {
+  const Time now = context_.now;
+  margin_ = margin;
   due_at_ = kNever;
-  if (parked_.empty() && std::ranges::all_of(lines_, &Line::empty)) return kNever;
-  window_.review(context_.now);
-  const auto has_waited_long = [&](const Line& line) {
-    return !line.empty() && context_.now - line.begin()->second.began > kCallDeadline / 2;
-  };
-  if (is_backed_up() || std::ranges::any_of(lines_, has_waited_long))
-    overloaded_until_ = context_.now + kHalfLife;
-  for (auto& [destination, line] : parked_) serve(line, true, expired, caller);
-  absl::erase_if(parked_, [](const auto& entry) { return entry.second.empty(); });
-  // Kinds that share a lane go by whose call is the oldest.
-  std::array<Line*, kKinds> order{&lines_[kLightWrite], &lines_[kRead], &lines_[kHeavyWrite]};
-  std::ranges::sort(order, {}, [](const Line* line) {
-    return line->empty() ? kNever : line->begin()->first.first;
-  });
-  for (Line* line : order) serve(*line, false, expired, caller);
-  return std::min(due_at_, window_.review(context_.now));
-}
-
-// The oldest call begins a run, and the others for its range follow, up to a part of the window.
-CallGate::Line::iterator CallGate::next_in(Line& line) {
-  const Demand& oldest = line.begin()->second;
-  Run& run = runs_[kind_of(oldest)];
-  const auto next = by_destination_.lower_bound({run.destination, {Time::min(), 0}});
-  if (run.calls_left > 0 && next != by_destination_.end() && next->first == run.destination &&
-      run.destination % kKinds == kind_of(oldest)) {
-    return line.find(next->second);
+  held_calls_ = 0;
+  while (!deadlines_.empty() && (deadlines_.begin()->first <= now + margin || context_.closed())) {
+    caller.on_waited_out(deadlines_.begin()->second);
   }
-  const uint64_t bytes = oldest.is_write ? uint64_t{oldest.value_bytes} * context_.layout().copies()
-                                         : small_answer_bytes_ + large_answer_bytes_;
-  const uint64_t calls = window_.size() / kRunsPerWindow / (kCallBytes + bytes);
-  run = {destination_of(oldest), bytes < kHeavyBytes ? calls : 0};
-  return line.begin();
+  if (deadlines_.empty()) return kNever;
+
+  window_.review(now);
+  Pass pass;
+  pass.from.fill({{Time::min(), 0}, 0});
+  while (true) {
+    const Demand* next = oldest(is_turn_ahead_, pass);
+    if (next == nullptr) next = oldest(!is_turn_ahead_, pass);
+    if (next == nullptr) break;
+    serve(*next, pass, caller);
+  }
+  if (std::ranges::count(pass.is_full, true) > 0) {
+    if (!has_stood_for({})) queue_began_ = now;
+    queue_seen_ = now;
+  }
+  if (!deadlines_.empty() && deadlines_.begin()->first != kNever) {
+    due_at_ = std::min(due_at_, deadlines_.begin()->first - margin);
+  }
+  return std::min(due_at_, window_.review(now));
 }
 
-void CallGate::take_out(Line& line, Line::iterator place) {
-  by_destination_.erase({destination_of(place->second), place->first});
-  line.erase(place);
+// Among the calls that neither their range nor an older call that found no room holds back.
+const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
+  const Demand* found = nullptr;
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    const size_t index = (goes_ahead ? size_t{kKinds} : 0) + kind;
+    for (auto head = heads_[index].upper_bound(pass.from[index]); head != heads_[index].end();
+         ++head) {
+      const Line& line = lines_.at(head->second);
+      const Demand& first = line.begin()->second;
+      if (is_held(first)) {
+        pass.from[index] = *head;
+        held_calls_ += line.size();
+        continue;
+      }
+      const bool is_older = found == nullptr || head->first < Place(found->began, found->number);
+      if (is_older && !pass.is_full[limit_of(first)]) found = &first;
+      break;
+    }
+  }
+  return found;
 }
 
-void CallGate::serve(Line& line, bool is_parked, Time expired, Caller& caller) {
-  while (!line.empty()) {
-    const Time first_deadline = line.begin()->first.first;
-    const auto place = is_parked || first_deadline <= expired ? line.begin() : next_in(line);
-    const Demand demand = place->second;
-    if (demand.deadline <= expired) {
-      take_out(line, place);
-      caller.on_waited_out(demand.number);
-      continue;
+// Light calls to one range leave in a run, up to a part of the window, and so share packets.
+void CallGate::serve(Demand first, Pass& pass, Caller& caller) {
+  const LineId id = line_of(first);
+  const uint64_t bytes = bytes_of(first) + (first.is_write ? 0 : large_answer_bytes_);
+  uint64_t run = bytes < kHeavyBytes ? window_.size() / kRunsPerWindow / bytes : 0;
+  for (Demand demand = first;; --run) {
+    if (!has_time(demand)) return caller.on_too_late(demand.number);
+    const std::optional<Permit> given = permit(demand);
+    if (!given) {
+      pass.is_full[limit_of(demand)] = true;
+      return;
     }
-    const bool held = is_held(demand);
-    if (!held && !has_time(demand, expired - context_.now)) {
-      take_out(line, place);
-      caller.on_too_late(demand.number);
-    } else if (const auto given = held ? std::nullopt : permit(demand)) {
-      take_out(line, place);
-      if (uint64_t& left = runs_[kind_of(demand)].calls_left; !is_parked && left > 0) --left;
-      caller.on_admitted(demand.number, *given);
-    } else {
-      due_at_ = std::min(due_at_, first_deadline - (expired - context_.now));
-      if (!held || is_parked) return;
-      take_out(line, place);
-      parked_[destination_of(demand)].emplace(std::pair(demand.deadline, demand.number), demand);
-    }
+    is_turn_ahead_ = !demand.goes_ahead;
+    withdraw(demand);
+    caller.on_admitted(demand.number, *given);
+    const auto line = lines_.find(id);
+    if (run <= 1 || line == lines_.end() || is_held(demand)) return;
+    demand = line->second.begin()->second;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
 
@@ -10,11 +11,13 @@
 
 namespace holdfast::core {
 
-// Decides when each of a rank's calls may leave. Those that the window has no room for wait here,
-// where giving up costs nothing and is certain, and the earliest deadline goes first.
+// Decides when each of a rank's calls may leave, its guests' included. Those that the window has no
+// room for wait here, where giving up costs nothing and is certain. The oldest goes first.
+//
+// This is the only place that turns a call away before its deadline.
 class CallGate {
  public:
-  // What admission knows of a call.
+  // What admission knows of a call. It must not change while the call waits.
   struct Demand {
     uint64_t number = 0;
     Time began;
@@ -23,7 +26,8 @@ class CallGate {
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
     bool is_write = false;
-    bool must_try = false;  // However little time is left.
+    bool goes_ahead = false;  // Such calls take turns with all the others together.
+    bool must_try = false;    // However little time is left.
   };
 
   // An attempt's share of the network, from when it is sent until it is given back.
@@ -38,6 +42,7 @@ class CallGate {
    public:
     virtual ~Caller() = default;
     virtual void on_admitted(uint64_t number, Permit permit) = 0;
+    // These two leave it to the caller to withdraw the call, which it must.
     virtual void on_too_late(uint64_t number) = 0;  // To start, but not yet past its deadline.
     virtual void on_waited_out(uint64_t number) = 0;
   };
@@ -63,43 +68,62 @@ class CallGate {
   }
 
   // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
-  // once calls wait for a good part of their time, a short queue counts as full, while it stays so.
+  // while the queue stands, a short one counts as full.
   [[nodiscard]] bool is_backed_up() const;
 
-  // Hands back the calls whose deadlines are up to `expired`, and admits what it can.
-  Time tick(Time expired, Caller& caller);
+  // Hands back the calls that are within `margin` of their deadlines, and admits what it can.
+  Time tick(Duration margin, Caller& caller);
 
  private:
-  using Line = absl::btree_map<std::pair<Time, uint64_t>, Demand>;
+  // Each kind can be stuck while the others move.
+  enum Kind : uint8_t { kLightWrite, kRead, kHeavyWrite, kBlock, kKinds };
+  // What a call needs room in.
+  enum Limit : uint8_t { kSmallLane, kBulkLane, kPulledWrites, kLimits };
+  // The calls of one kind that go ahead, or those that do not.
+  static constexpr size_t kClasses = size_t{2} * kKinds;
 
-  enum Kind : uint8_t { kLightWrite, kRead, kHeavyWrite, kKinds };
+  using Place = std::pair<Time, uint64_t>;  // When the call began, and its number.
+  using LineId = uint64_t;                  // A range and a class.
+  using Line = absl::btree_map<Place, Demand>;
+  using Head = std::pair<Place, LineId>;
 
-  // Light calls to one range leave one after the other, and so share packets.
-  struct Run {
-    Window::Destination destination = 0;
-    uint64_t calls_left = 0;
+  // One look through the lines.
+  struct Pass {
+    std::array<Head, kClasses> from;  // Earlier lines are held.
+    std::array<bool, kLimits> is_full{};
   };
 
   static Kind kind_of(const Demand& demand);
+  static size_t class_of(const Demand& demand);
+  static LineId line_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
+
+  [[nodiscard]] uint64_t bytes_of(const Demand& demand) const;
+  [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] uint64_t bytes_moved_by(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
-  [[nodiscard]] bool has_time(const Demand& demand, Duration margin) const;
-  std::optional<Permit> permit_write(const Demand& demand);
-  std::optional<Permit> permit_read(const Demand& demand);
-  std::optional<Permit> permit(const Demand& demand);
-  Line::iterator next_in(Line& line);
-  void take_out(Line& line, Line::iterator place);
+  [[nodiscard]] bool has_stood_for(Duration span) const;
+  [[nodiscard]] bool has_time(const Demand& demand) const;
   bool has_room(Lane lane, uint64_t bytes);
-  void serve(Line& line, bool is_parked, Time expired, Caller& caller);
+  std::optional<Permit> permit(const Demand& demand);
+  std::optional<Permit> permit_windowed(const Demand& demand, Limit limit);
+  std::optional<Permit> permit_pulled(const Demand& demand);
+  Permit permit_read(const Demand& demand, Window::Cost cost);
+
+  const Demand* oldest(bool goes_ahead, Pass& pass);
+  void serve(Demand first, Pass& pass, Caller& caller);
 
   const Context& context_;
   Window window_;
-  std::array<Line, kKinds> lines_;
-  absl::btree_set<std::pair<Window::Destination, Line::key_type>> by_destination_;  // Of lines_.
-  std::array<Run, kKinds> runs_;
-  // Calls whose turn came while their range was slow, silent or unavailable.
-  absl::btree_map<Window::Destination, Line> parked_;
+  Duration margin_{};
+  absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
+  std::array<absl::btree_set<Head>, kClasses> heads_;
+  absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
+  size_t held_calls_ = 0;                                 // Those that wait for their range.
+  bool is_turn_ahead_ = true;
+  // The first and the last time that a call found no room, with no long break between.
+  Time queue_began_;
+  Time queue_seen_ = Time::min();
   uint32_t pulled_writes_ = 0;
   double pull_time_ = 0;  // The microseconds that each byte of such a write has taken.
   Duration pull_gap_{};   // Between their starts; less for one that is smaller than `late_bytes_`.
@@ -108,7 +132,6 @@ class CallGate {
   // What a read's answer is expected to bring, in small values and in large ones.
   uint64_t small_answer_bytes_ = 0;
   uint64_t large_answer_bytes_ = 0;
-  Time overloaded_until_ = Time::min();
   Time due_at_ = kNever;
 };
 

@@ -13,11 +13,18 @@ constexpr size_t kPendingOnReserve = 4096;
 constexpr size_t kPendingIfCritical = 256;
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
+bool can_be_cancelled(const Call& call) {
+  return call.op == Op::kWait || is_patient(call.retry_for);
+}
+
 }  // namespace
 
 void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
-  if (op == Op::kSettle && !call.author) return tickets_.settle(id, call.argument, began);
+  call.retry_for = std::min(call.retry_for, kLongestTimeout);
+  if (op == Op::kSettle && !call.author) {
+    return tickets_.settle(id, call.argument, began + time_allowed(call));
+  }
   if (context_.closed()) return context_.host.complete(id, {Status::kClosed});
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
@@ -35,8 +42,9 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const RangeId range =
       names_key(op) || call.author ? context_.layout().range_of(call.key) : RangeId{call.target};
   const Time deadline = began + time_allowed(call);
-  Pending pending{id, std::move(call), range, began, deadline, deadline};
-  if (op == Op::kWait) pending.queued_until = began + context_.settings.call_deadline;
+  Pending pending{id, std::move(call), range, began, deadline};
+  if (is_lost(pending)) return report(pending, {.status = Status::kUnavailable, .is_lost = true});
+  waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
   if (goes_to_rank(op) || is_of_cut(op)) {
@@ -47,7 +55,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     gate_.enqueue(demand_of(number, pending));
   }
   if (permit) return start(number, std::move(pending), *permit);
-  if (op == Op::kWait) waits_[id] = number;
+  note_number(number, pending);
   unsent_.emplace(number, std::move(pending));
 }
 
@@ -57,17 +65,31 @@ Duration Origin::time_allowed(Call& call) const {
   if (call.op == Op::kWait && call.timeout <= kPromisedBound) {
     call.timeout = std::min(call.timeout, kLongestShortWait);
   }
+  if (is_patient(call.retry_for)) return call.timeout + call.retry_for;
   if (call.op == Op::kWait || call.op == Op::kRestore) return std::max(usual, call.timeout);
   return call.timeout > Duration{} ? std::min(usual, call.timeout) : usual;
 }
 
 void Origin::cancel(CallId id) {
-  const auto found = waits_.find(id);
-  if (found != waits_.end()) finish(found->second, {Status::kCancelled});
+  const auto found = numbers_.find(id);
+  if (found == numbers_.end()) return tickets_.give_up(id);
+  const uint64_t number = found->second;
+  Pending& pending = find(number);
+  pending.call.op == Op::kWait ? finish(number, {Status::kCancelled}) : expire(number, pending);
+}
+
+void Origin::note_number(uint64_t number, const Pending& pending) {
+  if (can_be_cancelled(pending.call)) numbers_[pending.id] = number;
+}
+
+// A restore and a settle wait for the range to be reset.
+bool Origin::is_lost(const Pending& pending) const {
+  const Op op = pending.call.op;
+  return (is_user_call(op) || op == Op::kScan) && context_.view->is_lost(pending.range);
 }
 
 size_t Origin::pending_like(Op op) const {
-  return op == Op::kWait ? waits_.size() : sent_.size() + unsent_.size() - waits_.size();
+  return op == Op::kWait ? waits_ : sent_.size() + unsent_.size() - waits_;
 }
 
 bool Origin::lacks_memory_for(const Call& call) const {
@@ -85,11 +107,12 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
   const bool writes = is_write(call.op);
   return {.number = number,
           .began = pending.began,
-          .deadline = pending.queued_until,
+          .deadline = pending.deadline,
           .range = pending.range,
           .key_bytes = static_cast<uint32_t>(call.key.size()),
           .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
           .is_write = writes,
+          .goes_ahead = call.is_alone,
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
 
@@ -116,7 +139,7 @@ void Origin::on_admitted(uint64_t number, CallGate::Permit permit) {
 void Origin::start(uint64_t number, Pending&& pending, CallGate::Permit permit) {
   Pending& sent = sent_.emplace(number, std::move(pending)).first->second;
   if (is_write(sent.call.op)) open_writes_.emplace(sent.range, number);
-  if (sent.call.op == Op::kWait) waits_[sent.id] = number;
+  note_number(number, sent);
   sent.permit = permit;
   due_at_ = std::min(due_at_, give_up_at(sent));
   send(number, sent);
@@ -126,6 +149,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   const View& view = *context_.view;
   const Call& call = pending.call;
   pending.state = State::kOut;
+  pending.had_setback = false;
   pending.retry_at = kNever;
   if (goes_to_rank(call.op)) {
     pending.target = Rank{call.target};
@@ -145,8 +169,9 @@ void Origin::send(uint64_t number, Pending& pending) {
       .key = call.key,
       .value = call.value,
       .argument = call.argument,
-      .hold = pending.is_held_wait()};
-  request.path.is_wait = call.op == Op::kWait;
+      .hold = pending.is_held_wait(),
+      .began = pending.began};
+  request.path.is_wait = can_be_cancelled(call);
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
@@ -154,7 +179,7 @@ void Origin::send(uint64_t number, Pending& pending) {
       request.expires -= std::min(kWayBack, (request.expires - context_.now) / 2);
     }
   }
-  request.time_left = TimeLeft::until(request.expires, context_.now);
+  request.note_departure(context_.now);
   if (call.author) {
     request.guest = call.author->id;
     request.released = call.author->released;
@@ -220,6 +245,11 @@ void Origin::on(Reply&& reply) {
   if (op == Op::kWait && outcome.status == Status::kTimeout) return renew_wait(number, pending);
   // The primary has given up on the write, for good.
   if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
+  // A guest's write has its number from the guest, which repeats it.
+  if (outcome.status == Status::kUnavailable && is_patient(pending.call.retry_for) &&
+      !pending.call.author) {
+    return is_write(op) ? start_over(number) : note_setback(pending);
+  }
   // The caller may keep its values for ever, and the reserve is for what cannot be refused.
   if (is_user_call(op) && outcome.value.size() > 0 && context_.host.spare_memory().critical) {
     outcome = {Status::kUnavailable};
@@ -231,11 +261,12 @@ void Origin::on(Reply&& reply) {
 void Origin::renew_wait(uint64_t number, Pending& pending) {
   // Two attempts may both be answered. Renewing each would double the wait's cost for good.
   const bool is_echo = pending.heard_not_yet > context_.now - kWaitHold / 2;
-  pending.deadline = pending.began + pending.call.timeout;
-  if (context_.now >= pending.deadline) return finish(number, {Status::kTimeout});
-  due_at_ = std::min(due_at_, pending.deadline);
+  const Time deadline = pending.began + pending.call.timeout;
+  if (context_.now >= deadline) return finish(number, {Status::kTimeout});
   if (is_echo) return;
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
+  pending.deadline = deadline;
+  due_at_ = std::min(due_at_, deadline);
   pending.heard_not_yet = context_.now;
   pending.permit = {};
   send(number, pending);
@@ -249,7 +280,8 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   gate_.abandon(pending.permit);
   if (was_sent && is_write(pending.call.op)) open_writes_.erase({pending.range, number});
-  if (pending.call.op == Op::kWait) waits_.erase(pending.id);
+  if (can_be_cancelled(pending.call)) numbers_.erase(pending.id);
+  waits_ -= pending.call.op == Op::kWait ? 1 : 0;
   if (!pending.is_own_settle()) {
     report(pending, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {

@@ -15,12 +15,16 @@ namespace holdfast::core {
 // This rank's calls, from their start to their outcome: where each goes, when it is sent again,
 // and what is said when time runs out. A call is sent again after a refusal, a lost link or a view,
 // and like any other it then waits for admission.
+//
+// A call with retry_for only has a later deadline. A write keeps its number however often it is
+// sent, so it happens once; only one that its primary has cancelled starts again under a new one.
 class Origin : private CallGate::Caller {
  public:
   Origin(const Context& context, const Router& router, BlockSender& blocks)
       : context_(context), router_(router), blocks_(blocks), tickets_(context), gate_(context) {}
 
   void submit(CallId id, Call&& call, Time began);
+  // Ends a wait with kCancelled, and a call with retry_for as if its time were up.
   void cancel(CallId id);
   void on(Reply&& reply);
   // The answer to this call has been offered, and is on its way as far as the call is concerned.
@@ -52,10 +56,10 @@ class Origin : private CallGate::Caller {
     RangeId range;
     Time began;
     Time deadline;
-    Time queued_until;
     Time retry_at = kNever;
     Time heard_not_yet = Time::min();  // For a wait.
     State state = State::kQueued;
+    bool had_setback = false;   // In its last attempt.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
     CallGate::Permit permit;
@@ -72,9 +76,11 @@ class Origin : private CallGate::Caller {
 
   [[nodiscard]] size_t pending_like(Op op) const;
   [[nodiscard]] bool lacks_memory_for(const Call& call) const;
+  [[nodiscard]] bool is_lost(const Pending& pending) const;
   [[nodiscard]] Duration time_allowed(Call& call) const;
   [[nodiscard]] static CallGate::Demand demand_of(uint64_t number, const Pending& pending);
   [[nodiscard]] Pending& find(uint64_t number);
+  void note_number(uint64_t number, const Pending& pending);
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
   void send(uint64_t number, Pending& pending);
@@ -88,6 +94,8 @@ class Origin : private CallGate::Caller {
   void retry_by(Pending& pending, Time time);
   void note_setback(Pending& pending);
   void queue_again(uint64_t number, Pending& pending);
+  void start_over(uint64_t number);
+  void end_lost_calls();
   void on_too_late(uint64_t number) override;
   void on_waited_out(uint64_t number) override;
   Duration review_margin();
@@ -107,7 +115,8 @@ class Origin : private CallGate::Caller {
   absl::flat_hash_map<uint64_t, Pending> unsent_;  // These cannot have happened.
   // The sent writes. A range keeps the results of all from the lowest one on.
   absl::btree_set<std::pair<RangeId, uint64_t>> open_writes_;
-  absl::flat_hash_map<CallId, uint64_t> waits_;  // Their numbers.
+  absl::flat_hash_map<CallId, uint64_t> numbers_;  // Of the calls that can be cancelled.
+  size_t waits_ = 0;
   Time due_at_ = kNever;
 };
 

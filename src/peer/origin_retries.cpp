@@ -15,7 +15,10 @@ constexpr Duration kTimerGrain = milliseconds(2);
 Duration Origin::backstop(const Pending& pending) const {
   if (pending.is_held_wait()) return kWaitOverdue;
   // A large value may really take so long, and its receiver watches over it.
-  if (pending.call.value.large()) return std::max(pending.deadline - context_.now, kResendBackstop);
+  if (pending.call.value.large()) {
+    return std::clamp(pending.deadline - context_.now, kResendBackstop,
+                      kSilentBackstops * kResendBackstop);
+  }
   return doubled(context_.backstop(), pending.detours, 2 * kResendBackstop);
 }
 
@@ -33,6 +36,7 @@ void Origin::retry_by(Pending& pending, Time time) {
 void Origin::note_setback(Pending& pending) {
   if (pending.state == State::kQueued) return;
   gate_.abandon(pending.permit);
+  pending.had_setback = true;
   retry_by(pending, context_.now + doubled(kSetbackPause, pending.detours / 2, kResendBackstop));
 }
 
@@ -44,19 +48,51 @@ void Origin::queue_again(uint64_t number, Pending& pending) {
   }
   pending.state = State::kQueued;
   pending.retry_at = kNever;
-  pending.queued_until = std::min(pending.deadline, context_.now + context_.settings.call_deadline);
   CallGate::Demand demand = demand_of(number, pending);
   demand.must_try = true;  // A write that is left alone ends as unknown.
   gate_.enqueue(demand);
 }
 
+// The write keeps its age, and so its place in the line.
+void Origin::start_over(uint64_t number) {
+  context_.count("write_started_over");
+  Pending pending = std::move(sent_.extract(number).mapped());
+  if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
+  open_writes_.erase({pending.range, number});
+  pending.state = State::kQueued;
+  const uint64_t next = draw_number();
+  note_number(next, pending);
+  gate_.enqueue(demand_of(next, pending));
+  unsent_.emplace(next, std::move(pending));
+}
+
+// A write that was sent may have happened, and been read, before the copies went.
+void Origin::end_lost_calls() {
+  std::vector<uint64_t> lost;
+  for (const auto* calls : {&sent_, &unsent_}) {
+    for (const auto& [number, pending] : *calls) {
+      if (is_lost(pending)) lost.push_back(number);
+    }
+  }
+  std::ranges::sort(lost);
+  for (const uint64_t number : lost) {
+    Pending& pending = find(number);
+    if (is_write(pending.call.op) && sent_.contains(number)) {
+      expire(number, pending);
+    } else {
+      finish(number, {.status = Status::kUnavailable, .is_lost = true});
+    }
+  }
+}
+
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.on_readmitted();
+  if (!context_.closed()) end_lost_calls();
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {
-    if (context_.closed()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
     if (pending.state == State::kQueued) continue;
+    if (context_.closed()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
     const bool moved = !goes_to_rank(pending.call.op) &&
                        view.range(pending.range).generation != pending.generation;
     if (moved || std::ranges::count(news.down, pending.first_hop) > 0 ||
@@ -97,7 +133,7 @@ Time Origin::tick() {
   const Duration margin = review_margin();
   if (sent_.empty()) due_at_ = kNever;
   if (std::exchange(margin_, margin) < margin || now >= due_at_) run_due();
-  const Time admit_at = gate_.tick(context_.closed() ? kNever : now + margin, *this);
+  const Time admit_at = gate_.tick(margin, *this);
   return std::min({due_at_, admit_at, tickets_.tick(margin)});
 }
 
@@ -123,7 +159,9 @@ void Origin::run_due() {
       continue;
     }
     due_at_ = std::min(due_at_, give_up_at(pending));
-    if (pending.target != context_.self.rank) ++pending.detours;
+    // A large value that is only slow stays on its direct link, where its pieces are kept.
+    const bool is_in_doubt = pending.had_setback || !pending.call.value.large();
+    if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;
     queue_again(number, pending);
   }
 }
@@ -133,17 +171,7 @@ void Origin::on_too_late(uint64_t number) {
   finish(number, {Status::kUnavailable});
 }
 
-void Origin::on_waited_out(uint64_t number) {
-  Pending& pending = find(number);
-  if (context_.closed() || context_.now + margin_ >= pending.deadline)
-    return expire(number, pending);
-  // A wait or a settle, which has longer than other calls, takes a new place in the line.
-  pending.queued_until =
-      std::min(pending.deadline, context_.now + margin_ + context_.settings.call_deadline);
-  CallGate::Demand demand = demand_of(number, pending);
-  demand.must_try = true;
-  gate_.enqueue(demand);
-}
+void Origin::on_waited_out(uint64_t number) { expire(number, find(number)); }
 
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();
@@ -151,12 +179,19 @@ void Origin::expire(uint64_t number, Pending& pending) {
   if (!is_write(pending.call.op) || !sent_.contains(number)) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.
     const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
+    const Time retry_until = pending.began + pending.call.timeout + pending.call.retry_for;
+    if (pending.is_held_wait() && !not_yet && !replaced && context_.now < retry_until) {
+      pending.heard_not_yet = Time::min();
+      pending.deadline = retry_until;
+      return queue_again(number, pending);
+    }
     const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
   if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
+  numbers_.erase(pending.id);
   pending.call = {Op::kSettle};
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;

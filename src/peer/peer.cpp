@@ -54,7 +54,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     if (!is_rank(from.rank)) return;
     membership.on_heard(from, envelope.epoch);
     if (auto* request = std::get_if<Request>(&envelope.message)) {
-      request->expires = request->time_left.from(context.now);
+      request->note_arrival(context.now);
     }
     dispatch(from, std::move(envelope));
   }
@@ -180,7 +180,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
       if (auto* request = std::get_if<Request>(&offer->carrier)) {
         // The primary of a later view could not pass the value on while it arrives.
         if (epoch > context.view->epoch()) return park(from, epoch, std::move(message));
-        request->expires = request->time_left.from(context.now);
+        request->note_arrival(context.now);
       } else if (const auto* reply = std::get_if<Reply>(&offer->carrier)) {
         origin_.on_offered(reply->path.number);
       }

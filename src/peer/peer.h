@@ -24,7 +24,7 @@ class Peer {
   // Host::complete follows exactly once, perhaps at once. The caller checks key and value sizes.
   // `waited` is how long ago the call was made, and counts against its deadline.
   void submit(CallId id, Call&& call, Duration waited = {});
-  // Ends a pending kWait with kCancelled. It does nothing for any other call.
+  // Ends a pending kWait with kCancelled, and a call with retry_for as if its time were up.
   void cancel(CallId id);
   void receive(Member from, Envelope&& envelope);
   // Where a piece's bytes belong, so that they can be received in place; else no bytes.

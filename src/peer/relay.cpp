@@ -35,7 +35,7 @@ void Relay::refuse(ReturnPath path) {
 
 Rank Relay::send_on(Request request) {
   const Rank next = request.value.large() ? request.target : router_.next_hop(request.target);
-  request.time_left = TimeLeft::until(request.expires, context_.now);
+  request.note_departure(context_.now);
   if (request.value.large()) {
     const auto [credit, expires] = std::pair(request.path.credit, request.expires);
     blocks_.send(context_.view->member(next), std::move(request), credit, expires);
@@ -95,7 +95,7 @@ void Relay::send_next(Group& group) {
   } else {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
-    path.is_wait = group.upstream.op == Op::kWait;
+    path.is_wait = std::ranges::any_of(group.sharers, &ReturnPath::is_wait);
   }
   send_upstream(group);
 }

@@ -32,7 +32,7 @@ void Tickets::resolve(uint64_t number, const Outcome& outcome) {
   });
 }
 
-void Tickets::settle(CallId id, uint64_t ticket, Time began) {
+void Tickets::settle(CallId id, uint64_t ticket, Time deadline) {
   const auto found = outcomes_.find(ticket);
   if (found == outcomes_.end()) {
     context_.host.complete(id, {.status = Status::kInvalid, .ticket = ticket});
@@ -41,8 +41,16 @@ void Tickets::settle(CallId id, uint64_t ticket, Time began) {
   } else if (context_.closed()) {
     context_.host.complete(id, {Status::kClosed});  // No range answers this process any more.
   } else {
-    askers_.push_back({id, ticket, began + context_.settings.call_deadline});
+    askers_.insert(std::ranges::upper_bound(askers_, deadline, {}, &Asker::deadline),
+                   {id, ticket, deadline});
   }
+}
+
+void Tickets::give_up(CallId id) {
+  const auto asker = std::ranges::find(askers_, id, &Asker::id);
+  if (asker == askers_.end()) return;
+  context_.host.complete(id, {.status = Status::kUnknown, .ticket = asker->ticket});
+  askers_.erase(asker);
 }
 
 Time Tickets::tick(Duration margin) {

@@ -19,7 +19,8 @@ class Tickets {
   void resolve(uint64_t number, const Outcome& outcome);
   // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
   // kUnknown would have the caller ask again for ever.
-  void settle(CallId id, uint64_t ticket, Time began);
+  void settle(CallId id, uint64_t ticket, Time deadline);
+  void give_up(CallId id);  // On that settle, if it is one.
   Time tick(Duration margin);
 
  private:

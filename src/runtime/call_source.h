@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <span>
 
 #include "flow/deadlines.h"
@@ -11,12 +12,12 @@
 namespace holdfast::core {
 
 // What a call takes in the library's tables, beside its key and its value.
-inline constexpr size_t kCallBytes = 512;
+inline constexpr size_t kCallMemoryBytes = 512;
 
 // The memory that a call is charged while it is under way. A wait is charged nothing, as it may
 // last for ever, and so nobody could wait for its room.
 constexpr size_t charge_for(bool is_wait, size_t key_bytes, size_t value_bytes) {
-  return is_wait ? 0 : kCallBytes + key_bytes + value_bytes;
+  return is_wait ? 0 : kCallMemoryBytes + key_bytes + value_bytes;
 }
 
 // A caller's calls, each of which is copied only once it can start.
@@ -34,6 +35,9 @@ struct CallSource {
   Duration spent{};                   // What the caller has taken so far to get them ready.
   const void* owner = nullptr;        // For cancelling the waits among them.
   Duration patience = kCallDeadline;  // For room, from now.
+  Duration retry_for{};               // That of the calls.
+  // Asked now and then, outside the lock, while calls with retry_for wait for room. May be empty.
+  std::function<bool()> gives_up;
 };
 
 // Calls `use` with a source that moves from `calls`.

@@ -8,7 +8,7 @@
 namespace holdfast::core {
 
 // Where a process sends its calls: its own rank, or for a guest a rank that it has attached to.
-// All methods are thread-safe. Every call ends within 2 s, or its own timeout if it has one.
+// All methods are thread-safe. Every call ends within 2 s, or its own timeout or retry_for.
 // In a forked child, shutdown does nothing and the other methods throw ForkedError.
 class Endpoint {
  public:
@@ -22,6 +22,8 @@ class Endpoint {
                      std::function<void(size_t index, Outcome&&)> done) = 0;
   // Ends the waits that were started with this owner, with kCancelled.
   virtual void cancel_waits(const void* owner) = 0;
+  // Ends this owner's calls that have retry_for as if their time were up, and its waits.
+  virtual void stop_retrying(const void* owner) { cancel_waits(owner); }
   // Serves the job on the calling thread until `ready()` or `timeout`, and returns ready().
   // `ready` is evaluated under the lock that `done` callbacks run under.
   virtual bool drive(const std::function<bool()>& ready, Duration timeout) = 0;

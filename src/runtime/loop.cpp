@@ -80,6 +80,14 @@ void Loop::cancel_waits(const void* owner) {
   });
 }
 
+void Loop::stop_retrying(const void* owner) {
+  const Visit visit(*this);
+  guarded([&] {
+    for (const CallId id : machine_.calls.calls_of(owner)) machine_.cancel(id);
+    settle();
+  });
+}
+
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
   const Visit visit(*this);
   guarded([&] { catch_up(); });

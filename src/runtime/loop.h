@@ -46,6 +46,7 @@ class Loop {
   void run(std::span<Call> calls, std::span<Outcome> outcomes);
   void start(const CallSource& source, PendingCalls::Done done);
   void cancel_waits(const void* owner);
+  void stop_retrying(const void* owner);
   bool drive(absl::FunctionRef<bool()> ready, Duration timeout);
   void shutdown();
 
@@ -97,8 +98,9 @@ class Loop {
   };
   void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
   [[nodiscard]] bool has_room(size_t charge, uint64_t room) const;
-  bool await_room(CallSource::Pace pace, const PendingCalls::Group& group, size_t charge,
-                  Time latest);
+  bool await_room(std::optional<Visit>& visit, const CallSource& source,
+                  const PendingCalls::Group& group, size_t charge, Time latest);
+  bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter);
   Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first);
 
   bool await(Waiter waiter);

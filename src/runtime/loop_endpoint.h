@@ -29,6 +29,7 @@ class LoopEndpoint : public Interface {
     loop().start(source, std::move(done));
   }
   void cancel_waits(const void* owner) override { loop().cancel_waits(owner); }
+  void stop_retrying(const void* owner) override { loop().stop_retrying(owner); }
   bool drive(const std::function<bool()>& ready, Duration timeout) override {
     return loop().drive(ready, timeout);
   }

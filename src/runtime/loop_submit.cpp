@@ -14,6 +14,7 @@ constexpr size_t kCallsPerTurn = 512;
 constexpr size_t kBytesPerTurn = size_t{1} << 20;
 // So many calls, or the bytes of the largest value, keep a job busy.
 constexpr size_t kEnoughCalls = 8 * kCallsPerTurn;
+constexpr Duration kGivingUpInterval = 100ms;
 
 // Small values are copied again when they are sent, perhaps all of them in one step.
 bool lacks_memory_for(const Call& call, uint64_t small_bytes, SpareMemory spare) {
@@ -66,6 +67,7 @@ bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
 }
 
 void give_up_sooner(Call& call, Duration by) {
+  if (is_patient(call.retry_for)) return;
   if (call.op == Op::kWait) {
     if (call.timeout <= kPromisedBound)
       call.timeout = std::min(call.timeout, kLongestShortWait - by);
@@ -87,12 +89,9 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   size_t next = 0;
   for (bool copies_fit = true; copies_fit && next < source.count;) {
     const size_t charge = source.charge(next);
-    const Time latest = began + kCallDeadline - effort - kLeastTimeLeft;
-    if (!await_room(source.pace, *group, charge, std::min(latest, patient_until))) break;
-    // The machine knows best how long a large value takes, and later ones have no more time.
-    const bool is_late =
-        reactor_.now() > latest || (group->is_too_late && charge >= kLargeValueBytes);
-    if (next > 0 && is_late) break;
+    const Time latest = began + std::max(kCallDeadline - effort, source.retry_for);
+    if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
+    if (next > 0 && reactor_.now() >= latest) break;
 
     const auto [end, bytes] = charge_turn(source, *group, next);
     // Meanwhile other threads drive the machine, and their calls end on time.
@@ -133,11 +132,12 @@ bool Loop::has_room(size_t charge, uint64_t room) const {
 }
 
 // Callers get room in the order in which they came, or the one that drives would take it all.
-bool Loop::await_room(CallSource::Pace pace, const PendingCalls::Group& group, size_t charge,
-                      Time latest) {
+bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
+                      const PendingCalls::Group& group, size_t charge, Time latest) {
+  const CallSource::Pace pace = source.pace;
   if (stopped_) return false;
   if (needs_no_room(pace, charge)) return true;
-  if (!await({[&] { return !has_enough(pace, group); }, latest})) return false;
+  if (!await_for(visit, source, {[&] { return !has_enough(pace, group); }, latest})) return false;
 
   std::vector<const PendingCalls::Group*>& line = lines_[PendingCalls::account_of(charge)];
   line.push_back(&group);
@@ -148,7 +148,19 @@ bool Loop::await_room(CallSource::Pace pace, const PendingCalls::Group& group, s
   const auto is_served = [&] {
     return line.front() == &group && has_room(charge, machine_.room());
   };
-  return await({is_served, latest});
+  return await_for(visit, source, {is_served, latest});
+}
+
+bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter) {
+  if (!source.gives_up) return await(waiter);
+  while (!await({waiter.ready, std::min(waiter.deadline, reactor_.now() + kGivingUpInterval)})) {
+    if (stopped_ || reactor_.now() >= waiter.deadline) return false;
+    visit.reset();
+    const bool gives_up = source.gives_up();
+    visit.emplace(*this);
+    if (gives_up) return false;
+  }
+  return true;
 }
 
 Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first) {

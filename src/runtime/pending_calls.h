@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 
+#include "flow/deadlines.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -19,7 +20,8 @@ inline Outcome given_up(Op op, Status rest) {
 // How much longer than other calls this one may take.
 inline Duration own_timeout(const Call& call) {
   const bool has_own = call.op == Op::kWait || call.op == Op::kClose || call.op == Op::kRestore;
-  return has_own ? call.timeout : Duration{};
+  return (has_own ? call.timeout : Duration{}) +
+         (is_patient(call.retry_for) ? call.retry_for : Duration{});
 }
 
 // The calls that have begun and not yet ended, what they are charged, and who is to hear of each.
@@ -33,7 +35,6 @@ class PendingCalls {
     const void* owner = nullptr;
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
-    bool is_too_late = false;  // A large one has ended unavailable.
   };
 
   // Small calls and large ones have an account each, so that none waits for a block's turn.
@@ -68,9 +69,6 @@ class PendingCalls {
     if (!node) return;
     const Entry& entry = node.mapped();
     if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
-    if (outcome.status == Status::kUnavailable && account_of(entry.charge) == kLarge) {
-      entry.group->is_too_late = true;
-    }
     refund(*entry.group, entry.charge);
     entry.group->done(entry.index, std::move(outcome));
   }
@@ -80,6 +78,15 @@ class PendingCalls {
     for (auto wait = waits_.lower_bound({owner, 0}); wait != waits_.end() && wait->first == owner;
          ++wait) {
       ids.push_back(wait->second);
+    }
+    return ids;
+  }
+
+  // Takes time in proportion to all calls.
+  [[nodiscard]] std::vector<CallId> calls_of(const void* owner) const {
+    std::vector<CallId> ids;
+    for (const auto& [id, entry] : calls_) {
+      if (entry.group->owner == owner) ids.push_back(id);
     }
     return ids;
   }

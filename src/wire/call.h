@@ -89,7 +89,10 @@ struct Call {
   uint32_t target = 0;
   Duration timeout{};  // For kWait, kRestore and kClose. It can only shorten other deadlines.
   std::optional<Authorship> author;  // With kSettle, this and `key` stand for the ticket.
-  HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author)
+  // For so long the call waits, is repeated and is settled, if that is longer than its deadline.
+  Duration retry_for{};
+  bool is_alone = false;  // Its caller has no other under way, so it need not queue behind a flood.
+  HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author, retry_for, is_alone)
 };
 
 struct Outcome {
@@ -98,7 +101,8 @@ struct Outcome {
   int64_t number = 0;
   Value value;
   uint64_t ticket = 0;
-  HOLDFAST_FIELDS(status, version, number, value, ticket)
+  bool is_lost = false;  // With kUnavailable: every copy of the range is gone.
+  HOLDFAST_FIELDS(status, version, number, value, ticket, is_lost)
 };
 
 struct Item {

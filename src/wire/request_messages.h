@@ -33,7 +33,7 @@ struct ReturnPath {
   // The most bytes that the origin's window has room for, in a write's value or in the answer. With
   // 0, any small value is welcome.
   uint32_t credit = 0;
-  bool is_wait = false;  // So its answer may take longer than a call's deadline.
+  bool is_wait = false;  // Or has retry_for. Its answer may take longer than a call's deadline.
   // Set by the primary: for how long to send the range no heavy call. See Precedence.
   uint16_t rest_ms = 0;
   HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait, rest_ms)
@@ -58,8 +58,20 @@ struct Request {
   std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
   TimeLeft time_left;
   Time expires = kNever;  // By the clock of the rank that has the request. It is not sent.
+  Duration age{};         // Of the call, when this left the last rank.
+  Time began;             // Like `expires`.
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
-                  time_left)
+                  time_left, age)
+
+  // Between the clock of the rank that has the request, and what travels.
+  void note_departure(Time now) {
+    time_left = TimeLeft::until(expires, now);
+    age = now - began;
+  }
+  void note_arrival(Time now) {
+    expires = time_left.from(now);
+    began = now - std::clamp<Duration>(age, {}, std::chrono::years(100));
+  }
 
   // Makes sure that a write which is too late never happens, and has that answered.
   void cancel() {

@@ -115,7 +115,7 @@ TEST_F(Unanswered, WaitsShutOutOnlyOtherWaits) {
 TEST_F(Unanswered, QueuedCallsLeaveOldestFirstButForThoseWithTooLittleTime) {
   start(Op::kGet, 1000);
   start(Op::kPut, 2000);
-  start(Op::kPut, 1, kCallDeadline - kWayBack / 2);
+  start(Op::kPut, 1, kCallDeadline);
   std::map<RangeId, uint64_t> last_key;
   for (std::vector<Request> sent = take_sent(); !sent.empty(); sent = take_sent()) {
     for (const Request& request : sent) {

@@ -148,7 +148,7 @@ class JobTest(Test):
     def status(self):
         return self.report("status", code=None)
 
-    def open(self, programs=None, memory="2GiB"):
+    def open(self, programs=None, memory="2GiB", **options):
         """`programs` maps a rank to its script; the others only serve."""
         self.ranks = {
             rank: self.start_rank(rank, (programs or {}).get(rank, SERVE), MEMORY=memory)
@@ -162,6 +162,7 @@ class JobTest(Test):
             address="127.0.0.1",
             memory=memory,
             log="off",
+            **options,
         )
         self.addCleanup(self.store.leave)
         return self.store

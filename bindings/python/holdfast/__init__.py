@@ -13,7 +13,17 @@ except ModuleNotFoundError as missing:
     ) from missing
 from ._native import version as __version__
 from .calls import Call
-from .errors import Closed, Conflict, Error, Full, InvalidArgument, Timeout, Unavailable, Unknown
+from .errors import (
+    Closed,
+    Conflict,
+    Error,
+    Full,
+    InvalidArgument,
+    Lost,
+    Timeout,
+    Unavailable,
+    Unknown,
+)
 from .handles import Queue, Scan, Task
 from .opening import attach, open
 from .store import Store
@@ -27,6 +37,7 @@ __all__ = [
     "InvalidArgument",
     "Item",
     "Loaded",
+    "Lost",
     "Queue",
     "Scan",
     "Store",

@@ -21,7 +21,8 @@ class Loaded:
     @property
     def size(self) -> int: ...
 
-class Options: ...
+class Options:
+    retry_for: float
 
 class Task:
     def done(self) -> bool: ...

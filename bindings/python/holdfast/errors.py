@@ -16,6 +16,10 @@ class Unavailable(Error):
     """No safe answer came in time. A write did not happen and never will."""
 
 
+class Lost(Unavailable):
+    """Every copy of the key is gone, so repeating the call will not help."""
+
+
 class Unknown(Error):
     """A write may have happened. `store.settle(error.ticket)` finds out."""
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import math
+import numbers
 import threading
 
 from . import _native
@@ -26,10 +28,12 @@ def open(
     reads: str | None = None,
     log: str | None = None,
     timeout: float | None = None,
+    retry_for: float | None = None,
 ) -> Store:
     """Makes this process a rank of the job, and returns once all ranks have arrived.
 
     An option that is left out comes from its variable, such as HOLDFAST_DIR, or from the launcher.
+    With `retry_for`, each call waits, repeats and settles by itself for up to that many seconds.
     """
     options = _options(
         dir=dir,
@@ -51,12 +55,14 @@ def open(
         if not hasattr(number, "__index__") or not least <= number < 2**31:
             raise InvalidArgument(f"the option {name} is {number!r}; give an int from {least} up")
         setattr(options, name, number)
-    return _start(options, timeout, guest=False)
+    return _start(options, timeout, retry_for, guest=False)
 
 
-def attach(dir: Path | None = None, *, timeout: float | None = None) -> Store:
+def attach(
+    dir: Path | None = None, *, timeout: float | None = None, retry_for: float | None = None
+) -> Store:
     """Connects to the running job in `dir` as a guest, which makes calls but stores nothing."""
-    return _start(_options(dir=dir), timeout, guest=True)
+    return _start(_options(dir=dir), timeout, retry_for, guest=True)
 
 
 def _options(**texts: Path | None) -> _native.Options:
@@ -67,7 +73,14 @@ def _options(**texts: Path | None) -> _native.Options:
     return options
 
 
-def _start(options: _native.Options, timeout: float | None, *, guest: bool) -> Store:
+def _start(
+    options: _native.Options, timeout: float | None, retry_for: float | None, *, guest: bool
+) -> Store:
+    if retry_for is not None:
+        if not isinstance(retry_for, numbers.Real) or not retry_for >= 0:
+            raise InvalidArgument(f"the option retry_for is {retry_for!r}; give 0 or more seconds")
+        # To the C API, 0 means "not given".
+        options.retry_for = float(retry_for) or -math.inf
     if timeout == 0:
         raise InvalidArgument("the option timeout is 0; give a number of seconds above 0")
     return Store(_native.Store(options, timeout or 0, guest, threading.main_thread().ident or 0))

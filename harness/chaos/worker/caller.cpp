@@ -108,7 +108,7 @@ Call Caller::prepare(Pending& pending) {
 void Caller::receive(const Result& result, Time now) {
   Pending& pending = pending_.at(result.tag());
   // The workers' calls are valid and the job is open, so any later status is a fault of the store.
-  if (result.status() > Status::kFull) result.check();
+  if (result.status() > Status::kFull && result.status() != Status::kLost) result.check();
   const Response response = Response::of(result, now);
   if (pending.record != 0) history_.end(pending.record, response);
   verify(pending, result, response);
