@@ -4,35 +4,32 @@
 
 namespace holdfast::core {
 
-// How long this rank has lately waited for answers that did come. On a congested network, or among
-// starved peers, a fixed timeout would take slowness for failure, and every repeat or suspension
-// that followed would slow the job further.
+// The longest that this rank has lately waited for an answer that did come: a fading peak of round
+// trips. On a congested network, or among starved peers, a fixed timeout would take slowness for
+// failure, and every repeat or suspension that followed would slow the job further. A mean learns
+// too late, and hides the answers that waited for TCP to resend a packet.
 class Congestion {
  public:
   void note(Duration round_trip, Time now) {
-    const Duration mean = mean_at(now);
-    // One slow answer, as from a rank that was paused, says little about the others.
-    mean_ = mean + (std::min(round_trip, kSpread * mean + kLargestStep) - mean) / kWeight;
+    const Duration before = peak(now);
+    if (round_trip <= before) return;
+    // One answer from a rank that was paused says little about the others.
+    peak_ = std::min({round_trip, 2 * before + kLargestStep, kHighestPeak});
     noted_at_ = now;
   }
 
+  [[nodiscard]] Duration peak(Time now) const { return faded(peak_, now - noted_at_, kHalfLife); }
   // What to add to a timeout that covers one round trip. Nothing, while answers are prompt.
   [[nodiscard]] Duration slack(Time now) const {
-    return std::clamp(mean_at(now) - kOrdinary, Duration::zero(), kMostSlack);
+    return std::max(peak(now) - kOrdinary, Duration::zero());
   }
 
  private:
-  static constexpr int kWeight = 8;
-  static constexpr int kSpread = 4;
-  static constexpr Duration kOrdinary = milliseconds(8);
-  static constexpr Duration kLargestStep = milliseconds(50);
-  static constexpr Duration kMostSlack = seconds(2);
+  static constexpr Duration kOrdinary = milliseconds(20);
+  static constexpr Duration kLargestStep = milliseconds(150);
+  static constexpr Duration kHighestPeak = seconds(2);
 
-  [[nodiscard]] Duration mean_at(Time now) const {
-    return halved(mean_, now - noted_at_, 2 * kHalfLife);
-  }
-
-  Duration mean_{};
+  Duration peak_{};
   Time noted_at_;
 };
 

@@ -49,7 +49,6 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
-    timeouts_.on_view(news);
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
       suspicions_.on_view();
@@ -108,7 +107,6 @@ class Membership::Roles {
     if (!lasting_links_.on_probe_answer(from)) congestion_.note(context_.now - sent, context_.now);
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
-    node_death_check_.on_probe_answer(from, sent);
     upkeep_.on_probe_answer(from, sent, answer.finished);
     recoveries_.on_probe_answer(from, sent);
   }
@@ -208,7 +206,6 @@ class Membership::Roles {
     suspicions_.on_own_pause();
     isolation_.on_own_pause();
     witness_.on_own_pause();
-    node_death_check_.on_own_pause();
     council_.on_own_pause();
     recoveries_.on_own_pause();
   }
@@ -231,14 +228,6 @@ class Membership::Roles {
     return due_ = std::min(due_, closer_.tick());
   }
 
-  Time tick_node_death_check() {
-    Requests requests;
-    const Time next = node_death_check_.tick(requests.accusations);
-    if (!requests.accusations.empty())
-      council_.on_requests(std::move(requests), context_.view->epoch());
-    return next;
-  }
-
   Time tick_detector() {
     const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
                                 suspicions_.tick(), witness_.tick()});
@@ -254,9 +243,8 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next =
-        std::min({tick_detector(), readmission_.tick(), joins_.tick(), council_client_.tick(),
-                  tick_node_death_check(), upkeep_.tick(), recoveries_.tick()});
+    const Time next = std::min({tick_detector(), readmission_.tick(), joins_.tick(),
+                                council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
     return std::min(
         {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
   }
@@ -273,8 +261,7 @@ class Membership::Roles {
   Proposer proposer_;
   CouncilUpkeep upkeep_{context_};
   DetectorTimeouts timeouts_{context_};
-  NodeDeathCheck node_death_check_{context_, timeouts_};
-  Council council_{context_, proposer_, upkeep_, node_death_check_};
+  Council council_{context_, proposer_, upkeep_};
   CouncilClient council_client_;
   Heartbeats heartbeats_{context_, timeouts_, suspicions_};
   Isolation isolation_{context_, router_};

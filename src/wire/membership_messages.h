@@ -15,7 +15,8 @@ struct Heartbeat {
   uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
   bool fast = false;    // The next one follows after half the usual period.
   bool hears_nobody = false;
-  HOLDFAST_FIELDS(address, started, fast, hears_nobody)
+  uint16_t slack_ms = 0;  // The sender is slow, and asks for so much patience.
+  HOLDFAST_FIELDS(address, started, fast, hears_nobody, slack_ms)
 };
 
 struct Probe {
@@ -33,7 +34,8 @@ struct ProbeAnswer {
 struct AskWitness {
   Member suspect;
   uint64_t stamp = 0;
-  HOLDFAST_FIELDS(suspect, stamp)
+  uint16_t slack_ms = 0;  // As in the suspect's last heartbeat.
+  HOLDFAST_FIELDS(suspect, stamp, slack_ms)
 };
 
 enum class Finding : uint8_t { kAnswers, kSilent, kRefuses, kLast = kRefuses };
@@ -52,7 +54,8 @@ struct Accusation {
   bool dead = false;
   Member accuser;
   Epoch epoch;
-  HOLDFAST_FIELDS(suspect, dead, accuser, epoch)
+  bool whole_node = false;  // The other ranks of the suspect's node are silent too.
+  HOLDFAST_FIELDS(suspect, dead, accuser, epoch, whole_node)
 };
 
 // A suspended rank asks to be counted as up again.

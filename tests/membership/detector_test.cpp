@@ -94,7 +94,7 @@ TEST_F(Detector, MissesABusyRankSoonerAndForgivesItAsMuch) {
     job.set({{6}}, State::kRunning);
   }
   EXPECT_THAT(job.ever_suspended, IsEmpty());
-  work(2s);
+  work(4s);  // For so long it asks for patience, having just stalled.
   job.set({{6}}, State::kSilent);
   EXPECT_LT(settle({{6}}), 285ms);
 }
@@ -223,19 +223,51 @@ TEST_F(Detector, AFlappingRankStaysOutLongerEachTime) {
   EXPECT_TRUE(std::ranges::is_sorted(waits));
 }
 
-TEST_F(Detector, LearnsPatienceFromFalseAlarmsAndUnlearnsIt) {
-  for (uint32_t turn = 0; turn < 16; ++turn) {
-    const Rank victim{turn * 10 % 32};
-    job.hold([=](const Letter& letter) { return letter.from.rank == victim; });
-    job.run(620ms);  // Two lost packets in a row, for TCP.
+TEST_F(Detector, ANodeThatKeepsStallingGetsPatienceAndNoOtherDoes) {
+  const std::vector<Rank> starved = job.node_of({6});
+  const auto stall = [&](Duration length) {
+    job.set(starved, State::kPaused);
+    job.run(length);
+    job.set(starved, State::kRunning);
+    job.run(length);
+  };
+  stall(190ms);
+  for (const Duration length : {350ms, 500ms, 100ms, 500ms, 600ms, 50ms, 600ms}) stall(length);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.set({{20}}, State::kSilent);
+  EXPECT_LT(settle({{20}}), 350ms);
+  job.run(5s);
+  job.set(starved, State::kSilent);
+  EXPECT_LT(settle({starved[0], starved[1], {20}}), 350ms);
+}
+
+TEST_F(Detector, LearnsPatienceFromSlowAnswersAndUnlearnsIt) {
+  for (uint32_t turn = 0; turn < 8; ++turn) {
+    job.hold([](const Letter& letter) { return letter.from.rank == Rank{10}; });
+    job.run(turn == 0 ? 200ms : turn == 1 ? 420ms : 620ms);  // One lost packet for TCP, then two.
     job.fate = nullptr;
     job.release_held();
     job.run(400ms);
   }
-  EXPECT_LE(job.ever_suspended.size(), 4U);
-  job.run(31s);
-  job.set({{1}}, State::kSilent);
-  EXPECT_LT(settle({{1}}), 350ms);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.run(10s);
+  job.set({{10}}, State::kSilent);
+  EXPECT_LT(settle({{10}}), 350ms);
+}
+
+TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
+  Troupe job(16, 8, 4);
+  job.stagger();
+  job.run(1s);
+  job.set({{3}}, State::kPaused);
+  EXPECT_LT(job.settle({{3}}, 2s), 350ms);
+  job.set({{3}}, State::kRunning);
+  job.settle({}, 2s);
+  job.run(5s);
+  job.log.clear();
+  job.set(job.node_of({40}), State::kSilent);
+  EXPECT_LT(job.settle(job.node_of({40}), 2s), 300ms);
+  EXPECT_EQ(job.log.size(), 1U) << testing::PrintToString(job.log);
 }
 
 TEST_F(Detector, OneDomainThatPausesBrieflyTeachesNoPatience) {

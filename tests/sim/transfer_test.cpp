@@ -98,7 +98,7 @@ TEST(Transfer, RanksThatKeepPausingDoNotDelayTheCopyThatARangeAwaits) {
   }
   job.faults.apply(FaultKind::kPowerLoss, {job.holder(2)}, kForGood);
   job.until([&] { return !job.serves(); });
-  ASSERT_TRUE(job.view().mass_suspicion());
+  ASSERT_GT(job.view().suspended().size(), 3U);
   job.pass(500ms);
   EXPECT_TRUE(job.serves());
 }

@@ -36,7 +36,6 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   if (epoch <= view.epoch()) prune(requests, view);
   if (is_empty(requests)) return;
   for (const Accusation& accusation : requests.accusations) {
-    if (accusation.dead) node_death_check_.on_dead(accusation.suspect);
     accused_at_[accusation.suspect] = context_.now;
   }
   new_accusations_ = new_accusations_ || !requests.accusations.empty();
@@ -80,7 +79,7 @@ Time Council::accusations_due() const {
   const Time now = context_.now;
   const bool refusals = std::ranges::any_of(accusations, &Accusation::dead);
   const Time gap_ends = standings_changed_ + (refusals ? kGapAfterRefusal : kGapAfterSilence);
-  if (!is_partial(accusations, *context_.view, standings_epoch_)) return now;
+  if (!covers_part_of_a_domain(accusations, *context_.view, standings_epoch_)) return now;
   return std::max(now + kBatchWait, gap_ends);
 }
 

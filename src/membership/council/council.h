@@ -5,7 +5,6 @@
 #include "membership/council/chair.h"
 #include "membership/council/council_upkeep.h"
 #include "membership/council/proposer.h"
-#include "membership/detector/node_death_check.h"
 
 namespace holdfast::core {
 
@@ -13,12 +12,8 @@ namespace holdfast::core {
 // The chair proposes them in batches, and any other seat refers them to the chair.
 class Council {
  public:
-  Council(const Context& context, Proposer& proposer, const CouncilUpkeep& upkeep,
-          NodeDeathCheck& node_death_check)
-      : context_(context),
-        proposer_(proposer),
-        upkeep_(upkeep),
-        node_death_check_(node_death_check) {}
+  Council(const Context& context, Proposer& proposer, const CouncilUpkeep& upkeep)
+      : context_(context), proposer_(proposer), upkeep_(upkeep) {}
 
   // `epoch` is the latest view that any of the requests arose in.
   void on_requests(Requests&& requests, Epoch epoch);
@@ -44,7 +39,6 @@ class Council {
   const Context& context_;
   Proposer& proposer_;
   const CouncilUpkeep& upkeep_;
-  NodeDeathCheck& node_death_check_;
   Chair chair_{context_};
   std::vector<Member> greeted_;
   Requests agenda_;

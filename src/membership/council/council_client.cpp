@@ -46,8 +46,8 @@ void CouncilClient::request(Requests&& requests) {
   if (attempts_ == 1) attempts_ = 0;
 }
 
-void CouncilClient::accuse(Member suspect, bool dead) {
-  request({.accusations = {{suspect, dead, context_.self, context_.view->epoch()}}});
+void CouncilClient::accuse(Member suspect, bool dead, bool whole_node) {
+  request({.accusations = {{suspect, dead, context_.self, context_.view->epoch(), whole_node}}});
 }
 
 void CouncilClient::withdraw(Member suspect) {

@@ -17,7 +17,7 @@ class CouncilClient {
       : context_(context), router_(router), council_(council) {}
 
   void request(Requests&& requests);
-  void accuse(Member suspect, bool dead);
+  void accuse(Member suspect, bool dead, bool whole_node = false);
   void withdraw(Member suspect);
   void withdraw(const Join& join);
 

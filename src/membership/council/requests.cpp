@@ -50,7 +50,7 @@ bool is_stale(const Accusation& accusation, const View& view) {
   return !up_since_before(accusation.suspect);
 }
 
-void add_suspensions(Change& change, const std::vector<Accusation>& accusations) {
+void add_suspensions(Change& change, const std::vector<Accusation>& accusations, const View& view) {
   // Both ends of a cut link accuse each other, and only one has to go.
   std::set<Member> suspended;
   for (const Accusation& accusation : accusations) {
@@ -59,7 +59,13 @@ void add_suspensions(Change& change, const std::vector<Accusation>& accusations)
   std::set<Member> dead;
   for (const Accusation& accusation : accusations) {
     if (accusation.dead) dead.insert(accusation.suspect);
-    if (!suspended.contains(accusation.accuser)) suspended.insert(accusation.suspect);
+    if (suspended.contains(accusation.accuser)) continue;
+    suspended.insert(accusation.suspect);
+    if (!accusation.whole_node) continue;
+    for (const Rank rank : view.layout().ranks_of(view.layout().node_of(accusation.suspect.rank))) {
+      const bool was_up = view.is_up(rank) && view.state(rank).since <= accusation.epoch;
+      if (was_up) suspended.insert(view.member(rank));
+    }
   }
   change.dead.assign(dead.begin(), dead.end());
   std::ranges::set_difference(suspended, dead, std::back_inserter(change.silent));
@@ -155,14 +161,12 @@ Duration repeat_after(uint32_t attempts, Duration slack) {
   return doubled(kFirstRepeat, attempts / 2, kLastRepeat) + slack_for(4, slack);
 }
 
-bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent) {
+bool covers_part_of_a_domain(const std::vector<Accusation>& accusations, const View& view,
+                             Epoch recent) {
   const Layout& layout = view.layout();
-  std::vector<bool> accused(layout.size());
   std::map<DomainId, std::set<NodeId>> hit;
-  for (const Accusation& accusation : accusations) {
-    const Rank rank = accusation.suspect.rank;
-    accused[rank.value] = true;
-    hit[layout.domain_of(rank)].insert(layout.node_of(rank));
+  for (const Accusation& each : accusations) {
+    hit[layout.domain_of(each.suspect.rank)].insert(layout.node_of(each.suspect.rank));
   }
   for (const Rank rank : view.suspended()) {
     const auto domain = hit.find(layout.domain_of(rank));
@@ -170,14 +174,9 @@ bool is_partial(const std::vector<Accusation>& accusations, const View& view, Ep
       domain->second.insert(layout.node_of(rank));
     }
   }
-  const auto spared = [&](Rank rank) { return !accused[rank.value] && view.is_up(rank); };
-  for (NodeId node; node.value < layout.node_count(); node = node.next()) {
-    const std::vector<Rank>& ranks = layout.ranks_of(node);
-    const auto domain = hit.find(layout.domain_of(ranks.front()));
-    if (domain == hit.end() || std::ranges::none_of(ranks, spared)) continue;
-    if (domain->second.size() > 1 || domain->second.contains(node)) return true;
-  }
-  return false;
+  return std::ranges::any_of(hit, [&](const auto& each) {
+    return each.second.size() > 1 && each.second.size() < layout.nodes_in(each.first);
+  });
 }
 
 Change change_for(const Requests& requests, const View& view) {
@@ -185,7 +184,7 @@ Change change_for(const Requests& requests, const View& view) {
                 .joins = requests.joins,
                 .loads = requests.loads,
                 .leaves = requests.leaves};
-  add_suspensions(change, requests.accusations);
+  add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
   const auto add_promotions = [&](bool urgent, size_t most) {
     for (const Promotion& promotion : requests.promotions) {

@@ -29,9 +29,10 @@ Duration view_spacing(const Requests& requests, const View& view);
 Duration repeat_after(uint32_t attempts, Duration slack);
 inline Duration slowest_repeat(Duration slack) { return repeat_after(UINT32_MAX, slack); }
 
-// Whether more accusations are likely on their way: these and the suspensions since view `recent`
-// cover only part of a node, or several nodes but only part of their domain.
-bool is_partial(const std::vector<Accusation>& accusations, const View& view, Epoch recent);
+// Whether these and the suspensions since view `recent` name several nodes of a domain but not all,
+// so that more accusations are likely on their way.
+bool covers_part_of_a_domain(const std::vector<Accusation>& accusations, const View& view,
+                             Epoch recent);
 
 // The next change to propose, from pruned requests.
 Change change_for(const Requests& requests, const View& view);

@@ -52,6 +52,7 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   if (watch == watches_.end()) return;
   watch->period = heartbeat.fast ? kFastPeriod : kHeartbeatPeriod;
   watch->expected = context_.now + watch->period;
+  watch->slack = milliseconds(heartbeat.slack_ms);
   if (heartbeat.hears_nobody) suspicions_.open(from, Doubt::kDeaf);
   if (started_ < kMaxStarted) note_started(from, heartbeat.started);
   if (sets_pace() || watch != watches_.begin()) return;
@@ -112,7 +113,8 @@ void Heartbeats::beat() {
 
 void Heartbeats::send_heartbeat(Member to) {
   context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_,
-                              hears_nobody()});
+                              hears_nobody(),
+                              static_cast<uint16_t>(timeouts_.own_slack() / milliseconds(1))});
 }
 
 Time Heartbeats::tick() {
@@ -123,8 +125,8 @@ Time Heartbeats::tick() {
     beat();
   }
   Time next = next_beat_;
-  const Duration overdue = timeouts_.stretch(kOverdue);
   for (Watch& watch : watches_) {
+    const Duration overdue = kOverdue + timeouts_.slack(watch.slack);
     if (now >= watch.expected + overdue) {
       watch.expected = now + kHeartbeatPeriod;
       if (!may_be_starting(watch.who)) suspicions_.open(watch.who, Doubt::kOverdue);
@@ -150,6 +152,11 @@ void Heartbeats::review() {
 bool Heartbeats::watches(Member who) const {
   return std::ranges::find(watches_, who, &Watch::who) != watches_.end() ||
          std::ranges::find(silent_, who) != silent_.end();
+}
+
+Duration Heartbeats::slack_asked_by(Member who) const {
+  const auto watch = std::ranges::find(watches_, who, &Watch::who);
+  return watch == watches_.end() ? Duration::zero() : watch->slack;
 }
 
 bool Heartbeats::may_be_starting(Member who) const {

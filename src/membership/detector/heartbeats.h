@@ -24,6 +24,8 @@ class Heartbeats {
   Time tick();
 
   [[nodiscard]] bool watches(Member who) const;
+  // What `who` asked for in its last heartbeat, if that came to this rank.
+  [[nodiscard]] Duration slack_asked_by(Member who) const;
   // Whether `who` may be silent only because it is still starting.
   [[nodiscard]] bool may_be_starting(Member who) const;
   [[nodiscard]] bool hears_nobody() const;
@@ -33,6 +35,7 @@ class Heartbeats {
     Member who;
     Time expected;
     Duration period = kHeartbeatPeriod;
+    Duration slack{};
   };
 
   void send_heartbeat(Member to);

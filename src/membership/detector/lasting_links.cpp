@@ -1,6 +1,7 @@
 #include "membership/detector/lasting_links.h"
 
 #include "flow/transport.h"
+#include "membership/detector/node_check.h"
 #include "membership/detector/witness.h"
 
 namespace holdfast::core {
@@ -48,7 +49,10 @@ std::vector<Rank> LastingLinks::wanted() const {
       ++found;
     }
   }
-  for (const Member who : watched_by(view, self)) add(first_witnesses(view, self, who.rank));
+  for (const Member who : watched_by(view, self)) {
+    add(first_witnesses(view, self, who.rank));
+    add(siblings_of(view, who.rank, self));
+  }
   for (const Member who : watchers_of(view, self)) add(first_witnesses(view, who.rank, self));
   sort_from(0);
   const size_t for_detector = ranks.size();

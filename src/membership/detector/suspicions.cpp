@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
+constexpr int kSlacksForFewProbes = 3;
+constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
@@ -33,7 +35,7 @@ Suspicions::Suspicion* Suspicions::start(Member suspect, uint32_t depth) {
   suspicions_.push_back({.suspect = suspect,
                          .epoch = view.epoch(),
                          .opened = context_.now,
-                         .ask_at = context_.now + timeouts_.stretch(kOverdue),
+                         .ask_at = context_.now + kOverdue + slack_for(suspect),
                          .probe_at = context_.now,
                          .depth = depth});
   return &suspicions_.back();
@@ -43,6 +45,7 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   if (!context_.view->is_current(suspect) || heartbeats_.may_be_starting(suspect)) return;
   Suspicion* suspicion = start(suspect, 0);
   if (suspicion == nullptr) return;
+  suspicion->missed = suspicion->missed || doubt != Doubt::kBlocks;
   suspicion->blocks = suspicion->blocks || doubt == Doubt::kBlocks;
   suspicion->needs_answer = suspicion->needs_answer || suspicion->blocks || doubt == Doubt::kDeaf;
   if (doubt == Doubt::kOverdue && suspicion->rounds == 0) suspicion->ask_at = context_.now;
@@ -59,6 +62,9 @@ void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
 void Suspicions::on_heard(Member from) {
   if (suspicions_.empty()) return;
   // What a dead process sent can still arrive after its port has refused a connection.
+  for (Suspicion& suspicion : suspicions_) {
+    if (suspicion.node && !suspicion.refused) suspicion.node->on_heard(from);
+  }
   close_if([&](const Suspicion& suspicion) {
     return suspicion.suspect == from && !suspicion.needs_answer && suspicion.breaks == 0 &&
            !suspicion.refused;
@@ -66,6 +72,9 @@ void Suspicions::on_heard(Member from) {
 }
 
 void Suspicions::on_probe_answer(Member from, Time sent) {
+  for (Suspicion& suspicion : suspicions_) {
+    if (suspicion.node && sent >= suspicion.node->began()) suspicion.node->on_heard(from);
+  }
   close_if([&](const Suspicion& suspicion) {
     return suspicion.suspect == from && sent >= suspicion.opened;
   });
@@ -77,12 +86,17 @@ void Suspicions::on_testimony(const Testimony& testimony) {
   if (testimony.finding == Finding::kAnswers && !suspicion->blocks) {
     context_.count("suspect_vouched_for");
     close_if([&](const Suspicion& each) { return each.suspect == testimony.suspect; });
-  } else {
+  } else if (testimony.stamp > suspicion->finding_stamp || testimony.finding != Finding::kSilent) {
+    // One witness that reaches the suspect outweighs another of the same round that does not.
     suspicion->finding = testimony.finding;
+    suspicion->finding_stamp = std::max(suspicion->finding_stamp, testimony.stamp);
   }
 }
 
 void Suspicions::on_broken(Member peer) {
+  for (Suspicion& each : suspicions_) {
+    if (each.node) each.node->on_link_lost(peer);
+  }
   Suspicion* suspicion = find(peer);
   if (suspicion == nullptr && heartbeats_.watches(peer) && !heartbeats_.may_be_starting(peer)) {
     suspicion = start(peer, 0);
@@ -95,6 +109,9 @@ void Suspicions::on_broken(Member peer) {
 
 void Suspicions::on_refused(Member peer) {
   const View& view = *context_.view;
+  for (Suspicion& each : suspicions_) {
+    if (each.node) each.node->on_link_lost(peer);
+  }
   Suspicion* suspicion = find(peer);
   if (suspicion == nullptr && heartbeats_.watches(peer)) {
     // A witness confirmed its silence when it was suspended, so the refusal needs none.
@@ -103,6 +120,7 @@ void Suspicions::on_refused(Member peer) {
   }
   if (suspicion == nullptr || suspicion->refused) return;
   suspicion->refused = true;
+  suspicion->node.reset();
   suspicion->ask_at = context_.now;
 }
 
@@ -148,16 +166,20 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   const Time now = context_.now;
   const Member suspect = suspicion.suspect;
   const Members witnesses = witnesses_for(suspect.rank, suspicion.rounds);
+  const auto slack_ms =
+      static_cast<uint16_t>(heartbeats_.slack_asked_by(suspect) / milliseconds(1));
   for (const Member witness : witnesses) {
-    context_.send(witness, AskWitness{suspect, stamp_of(now)});
+    context_.send(witness, AskWitness{suspect, stamp_of(now), slack_ms});
   }
+  if (!suspicion.node && heartbeats_.watches(suspect))
+    suspicion.node.emplace(context_, suspect.rank);
   // A rank that is the whole council may have outlived every witness, and then decides alone.
   const bool last_alive = suspicion.rounds > kQuickRounds && !suspicion.finding &&
                           context_.view->council() == std::vector{context_.self};
   if (witnesses.empty() || last_alive) {
     suspicion.finding = suspicion.refused ? Finding::kRefuses : Finding::kSilent;
   }
-  const Duration round = timeouts_.stretch(kWitnessWait) + kRoundMargin;
+  const Duration round = kWitnessWait + slack_for(suspect) + kRoundMargin;
   suspicion.ask_at =
       now + (suspicion.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
   suspicion.first_asked = std::min(suspicion.first_asked, now);
@@ -200,27 +222,53 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   return best_witnesses(view, self, suspect, linked);
 }
 
-Time Suspicions::judge(Suspicion& suspicion) {
-  if (!suspicion.finding) return kNever;
-  if (suspicion.refused && suspicion.finding == Finding::kRefuses) {
-    accuse(suspicion, suspicion.suspect, true);
-    return kNever;
+Duration Suspicions::slack_for(Member suspect) const {
+  return timeouts_.slack(heartbeats_.slack_asked_by(suspect));
+}
+
+// Linux frees a process's memory before it closes its sockets, so ranks that were killed together
+// are found dead tens of milliseconds apart. One dead rank is no more than a crash. With a second
+// gone and none answering, the node is.
+Time Suspicions::judge_death(Suspicion& suspicion) {
+  if (suspicion.accused_dead) return kNever;
+  const std::optional<NodeCheck>& node = suspicion.node;
+  if (node && node->awaits_answers()) {
+    const Time due =
+        node->began() + kKilledNodeWait + context_.slack() + slack_for(suspicion.suspect);
+    if (context_.now < due) return due;
   }
-  if (suspicion.accused) return kNever;
-  const bool cut = suspicion.finding == Finding::kAnswers;
-  const Time due = suspicion.first_asked + timeouts_.stretch(cut ? kCutLinkWait : kWitnessWait);
-  if (context_.now < due) return due;
-  accuse(suspicion, cut ? end_to_suspend(suspicion.suspect) : suspicion.suspect, false);
+  accuse(suspicion, suspicion.suspect, true, node && node->is_silent() && node->has_lost_a_link());
   return kNever;
 }
 
-void Suspicions::accuse(Suspicion& suspicion, Member who, bool dead) {
+Time Suspicions::judge(Suspicion& suspicion) {
+  if (!suspicion.finding) return kNever;
+  if (suspicion.refused && suspicion.finding == Finding::kRefuses) return judge_death(suspicion);
+  if (suspicion.accused) return kNever;
+  const bool cut = suspicion.finding == Finding::kAnswers;
+  const std::optional<NodeCheck>& node = suspicion.node;
+  // A rank that only holds up a range has a watcher, which would be the first to find it silent.
+  const Duration wait =
+      cut || (suspicion.blocks && !suspicion.missed) ? kCutLinkWait : kWitnessWait;
+  // On a network that is slow, a few connections may all be waiting for TCP to resend a packet.
+  // Those to a whole node of ranks are not.
+  const int slacks = node && node->is_silent() && node->is_broad() ? 1 : kSlacksForFewProbes;
+  const Time began = node ? node->began() : suspicion.first_asked;
+  const Time due = began + wait + slacks * slack_for(suspicion.suspect);
+  if (context_.now < due) return due;
+  accuse(suspicion, cut ? end_to_suspend(suspicion.suspect) : suspicion.suspect, false,
+         !cut && node && node->is_silent());
+  return kNever;
+}
+
+void Suspicions::accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node) {
   if (suspicion.accused == who && suspicion.accused_dead == dead) return;
   if (suspicion.accused) council_client_.withdraw(*suspicion.accused);
   suspicion.accused = who;
   suspicion.accused_dead = dead;
   context_.count(dead ? "accused_dead" : "accused_silent");
-  council_client_.accuse(who, dead);
+  if (whole_node) context_.count("accused_with_its_node");
+  council_client_.accuse(who, dead, whole_node);
 }
 
 // A rank that is cut off from two nodes which others can reach is itself the likelier fault.

@@ -6,6 +6,7 @@
 #include "membership/context.h"
 #include "membership/detector/detector_timeouts.h"
 #include "membership/detector/isolation.h"
+#include "membership/detector/node_check.h"
 
 namespace holdfast::core {
 
@@ -60,8 +61,11 @@ class Suspicions {
     uint32_t depth = 0;  // How many suspected watchers lie between this rank and the suspect.
     bool needs_answer = false;
     bool blocks = false;
+    bool missed = false;  // Its heartbeat is overdue, or it is deaf.
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
+    uint64_t finding_stamp = 0;
+    std::optional<NodeCheck> node;  // Only its watchers have links for that.
     std::optional<Member> accused;
     bool accused_dead = false;
   };
@@ -71,8 +75,10 @@ class Suspicions {
   void close_if(absl::FunctionRef<bool(const Suspicion&)> ends);
   void ask_witnesses(Suspicion& suspicion);
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
+  [[nodiscard]] Duration slack_for(Member suspect) const;
+  Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
-  void accuse(Suspicion& suspicion, Member who, bool dead);
+  void accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node);
   [[nodiscard]] Member end_to_suspend(Member suspect);
 
   const Context& context_;

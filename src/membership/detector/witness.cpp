@@ -45,7 +45,8 @@ Members first_witnesses(const View& view, Rank asker, Rank suspect) {
 
 void Witness::on_ask(Member asker, const AskWitness& ask) {
   if (checks_.size() == kMaxChecks || !context_.view->is_current(ask.suspect)) return;
-  checks_.push_back({asker, ask.suspect, ask.stamp, context_.now, context_.now});
+  checks_.push_back(
+      {asker, ask.suspect, ask.stamp, context_.now, context_.now, milliseconds(ask.slack_ms)});
 }
 
 void Witness::testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies) {
@@ -82,7 +83,7 @@ void Witness::on_own_pause() {
 Time Witness::tick() {
   const Time now = context_.now;
   const auto ends = [&](const Check& check) {
-    return check.left + timeouts_.stretch(kWitnessWait) +
+    return check.left + kWitnessWait + timeouts_.slack(check.slack) +
            (check.round_trips - 1) * context_.slack();
   };
   testify(Finding::kSilent,

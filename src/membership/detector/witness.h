@@ -37,6 +37,7 @@ class Witness {
     uint64_t stamp;
     Time began;
     Time probe_at;
+    Duration slack;
     Time left = kNever;  // When the probe was sent, or its dial began.
     int round_trips = 1;
     uint32_t breaks = 0;

@@ -83,8 +83,6 @@ class View {
   // Takes time in proportion to the job.
   [[nodiscard]] bool has_handed_over(Member who) const;
   [[nodiscard]] const std::vector<Rank>& suspended() const { return suspended_; }  // Sorted.
-  // More nodes are silent than one domain plus 5%: overload is likelier than so many failures.
-  [[nodiscard]] bool mass_suspicion() const { return mass_suspicion_; }
 
   // Counts restarts, and is above all that an abandoned view may have given out.
   [[nodiscard]] Incarnation next_incarnation(Rank rank) const;
@@ -151,7 +149,6 @@ class View {
   uint64_t capacity_ = 0;
   RestoreState restore_;
   bool closing_ = false;
-  bool mass_suspicion_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;
   mutable std::optional<std::vector<Member>> last_holders_;  // Sorted; found when first needed.

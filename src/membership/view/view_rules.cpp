@@ -224,21 +224,12 @@ void View::reset_lost() {
 
 void View::index_suspended() {
   suspended_.clear();
-  std::map<NodeId, DomainId> silent_nodes;
   for (uint32_t index = 0; index < ranks_.size(); ++index) {
     const Rank rank{index};
     if (!is_up(rank)) suspended_.push_back(rank);
-    if (state(rank).standing == Standing::kSilent) {
-      silent_nodes.emplace(layout_->node_of(rank), layout_->domain_of(rank));
-    }
   }
   index_departures();
   index_domains();
-  std::map<DomainId, size_t> in_domain;
-  size_t largest = 0;
-  for (const auto& [node, domain] : silent_nodes) largest = std::max(largest, ++in_domain[domain]);
-  // The 5% is rounded up, as any two nodes may fail in a job of any size.
-  mass_suspicion_ = silent_nodes.size() > largest + (layout_->node_count() + 19) / 20;
 }
 
 // The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list

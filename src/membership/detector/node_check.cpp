@@ -1,0 +1,44 @@
+#include "membership/detector/node_check.h"
+
+#include "flow/timing.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMostSiblings = 7;  // Each costs a lasting link.
+
+}  // namespace
+
+Members siblings_of(const View& view, Rank rank, Rank asker) {
+  const Layout& layout = view.layout();
+  Members siblings;
+  if (layout.node_of(rank) == layout.node_of(asker)) return siblings;
+  const std::vector<Rank>& ranks = layout.ranks_of(layout.node_of(rank));
+  const size_t place = std::ranges::find(ranks, rank) - ranks.begin();
+  for (size_t steps = 1; steps < ranks.size() && siblings.size() < kMostSiblings; ++steps) {
+    const Rank sibling = ranks[(place + steps) % ranks.size()];
+    if (view.is_up(sibling)) siblings.push_back(view.member(sibling));
+  }
+  return siblings;
+}
+
+NodeCheck::NodeCheck(const Context& context, Rank suspect)
+    : awaited_(siblings_of(*context.view, suspect, context.self.rank)),
+      probed_(awaited_),
+      began_(context.now) {
+  for (const Member sibling : probed_) {
+    context.send(sibling, Probe{stamp_of(began_)});
+    all_left_ = all_left_ && context.host.link_to(sibling) != LinkState::kNone;
+  }
+}
+
+void NodeCheck::on_heard(Member from) { heard_ = heard_ || std::ranges::count(probed_, from) > 0; }
+
+void NodeCheck::on_link_lost(Member peer) {
+  const auto found = std::ranges::find(awaited_, peer);
+  if (found == awaited_.end()) return;
+  awaited_.erase(found);
+  lost_ = true;
+}
+
+}  // namespace holdfast::core
