@@ -31,8 +31,8 @@ void Autosaver::stop() {
 Autosaver::Survey Autosaver::survey() {
   Survey found;
   const Rank self = rank_.self().rank;
-  const Instant now = std::chrono::steady_clock::now();
   rank_.inspect([&](const Peer& peer) {
+    const Time now = peer.awake();
     const View& view = peer.view();
     found.is_lowest = !peer.replaced() && !view.state(self).is_down();
     for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
@@ -44,13 +44,14 @@ Autosaver::Survey Autosaver::survey() {
       }
       if (rank == self) continue;
       if (found.lowest_open.value_or(self) < self) break;
-      if (state.standing == Standing::kSilent && state.since > last_silence_) {
+      const bool is_absent = !view.is_up(rank) && !peer.has_exited(view.member(rank));
+      if (is_absent && state.since > last_silence_) {
         last_silence_ = state.since;
         silent_until_ = now + kExpectedBack;
       }
-      // A paused rank may still write, so it is waited for as close waits for it.
-      found.others_are_open |=
-          !state.is_down() || (state.standing == Standing::kSilent && now < silent_until_);
+      // A rank that is paused or cut off may still write, so it is waited for as close waits for
+      // it.
+      found.others_are_open |= !state.is_down() || (is_absent && now < silent_until_);
     }
   });
   return found;

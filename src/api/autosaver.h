@@ -44,7 +44,7 @@ class Autosaver {
   const SeriesOptions series_;
   const Log log_;
   Epoch last_silence_;  // The latest view that suspended a rank which may come back.
-  Instant silent_until_;
+  Time silent_until_;   // By Peer::awake.
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -16,42 +16,58 @@ struct Opened {
   const Opened* earlier;
 };
 std::atomic<const Opened*> last_opened;
-std::atomic<bool> exit_failed = false;
+std::atomic<Leaving> exit_leaving = Leaving::kNo;
 
 ThreadSlot<const InsideLibrary>& innermost_call() {
   static ThreadSlot<const InsideLibrary> slot;
   return slot;
 }
 
-void for_each_way_out(absl::FunctionRef<void(WayOut&)> visit) {
+void for_each_session(absl::FunctionRef<void(Session&)> visit) {
   for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
     const std::shared_ptr<Session> session = opened->session.lock();
-    if (session && !session->forked()) visit(session->way_out());
+    if (session && !session->forked()) visit(*session);
   }
+}
+
+// A signal handler that exits never returns to the call that it has interrupted.
+void abandon_interrupted_call() {
+  for_each_session([](Session& session) {
+    if (innermost_call().get() == nullptr || !session.abandon_own_wait()) return;
+    innermost_call().set(nullptr);
+    exit_leaving = std::max(exit_leaving.load(), Leaving::kInGoodOrder);
+  });
 }
 
 // Unlike an atexit handler, this runs after all of the program's own, which may still make calls.
 // dlclose does not run it, as the library is linked so that it is never unloaded.
 [[gnu::destructor]] void hand_over_all() {
-  if (last_opened == nullptr || innermost_call().get() != nullptr) return;
+  if (last_opened == nullptr) return;
   [[maybe_unused]] const bool can_throw = prepare_to_throw();  // It must go on regardless.
+  abandon_interrupted_call();
+  if (innermost_call().get() != nullptr) return;
   const InsideLibrary inside;
-  const Leaving how = exit_failed ? Leaving::kAfterError : Leaving::kInGoodOrder;
-  for_each_way_out([&](WayOut& way_out) { way_out.ask_to_leave(how); });
-  for_each_way_out([](WayOut& way_out) {
-    while (!way_out.wait_for(Session::kSlice)) continue;
+  const Leaving how = std::max(exit_leaving.load(), Leaving::kInGoodOrder);
+  for_each_session([&](Session& session) { session.way_out().ask_to_leave(how); });
+  for_each_session([](Session& session) {
+    while (!session.way_out().wait_for(Session::kSlice)) continue;
   });
 }
 
 // quick_exit does not tell its status, and its caller is in a hurry.
 void hand_over_quickly() {
-  exit_failed = true;
+  exit_leaving = Leaving::kAfterError;
   hand_over_all();
+}
+
+[[maybe_unused]] void on_exit_status(int status, void* /*unused*/) {
+  if (status != 0) exit_leaving = Leaving::kAfterError;
+  abandon_interrupted_call();
 }
 
 void watch_exit_status(void* /*unused*/ = nullptr) {
 #ifdef __GLIBC__
-  on_exit([](int status, void* /*unused*/) { exit_failed = status != 0; }, nullptr);
+  on_exit(on_exit_status, nullptr);
 #endif
 }
 
@@ -65,10 +81,10 @@ void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   watch_exit_status();
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
   // destructors of its thread, and a handler that one of those adds is the latest of all.
-  abi::__cxa_thread_atexit(watch_exit_status, nullptr, &exit_failed);
+  abi::__cxa_thread_atexit(watch_exit_status, nullptr, &exit_leaving);
 }
 
-bool is_exiting_with_error() { return exit_failed; }
+Leaving leaving_at_exit() { return exit_leaving; }
 
 InsideLibrary::InsideLibrary(bool may_hold_locks) : outer_(innermost_call().get()) {
   innermost_call().set(may_hold_locks ? this : nullptr);

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "api/way_out.h"
+
 namespace holdfast::core {
 
 class Session;
@@ -9,11 +11,12 @@ class Session;
 // Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
 void hand_over_at_exit(const std::shared_ptr<Session>& session);
 
-// Whether the program has called exit with a status other than 0.
-bool is_exiting_with_error();
+// How ranks must leave instead of closing, once the program has called exit with an error or from
+// within a call. Otherwise kNo.
+Leaving leaving_at_exit();
 
 // Marks this thread as inside the library. A signal handler that calls exit there may have
-// interrupted it while it held the rank's lock, so nothing can be handed over.
+// interrupted it while it held the rank's lock, and then nothing can be handed over.
 class InsideLibrary {
  public:
   explicit InsideLibrary(bool may_hold_locks = true);

@@ -107,7 +107,7 @@ std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> j
 void Session::close(Duration timeout) {
   if (forked() || stopped_) return;
   // An exit handler or a destructor is calling, and the other ranks may be waiting for this one.
-  if (is_exiting_with_error()) return leave(Leaving::kAfterError);
+  if (leaving_at_exit() != Leaving::kNo) return leave();
   closing_ = true;
   const auto deadline = Clock::now() + timeout;
   const bool gave_up_before = way_out_.is_leaving();
@@ -146,7 +146,7 @@ bool Session::finish_work(Duration timeout) const {
 void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
   closing_ = true;
-  way_out_.ask_to_leave(is_exiting_with_error() ? Leaving::kAfterError : how);
+  way_out_.ask_to_leave(std::max(how, leaving_at_exit()));
   while (!stop_when_let_go(1h, interruptible)) continue;
 }
 

@@ -87,6 +87,7 @@ class Session {
   void leave(Leaving how = Leaving::kInGoodOrder, bool interruptible = false);
   // For the process's exit, which stops nothing, so that other threads can still make calls.
   [[nodiscard]] WayOut& way_out() { return way_out_; }
+  bool abandon_own_wait() { return local_ != nullptr && local_->abandon_own_wait(); }
 
  private:
   struct Job {

@@ -6,8 +6,18 @@
 
 #include "bootstrap/start_context.h"
 #include "runtime/loop_endpoint.h"
+#include "runtime/socket.h"
 
 namespace holdfast::core {
+namespace {
+
+bool have_all_exited(const JobRecord& job) {
+  return job.host == host_name() && std::ranges::all_of(job.contacts, [](const Contact& contact) {
+           return is_vacant_here(contact.address);
+         });
+}
+
+}  // namespace
 
 Guest::Guest(const GuestConfig& config)
     : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)) {
@@ -85,8 +95,9 @@ void Guest::review_search() {
   const std::lock_guard lock(latest_->mutex);
   if (!latest_->job) return;
   const bool same_job = latest_->job->secret == job_.secret;
-  if (attached_ &&
-      (latest_->job->has_finished(job_.secret) || (!same_job && search_->all_refused()))) {
+  // A job that was killed has not finished, but its ranks refuse and the record goes no further.
+  const bool was_killed = search_->all_refused() && (!same_job || have_all_exited(*latest_->job));
+  if (attached_ && (latest_->job->has_finished(job_.secret) || was_killed)) {
     job_ended_ = true;
     search_.reset();
     for (const CallId id : pending_ids()) give_up(id);

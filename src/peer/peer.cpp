@@ -333,6 +333,8 @@ Time Peer::flush() { return parts_->flush(); }
 
 bool Peer::replaced() const { return parts_->context.replaced(); }
 bool Peer::job_ended() const { return parts_->context.job_ended(); }
+Time Peer::awake() const { return parts_->context.awake(); }
+bool Peer::has_exited(Member who) const { return parts_->context.has_exited(who); }
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 bool Peer::is_backed_up() const { return parts_->is_backed_up(); }

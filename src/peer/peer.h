@@ -36,6 +36,9 @@ class Peer {
   // Whether a restart or a recovery has put this process out of the job for good.
   [[nodiscard]] bool replaced() const;
   [[nodiscard]] bool job_ended() const;
+  // As in Context.
+  [[nodiscard]] Time awake() const;
+  [[nodiscard]] bool has_exited(Member who) const;
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;

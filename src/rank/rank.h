@@ -14,6 +14,8 @@ class LocalRank : public Endpoint {
  public:
   // Runs `look` while the rank stands still. It must be quick, and must not call the rank.
   virtual void inspect(const std::function<void(const Peer&)>& look) = 0;
+  // As in Loop.
+  virtual bool abandon_own_wait() = 0;
   [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;
   [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
   [[nodiscard]] virtual Member self() const = 0;

@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 200us;
 // A clock that is this far past the machine's next timer shows that the process stood still.
 constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
+constexpr int kTriesForOwnLock = 2000;
 constexpr Duration kLongestWaitForMemory = 1500ms;
 
 }  // namespace
@@ -100,6 +101,31 @@ void Loop::locked(absl::FunctionRef<void()> action) {
   const ReserveAccess access(Need::kVital);
   const std::lock_guard lock(mutex_);
   action();
+}
+
+// A lock that cannot be had is taken to be this thread's own, and the machine to be in mid-step.
+bool Loop::abandon_own_wait() {
+  for (int tries = 0; !mutex_.try_lock(); ++tries) {
+    if (tries == kTriesForOwnLock) return false;
+    std::this_thread::sleep_for(100us);
+  }
+  const std::lock_guard lock(mutex_, std::adopt_lock);
+  const auto is_own = [](const Waiter* waiter) {
+    return waiter != nullptr && waiter->thread == std::this_thread::get_id();
+  };
+  if (is_own(leader_)) {
+    leader_ = nullptr;
+  } else if (std::erase_if(followers_, is_own) == 0) {
+    return false;
+  }
+  const ReserveAccess access(Need::kVital);
+  guarded([&] {
+    absorb({});
+    reactor_.poll_all();  // The call may have taken events from epoll, which tells each only once.
+    settle();
+  });
+  hand_over();
+  return true;
 }
 
 void Loop::shutdown() {

@@ -51,6 +51,9 @@ class Loop {
   void shutdown();
 
   void locked(absl::FunctionRef<void()> action);
+  // For a signal handler that never returns to the call that it has interrupted. If that call was
+  // waiting, this lets others drive in its place, and returns true.
+  bool abandon_own_wait();
 
  private:
   // A thread that unlocks and at once locks again goes behind one that was waiting.
@@ -59,6 +62,10 @@ class Loop {
     void lock() {
       const std::lock_guard turn(turnstile_);
       inner_.lock();
+    }
+    bool try_lock() {
+      const std::unique_lock turn(turnstile_, std::try_to_lock);
+      return turn && inner_.try_lock();
     }
     void unlock() { inner_.unlock(); }
 
@@ -71,6 +78,7 @@ class Loop {
     absl::FunctionRef<bool()> ready;
     Time deadline;
     std::condition_variable_any* woken = nullptr;  // Only for a follower.
+    std::thread::id thread = std::this_thread::get_id();
   };
 
   // A caller's stay inside the loop. It holds the lock, except while it waits.

@@ -1,5 +1,6 @@
 """Every way in which a process can end keeps the job's data, and a failing one does end."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -47,7 +48,15 @@ class HandOvers(WayOutTest):
 
     def test_programs_that_fail_in_each_way(self):
         script = self.compiled(*LIBRARY)
-        for way in ("static", "handler", "quick", "signal", "malloc", "throw"):
+        for way in (
+            "static",
+            "handler",
+            "quick",
+            "signal_in_close",
+            "signal_in_wait",
+            "malloc",
+            "throw",
+        ):
             with self.subTest(way):
                 self.end_all_but_this_rank(script.format(way), 3)
 
@@ -66,9 +75,13 @@ class HandOvers(WayOutTest):
         self.end_all_but_this_rank(load, 0)
 
     def test_ctrl_c_does_not_make_a_rank_drop_its_copies(self):
-        interrupted = "print('leaving')\ntry: s.leave()\nexcept KeyboardInterrupt: print('stopped')\n"
+        interrupted = (
+            "print('leaving')\ntry: s.leave()\nexcept KeyboardInterrupt: print('stopped')\n"
+        )
         others = range(2, self.size)
-        store = self.open({1: "import time\n" + WAIT + "time.sleep(1)\n" + interrupted + "time.sleep(60)"})
+        store = self.open(
+            {1: "import time\n" + WAIT + "time.sleep(1)\n" + interrupted + "time.sleep(60)"}
+        )
         store.put("go", b"")
         time.sleep(0.5)
         self.signal(signal.SIGSTOP, *others)  # No council is left to let it go.
@@ -87,8 +100,11 @@ def thread_names(process: subprocess.Popen):
 
 class FullStore(WayOutTest):
     def test_ranks_that_fail_end_though_nobody_has_room_for_their_copies(self):
-        failing = {1: WAIT + "sys.exit(3)", 2: WAIT + "with s: sys.exit(3)"}
+        again = WAIT + "seen = s.get('go').version; print('ready'); s.wait('go', seen, None)\n"
+        failing = {1: again + "sys.exit(3)", 2: again + "with s: sys.exit(3)"}
         store = self.open(failing, memory="16MiB")
+        store.put("go", b"")  # An overwrite fits in a full store.
+        self.assertEqual([self.ranks[rank].stdout.readline() for rank in failing], ["ready\n"] * 2)
         values = {f"block/{i}": bytes([i % 256]) * 60_000 for i in range(1000)}
         kept = [key for key, got in zip(values, store.put_many(values)) if isinstance(got, int)]
         self.assertLess(len(kept), len(values))
@@ -107,3 +123,17 @@ class LeftBehind(WayOutTest):
         self.assertRaises(holdfast.Closed, early.get, "key")
         self.open()
         self.assertRaises(holdfast.Closed, late.put, "key", b"")
+
+    def test_a_guest_gets_closed_once_every_rank_was_killed(self):
+        ranks = [self.start_rank(rank, WAIT) for rank in range(self.size)]
+        guest = eventually(lambda: attached(self.scratch))
+        guest.put("key", b"")
+        for process in ranks:
+            process.kill()
+            process.wait()
+        self.assertRaises(holdfast.Closed, guest.get, "key")
+
+
+def attached(directory):
+    with contextlib.suppress(holdfast.Error):
+        return holdfast.attach(directory)

@@ -43,9 +43,10 @@ int main(int /*count*/, char** arguments) {
     std::atexit([] { holdfast_close(store, HOLDFAST_FOREVER); });
   } else if (way == "quick") {
     std::quick_exit(3);
-  } else if (way == "signal") {
+  } else if (way.starts_with("signal")) {
     std::signal(SIGALRM, [](int) { std::exit(3); });  // NOLINT(bugprone-signal-handler)
     alarm(1);
+    if (way == "signal_in_wait") holdfast_wait(store, "never", 5, 0, HOLDFAST_FOREVER);
     holdfast_close(store, HOLDFAST_FOREVER);
   } else if (way == "malloc") {
     use_up_memory();

@@ -50,6 +50,29 @@ def close_while_suspended(trial: Trial) -> None:
 
 
 @scenario
+def rejected_during_close(trial: Trial) -> None:
+    """All ranks but one are in close. A firewall rejects some of them, the worker, then all."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=9, nodes_per_domain=3))
+    trial.load()
+    trial.nap(1)
+    worker, *early = trial.dice.sample(range(9), 9)
+    job.ask(early, "rest", seconds=5)
+    job.tell(early, "close")
+    for side in (early[:4], [worker], None):
+        trial.nap(1)
+        everyone = list(range(9))
+        cables.cut(side or everyone, trial.others(side) if side else everyone, RESET)
+        trial.nap(5)
+        cables.mend()
+    trial.demand_recovery(hurt=early)
+    trial.audit(readers=[worker])
+    job.tell([worker], "close")
+    job.await_answers(job.alive)
+    job.dismiss(job.alive)
+
+
+@scenario
 def late_for_close(trial: Trial) -> None:
     """One rank is paused and one cut off for so long that the job closes without them."""
     cables = Cables()
