@@ -28,6 +28,8 @@ inline constexpr Duration kResendBackstop = kCallDeadline / 2;
 inline constexpr int kSilentBackstops = 4;
 // What has waited this long for a connection is no longer wanted: its sender has tried again.
 inline constexpr Duration kLongestWaitForLink = seconds(1);
+// Both ends keep a block that ran out of time for so long, for a repeated get to go on from.
+inline constexpr Duration kResumeWithin = kPromisedBound;
 // After a refusal or a lost link, whose cause needs a moment to pass.
 inline constexpr Duration kSetbackPause = milliseconds(50);
 

@@ -7,9 +7,6 @@ namespace {
 constexpr uint64_t kMessageBytes = 256;
 // From this size on a value takes the window's bulk lane, and lighter calls pass it.
 constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
-// Receivers pace these writes, but not against each other: more at once would share this rank's
-// port, and all be late. One moves while the other is being committed.
-constexpr uint32_t kMostPulledWrites = 2;
 constexpr uint64_t kRunsPerWindow = 4;
 // These keep the window busy while their caller prepares more.
 constexpr size_t kShortQueueCalls = 2048;
@@ -84,9 +81,7 @@ bool CallGate::has_time(const Demand& demand) const {
   const bool stands = has_stood_for(kCallDeadline - kWayBack);
   Duration needs = std::min(2 * window_.delay(), kWayBack);
   if (stands || limit_of(demand) == kPulledWrites) needs += kWayBack;
-  if (stands && kind_of(demand) == kBlock) {
-    needs += Duration(static_cast<int64_t>(2 * pull_time_ * demand.value_bytes));
-  }
+  if (stands && kind_of(demand) == kBlock) needs += 2 * blocks_.delay();
   return demand.must_try ||
          can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
 }
@@ -153,16 +148,11 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand, 
 }
 
 std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
-  if (pulled_writes_ >= kMostPulledWrites) return std::nullopt;
-  const Time start_at =
-      last_pull_ + pull_gap_ * std::min(demand.value_bytes, late_bytes_) / late_bytes_;
-  if (context_.now < start_at) {
-    due_at_ = std::min(due_at_, start_at);
+  if (const Time room_at = blocks_.room_at(demand.value_bytes); room_at > context_.now) {
+    due_at_ = std::min(due_at_, room_at);
     return std::nullopt;
   }
-  ++pulled_writes_;
-  last_pull_ = context_.now;
-  return Permit{.pulled_bytes = demand.value_bytes, .given = context_.now};
+  return Permit{.block = blocks_.take(demand.value_bytes, context_.now)};
 }
 
 // A read never waits for room for a block. Without that room, a block is offered instead of sent.
@@ -179,29 +169,14 @@ CallGate::Permit CallGate::permit_read(const Demand& demand, Window::Cost cost) 
     credit = std::min<uint64_t>(credit, kLargeValueBytes - 1);
   }
   return Permit{window_.take(cost, destination_of(demand), context_.now),
-                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)), 0, context_.now};
+                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)),
+                {},
+                context_.now};
 }
 
-// With many ranks on a port, even one block from each can be too many for any to finish. So a rank
-// whose block was too late spaces its next ones out, by a random gap that keeps it apart from the
-// others. A block that is in time narrows the gap, and a quick one all but closes it.
 void CallGate::on_written(Permit& permit, bool in_time) {
-  if (permit.pulled_bytes > 0) {
-    const Duration took = context_.now - permit.given;
-    const double time = static_cast<double>(took.count()) / permit.pulled_bytes;
-    if (in_time) {
-      pull_time_ = std::min((pull_time_ + time) / 2, 2 * time);
-      pull_gap_ =
-          pull_gap_ * std::min(2 * took, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
-      window_.on_carried(uint64_t{permit.pulled_bytes} * context_.layout().copies(), took,
-                         context_.now);
-    } else {
-      const Duration least = std::min(std::max(pull_gap_, took), 2 * kCallDeadline);
-      pull_gap_ = least + least * (context_.random() % 1024) / 512;
-      pull_time_ = std::max(pull_time_, time);
-      late_bytes_ = permit.pulled_bytes;
-    }
-  }
+  in_time ? blocks_.on_done(permit.block, context_.now)
+          : blocks_.on_late(permit.block, context_.now);
   window_.on_answer(permit.ticket, context_.now);
   abandon(permit);
 }
@@ -219,7 +194,7 @@ void CallGate::on_read(Permit& permit, size_t answer_bytes) {
 void CallGate::on_heard(Permit& permit) { window_.on_answer(permit.ticket, context_.now); }
 
 void CallGate::abandon(Permit& permit) {
-  if (std::exchange(permit.pulled_bytes, 0) > 0) --pulled_writes_;
+  blocks_.abandon(permit.block);
   window_.abandon(permit.ticket);
 }
 

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "flow/block_window.h"
 #include "flow/window.h"
 #include "membership/context.h"
 
@@ -34,7 +35,7 @@ class CallGate {
   struct Permit {
     Window::Ticket ticket = Window::kNoTicket;
     uint32_t credit = 0;        // As in ReturnPath.
-    uint32_t pulled_bytes = 0;  // Of a write whose value is beyond the credit.
+    BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
     Time given;
   };
 
@@ -49,7 +50,8 @@ class CallGate {
 
   explicit CallGate(const Context& context)
       : context_(context),
-        window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now) {}
+        window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now),
+        blocks_(context.ranks_per_node(), context.random()) {}
 
   // A permit, or else the call waits.
   std::optional<Permit> request(const Demand& demand);
@@ -62,10 +64,7 @@ class CallGate {
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
 
-  void on_readmitted() {
-    window_.start_afresh();
-    pull_gap_ = {};
-  }
+  void on_readmitted() { window_.start_afresh(); }
 
   // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
   // while the queue stands, a short one counts as full.
@@ -115,6 +114,7 @@ class CallGate {
 
   const Context& context_;
   Window window_;
+  BlockWindow blocks_;
   Duration margin_{};
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
@@ -124,11 +124,6 @@ class CallGate {
   // The first and the last time that a call found no room, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();
-  uint32_t pulled_writes_ = 0;
-  double pull_time_ = 0;  // The microseconds that each byte of such a write has taken.
-  Duration pull_gap_{};   // Between their starts; less for one that is smaller than `late_bytes_`.
-  uint32_t late_bytes_ = 1;
-  Time last_pull_;
   // What a read's answer is expected to bring, in small values and in large ones.
   uint64_t small_answer_bytes_ = 0;
   uint64_t large_answer_bytes_ = 0;

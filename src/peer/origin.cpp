@@ -171,7 +171,7 @@ void Origin::send(uint64_t number, Pending& pending) {
       .argument = call.argument,
       .hold = pending.is_held_wait(),
       .began = pending.began};
-  request.path.is_wait = can_be_cancelled(call);
+  if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
@@ -209,7 +209,6 @@ void Origin::on_offered(uint64_t number) {
   gate_.on_heard(pending.permit);
   pending.state = State::kStreaming;
   pending.retry_at = kNever;
-  retry_by(pending, context_.now + context_.settings.call_deadline);
 }
 
 void Origin::on(Reply&& reply) {
@@ -222,14 +221,7 @@ void Origin::on(Reply&& reply) {
   context_.precedence.on_reply(pending.range, milliseconds(reply.path.rest_ms), context_.now);
   // The reply's epoch fetches any view that this rank lacks.
   if (reply.verdict == Verdict::kRefused) return note_setback(pending);
-  if (reply.verdict == Verdict::kStreaming) {
-    // A value within the credit follows at once, and still counts.
-    if (outcome.number <= pending.permit.credit && pending.state == State::kOut) {
-      pending.state = State::kStreaming;
-      return;
-    }
-    return on_offered(number);
-  }
+  if (reply.verdict == Verdict::kStreaming) return;
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;
     pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);

@@ -47,7 +47,7 @@ class Origin : private CallGate::Caller {
   enum class State : uint8_t {
     kQueued,     // For admission.
     kOut,        // Or pausing after a setback.
-    kStreaming,  // Its answer is on the way, through ranks that are not known here.
+    kStreaming,  // Its answer is being pulled, and the receiver reports how that ends.
   };
 
   struct Pending {

@@ -93,10 +93,10 @@ void Origin::on_view(const ViewNews& news) {
   for (auto& [number, pending] : sent_) {
     if (pending.state == State::kQueued) continue;
     if (context_.closed()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    if (pending.state == State::kStreaming) continue;
     const bool moved = !goes_to_rank(pending.call.op) &&
                        view.range(pending.range).generation != pending.generation;
-    if (moved || std::ranges::count(news.down, pending.first_hop) > 0 ||
-        (pending.state == State::kStreaming && !news.down.empty())) {
+    if (moved || std::ranges::count(news.down, pending.first_hop) > 0) {
       woken.push_back(number);
     }
   }

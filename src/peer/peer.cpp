@@ -5,6 +5,7 @@
 #include "peer/origin.h"
 #include "peer/relay.h"
 #include "replication/ranges.h"
+#include "replication/rank_transfer_host.h"
 #include "transfer/block_receiver.h"
 #include "wire/codec.h"
 
@@ -17,14 +18,15 @@ constexpr Duration kParkedLife = std::chrono::seconds(1);
 
 }  // namespace
 
-class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
+class Peer::Parts final : private RouterHost {
  public:
   Parts(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed)
       : context{self, settings, host, std::move(view), now, std::minstd_rand(seed)},
         router(context.layout(), self.rank, settings.link_budget, *this),
         membership(context, router, [this](const ViewNews& news) { on_view(news); }),
-        sender(context),
-        receiver(context, sender, *this),
+        transfer_host(context),
+        sender(transfer_host),
+        receiver(transfer_host, sender, context.ranks_per_node(), context.lateness, seed),
         replier(context, sender),
         ranges(context, membership, replier, sender, context.congestion),
         origin_(context, router, sender),
@@ -77,7 +79,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
       deliver_own();
       view_changed_ = false;
       next = std::min({router.tick(), receiver.tick(), relay_.tick(), origin_.tick(),
-                       context.stranded ? kNever : ranges.flush(), replier.tick(), sender.tick()});
+                       context.stranded ? kNever : ranges.flush(), sender.tick()});
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
@@ -97,6 +99,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   Context context;
   Router router;
   Membership membership;
+  RankTransferHost transfer_host;
   BlockSender sender;
   BlockReceiver receiver;
   Replier replier;
@@ -124,9 +127,10 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   void on_view(const ViewNews& news) {
     view_changed_ = true;
     context.precedence.on_view(context.now, context.random);
-    sender.on_view(news);
+    const auto is_down = [&](Member peer) { return std::ranges::count(news.down, peer.rank) > 0; };
+    if (!news.down.empty()) sender.on_down(is_down);
     ranges.on_view(news);
-    receiver.on_view(news);
+    if (!news.down.empty()) receiver.on_down(is_down);
     origin_.on_view(news);
     relay_.on_view(news);
     for (Parked& parked : std::exchange(parked_, {})) {
@@ -137,7 +141,7 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
   void deliver_own() {
     while (!origin_.own.empty() || !replier.own.empty()) {
       for (Request& request : std::exchange(origin_.own, {})) serve(std::move(request));
-      for (Reply& reply : std::exchange(replier.own, {})) relay_.on(std::move(reply));
+      for (Reply& reply : std::exchange(replier.own, {})) handle({}, {}, std::move(reply));
     }
   }
 
@@ -169,8 +173,15 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     router.on_message(from.rank, message);
   }
   void handle(Member /*from*/, Epoch /*epoch*/, Reply&& reply) {
-    if (reply.outcome.value.is_refused()) context.count("answer_without_memory");
-    if (is_rank(reply.path.origin.rank)) relay_.on(std::move(reply));
+    if (!is_rank(reply.path.origin.rank)) return;
+    if (reply.block && reply.path.origin == context.self && reply.path.hops.empty()) {
+      return pull_answer(std::move(reply));
+    }
+    if (reply.outcome.value.is_refused()) {
+      context.count("answer_without_memory");
+      reply.outcome = {Status::kUnavailable};
+    }
+    relay_.on(std::move(reply));
   }
 
   void handle(Member from, Epoch epoch, TransferMessage&& message) {
@@ -181,12 +192,11 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
         // The primary of a later view could not pass the value on while it arrives.
         if (epoch > context.view->epoch()) return park(from, epoch, std::move(message));
         request->note_arrival(context.now);
-      } else if (const auto* reply = std::get_if<Reply>(&offer->carrier)) {
-        origin_.on_offered(reply->path.number);
       }
-      receiver.on(from, epoch, std::move(*offer));
+      pull_carried(from, epoch, std::move(*offer));
     } else if (const auto* pull = std::get_if<Pull>(&message)) {
       sender.on(from, *pull);
+      if (pull->bytes == 0) receiver.review(pull->block);
     } else if (const auto* piece = std::get_if<Piece>(&message)) {
       receiver.on(from, *piece);
     } else if (const auto* ready = std::get_if<Ready>(&message)) {
@@ -196,14 +206,57 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     }
   }
 
-  [[nodiscard]] Time wanted_until(const Carrier& carrier) const override {
-    const auto* reply = std::get_if<Reply>(&carrier);
-    if (reply == nullptr) return ranges.wants(carrier) ? kNever : Time::min();
-    if (!reply->onward.empty() || relay_.awaits(reply->path)) return kNever;
-    return origin_.deadline_of(reply->path.number);
+  void pull_answer(Reply&& reply) {
+    const BlockHandle block = *std::exchange(reply.block, {});
+    const uint64_t number = reply.path.number;
+    const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
+      if (how == Arrival::kBegun) return;
+      Reply whole = reply;
+      if (how == Arrival::kWhole) {
+        whole.outcome.value = value;
+      } else if (how == Arrival::kTooLate) {
+        whole.outcome = {Status::kUnavailable};
+      } else {
+        // Another reader's failure is no reason to pause before asking again.
+        whole.verdict = block.is_referral ? Verdict::kOversize : Verdict::kRefused;
+        whole.outcome = {.number = block.size};
+      }
+      handle({}, {}, std::move(whole));
+    };
+    origin_.on_offered(number);
+    receiver.fetch(block,
+                   {.deadline = origin_.deadline_of(number),
+                    .may_resume = true,
+                    .is_wanted = [=, this] { return context.now < origin_.deadline_of(number); },
+                    .on_arrival = on_arrival});
   }
 
-  void on_arrival(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) override {
+  static BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
+    using enum BlockReceiver::Priority;
+    if (const auto* page = std::get_if<CopyPage>(&carrier)) return page->urgent ? kUrgent : kCopy;
+    if (std::holds_alternative<Request>(carrier)) return kNew;
+    return deadline == kNever ? kUrgent : kUnderWay;  // The log waits for one with no deadline.
+  }
+
+  // The value of a write, of a write that is being staged, or of a page of a copy.
+  void pull_carried(Member from, Epoch epoch, Offer&& offer) {
+    if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
+    const Time deadline = offer.time_left.from(context.now);
+    const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
+    const auto on_arrival = [=, this](const Value& value, Arrival how) {
+      Carrier filled = *carrier;
+      *payload_of(filled) = value;
+      if (auto* stage = std::get_if<Stage>(&filled))
+        stage->time_left = TimeLeft::until(deadline, context.now);
+      on_carried(from, epoch, std::move(filled), how);
+    };
+    receiver.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
+                                  .deadline = deadline,
+                                  .is_wanted = [=, this] { return ranges.wants(*carrier); },
+                                  .on_arrival = on_arrival});
+  }
+
+  void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) {
     if (arrival == Arrival::kWhole) {
       return std::visit(
           [&](auto& message) {
@@ -213,12 +266,6 @@ class Peer::Parts final : private RouterHost, private BlockReceiver::Consumer {
     }
     if (epoch.era != context.view->epoch().era) return;
     const bool is_lost = arrival == Arrival::kLost;
-    if (auto* reply = std::get_if<Reply>(&carrier)) {
-      if (is_lost) reply->verdict = Verdict::kRefused;
-      if (arrival != Arrival::kBegun && is_rank(reply->path.origin.rank))
-        relay_.on(std::move(*reply));
-      return;
-    }
     if (arrival == Arrival::kBegun) return ranges.on_filling(carrier);
     ranges.on_missed(carrier, is_lost);
     auto* request = std::get_if<Request>(&carrier);

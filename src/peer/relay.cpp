@@ -54,7 +54,8 @@ void Relay::forward(Request&& request) {
     send_on(std::move(request));
     return;
   }
-  const bool is_read = request.op == Op::kGet || request.op == Op::kWait;
+  const bool is_read = (request.op == Op::kGet || request.op == Op::kWait) &&
+                       request.path.sharing != Sharing::kAlone;
   if (is_read && request.path.share == 0) request.path.share = share_of(request);
   const auto [found, is_new] = groups_.try_emplace(key_of(request.path));
   Group& group = found->second;
@@ -95,43 +96,23 @@ void Relay::send_next(Group& group) {
   } else {
     context_.count("reads_merged");
     path = {context_.self, origin_.draw_number(), {}, group.sharers.front().share};
-    path.is_wait = std::ranges::any_of(group.sharers, &ReturnPath::is_wait);
+    path.sharing = Sharing::kMerged;
   }
   send_upstream(group);
 }
 
-// An answer that this rank had no memory or no time for fails only its own call. The others ask
-// again.
-void Relay::lose(Reply& reply) {
-  reply.outcome = {Status::kUnavailable};
-  for (const ReturnPath& path : std::exchange(reply.onward, {})) {
-    if (path.origin.rank.value >= context_.layout().size()) continue;
-    replier_.pass_back({path, Verdict::kRefused});
-  }
-}
-
 void Relay::on(Reply&& reply) {
-  const bool is_lost = reply.outcome.value.is_refused();
-  if (is_lost) lose(reply);
-  if (!reply.onward.empty()) replier_.spread(std::exchange(reply.onward, {}), reply.outcome);
   const auto found = groups_.empty() ? groups_.end() : groups_.find(key_of(reply.path));
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
     Group& group = found->second;
     const bool is_merged = !group.sharers.empty();
     for (const ReturnPath& path : group.sharers) {
-      if (is_lost) {
-        replier_.pass_back({path, Verdict::kRefused});
-      } else if (reply.verdict == Verdict::kAnswered) {
+      if (reply.verdict == Verdict::kAnswered) {
         replier_.answer(path, reply.outcome);
       } else {
         replier_.pass_back({path, reply.verdict, {.number = reply.outcome.number}});
       }
-    }
-    if (is_merged && reply.verdict == Verdict::kStreaming) {
-      group.overdue_at = context_.now + context_.settings.call_deadline;
-      group.next_hop.reset();
-      return;
     }
     move_on(found->first);
     if (is_merged) return;
@@ -141,12 +122,6 @@ void Relay::on(Reply&& reply) {
   } else {
     replier_.pass_back(std::move(reply));
   }
-}
-
-bool Relay::awaits(const ReturnPath& path) const {
-  const auto found = groups_.find(key_of(path));
-  return found != groups_.end() && found->second.upstream.path.origin == path.origin &&
-         found->second.upstream.path.number == path.number;
 }
 
 // The upstream request is over.
@@ -169,8 +144,8 @@ std::vector<uint64_t> Relay::keys_where(absl::FunctionRef<bool(const Group&)> ho
 void Relay::on_view(const ViewNews& news) {
   if (news.down.empty()) return;
   const auto is_down = [&](Rank rank) { return std::ranges::count(news.down, rank) > 0; };
-  for (const uint64_t key : keys_where(
-           [&](const Group& group) { return !group.next_hop || is_down(*group.next_hop); })) {
+  for (const uint64_t key :
+       keys_where([&](const Group& group) { return is_down(group.next_hop); })) {
     Group& group = groups_.at(key);
     if (is_down(group.upstream.target)) {
       move_on(key);

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <optional>
 #include <vector>
 
 #include "peer/origin.h"
@@ -22,8 +21,6 @@ class Relay {
   void forward(Request&& request);
   // Any reply that reaches this rank, its own included.
   void on(Reply&& reply);
-  // Whether this is the answer to reads that were merged here.
-  [[nodiscard]] bool awaits(const ReturnPath& path) const;
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
   Time tick();
@@ -33,8 +30,7 @@ class Relay {
   // may be older than a write that was acknowledged before they began.
   struct Group {
     Request upstream;
-    // Empty while a large answer is on its way, which any rank may be the one to bring.
-    std::optional<Rank> next_hop;
+    Rank next_hop;
     Time overdue_at;
     std::vector<ReturnPath> sharers;  // Empty if the upstream request is somebody else's own.
     std::vector<ReturnPath> waiting;
@@ -42,7 +38,6 @@ class Relay {
   using Groups = absl::flat_hash_map<uint64_t, Group>;
 
   void refuse(ReturnPath path);
-  void lose(Reply& reply);
   Rank send_on(Request request);
   void send_upstream(Group& group);
   void send_next(Group& group);

@@ -1,5 +1,8 @@
 #include "transfer/block_receiver.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace holdfast::core {
 namespace {
 
@@ -9,182 +12,244 @@ constexpr uint64_t kPiecesPerWindow = 4;
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
+constexpr size_t kMostUnfinished = 2;
+// Under overload, a block with less time left than this gives way to one with more.
+constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;
+
+bool is_any_wanted(const std::vector<BlockReceiver::Claim>& claims) {
+  return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });
+}
 
 }  // namespace
 
-BlockReceiver::Line::value_type BlockReceiver::place_of(const Block& block) {
-  return {block.deadline == kNever ? block.offered : block.deadline, block.lot, block.offer.block};
+void BlockReceiver::enter(const Block& block) {
+  line(block.priority).emplace(block.turn, block.lot, block.handle.block);
+  if (block.deadline != kNever) deadlines_.emplace(block.deadline, block.handle.block);
 }
 
-void BlockReceiver::on(Member from, Epoch epoch, Offer&& offer) {
-  if (payload_of(offer.carrier) == nullptr || offer.size == 0 || offer.size > kMostFillingBytes ||
-      std::max(offer.kept, offer.ready) > offer.size) {
+void BlockReceiver::leave(const Block& block) {
+  line(block.priority).erase({block.turn, block.lot, block.handle.block});
+  deadlines_.erase({block.deadline, block.handle.block});
+}
+
+void BlockReceiver::promote(Block& block) {
+  if (block.priority != Priority::kNew) return;
+  leave(block);
+  block.priority = Priority::kUnderWay;
+  enter(block);
+}
+
+void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
+  if (handle.size == 0 || handle.size > kMostFillingBytes ||
+      std::max(handle.kept, handle.ready) > handle.size) {
     return;
   }
-  const Time deadline =
-      std::min(offer.time_left.from(context_.now), consumer_.wanted_until(offer.carrier));
-  Held held{from, epoch, std::exchange(offer.carrier, {})};
-  if (const Value own = sender_.find_whole(offer.block); own.size() > 0) {
-    context_.count("block_was_here");
-    context_.send(from, Release{offer.block, 1});
-    *payload_of(held.carrier) = own;
-    consumer_.on_arrival(from, epoch, Carrier(held.carrier), Arrival::kBegun);
-    return consumer_.on_arrival(from, epoch, std::move(held.carrier), Arrival::kWhole);
+  const BlockId id = handle.block;
+  if (const Value own = sender_.find_whole(id); own.size() > 0) {
+    host_.count("block_was_here");
+    if (!handle.is_referral) host_.send(handle.source, Release{id, 1});
+    claim.on_arrival(own, Arrival::kBegun);
+    return claim.on_arrival(own, Arrival::kWhole);
   }
-  const auto [entry, is_new] = blocks_.try_emplace(offer.block);
+  const Time now = host_.now();
+  const auto [entry, is_new] = blocks_.try_emplace(id);
   Block& block = entry->second;
   if (is_new) {
-    block = {.offer = offer,
-             .source = from,
-             .lot = static_cast<uint32_t>(context_.random()),
-             .offered = context_.now,
-             .deadline = deadline};
+    block = {.handle = handle,
+             .priority = claim.priority,
+             .offers = handle.is_referral ? 0U : 1U,
+             .lot = static_cast<uint32_t>(random_()),
+             .turn = std::min(claim.deadline, now + kCallDeadline),
+             .deadline = claim.deadline,
+             .heard = now};
+    sender_.on_expected(id);
+    if (handle.is_referral) host_.send(handle.source, Pull{id});
   } else {
-    context_.count("block_offered_again");
-    line_of(block).erase(place_of(block));
-    block.deadline = std::max(block.deadline, deadline);
+    host_.count("block_offered_again");
+    leave(block);
+    block.deadline = std::max(block.deadline, claim.deadline);
+    block.priority = std::min(block.priority, claim.priority);
+    take_up(block, handle);
   }
-  line_of(block).insert(place_of(block));
-  take_up(block, from, offer);
-  block.messages.push_back(std::move(held));
-  if (block.has_begun()) announce(block, block.messages.back());
+  enter(block);
+  block.claims.push_back(std::move(claim));
+  if (block.has_begun()) block.claims.back().on_arrival(block.progress.value, Arrival::kBegun);
+  review(id);
 }
 
-// A second sender means that the first is in doubt. One that has bytes which this rank lacks
-// cannot be waiting for this rank.
-void BlockReceiver::take_up(Block& block, Member from, const Offer& offer) {
-  if (from != block.source) {
-    if (offer.ready <= block.received) return context_.send(from, Release{offer.block, 1});
-    context_.count("block_source_changed");
-    context_.send(block.source, Release{offer.block, std::exchange(block.offers, 0)});
-    block.source = from;
+// A second source means that the first is in doubt. Switch only to one that is ahead, or two ranks
+// could pull from each other.
+void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
+  if (handle.is_referral) return;
+  if (handle.source != block.handle.source) {
+    if (handle.ready <= block.progress.received) {
+      return host_.send(handle.source, Release{handle.block, 1});
+    }
+    host_.count("block_source_changed");
+    host_.send(block.handle.source, Release{handle.block, std::exchange(block.offers, 0)});
+    block.handle.source = handle.source;
+    block.handle.ready = 0;
     rewind(block);
   }
   ++block.offers;
-  block.offer.ready = offer.ready;
-  block.heard = context_.now;
+  block.handle.is_referral = false;
+  block.handle.ready = std::max(block.handle.ready, std::min(handle.ready, block.handle.size));
+  block.heard = host_.now();
+}
+
+void BlockReceiver::review(BlockId id) {
+  const auto found = blocks_.find(id);
+  if (found == blocks_.end()) return;
+  if (sender_.is_awaited(id)) promote(found->second);
+  if (!is_any_wanted(found->second.claims)) end(found->second, Arrival::kTooLate);
 }
 
 void BlockReceiver::on(Member from, const Ready& ready) {
   const auto found = blocks_.find(ready.block);
-  if (found == blocks_.end() || found->second.source != from) return;
+  if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
   if (ready.supply == Supply::kGone) return end(block, Arrival::kLost);
   if (ready.supply == Supply::kInterrupted) rewind(block);
-  block.heard = context_.now;
-  block.offer.ready = std::min(ready.ready, block.offer.size);
+  block.heard = host_.now();
+  block.handle.ready = std::min(ready.ready, block.handle.size);
 }
 
 Value BlockReceiver::room_for(Member from, const Piece& piece) const {
   const auto found = blocks_.find(piece.block);
   if (found == blocks_.end()) return {};
   const Block& block = found->second;
-  const bool is_next = from == block.source && piece.offset == block.received &&
-                       piece.bytes.size() <= block.asked - block.received;
-  return is_next ? block.value.slice(piece.offset, piece.bytes.size()) : Value{};
+  const uint32_t received = block.progress.received;
+  const bool is_next = from == block.handle.source && piece.offset == received &&
+                       piece.bytes.size() <= block.asked - received;
+  return is_next ? block.progress.value.slice(piece.offset, piece.bytes.size()) : Value{};
 }
 
 void BlockReceiver::on(Member from, const Piece& piece) {
   const auto found = blocks_.find(piece.block);
-  if (found == blocks_.end() || found->second.source != from) return;
+  if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
+  auto& [value, hash, received] = block.progress;
   // A piece from before a rewind may overlap those pulled since.
   const uint64_t reach = piece.offset + piece.bytes.size();
-  if (piece.offset > block.received || reach <= block.received || reach > block.value.size())
-    return;
-  if (piece.bytes.is_refused()) {
-    sender_.on_abandoned(piece.block);
-    filling_bytes_ -= std::exchange(block.value, {}).size();
-    return end(block, Arrival::kWhole);
-  }
-  Value room = block.value.slice(block.received, reach - block.received);
-  const Value fresh = piece.bytes.slice(block.received - piece.offset, room.bytes().size());
+  if (piece.offset > received || reach <= received || reach > value.size()) return;
+  if (piece.bytes.is_refused()) return end(block, Arrival::kWhole);
+  Value room = value.slice(received, reach - received);
+  const Value fresh = piece.bytes.slice(received - piece.offset, room.bytes().size());
   if (fresh.bytes().data() != room.bytes().data())
     fresh.bytes().copy(room.writable().data(), room.bytes().size());
-  block.hash->add(room.bytes());
-  block.received = reach;
-  block.asked = std::max(block.asked, block.received);
-  block.heard = context_.now;
+  hash->add(room.bytes());
+  received = reach;
+  block.asked = std::max(block.asked, received);
+  block.heard = host_.now();
   for (; !block.pulls.empty() && block.pulls.front().first <= reach;
        block.pulls.erase(block.pulls.begin())) {
-    window_.on_answer(block.pulls.front().second, context_.now);
+    window_.on_answer(block.pulls.front().second, block.heard);
   }
-  const bool is_whole = block.received == block.offer.size;
-  if (is_whole && block.offer.kept > 0 &&
-      static_cast<uint32_t>(block.hash->result()) != block.offer.checksum) {
+  const bool is_whole = received == block.handle.size;
+  if (is_whole && block.handle.kept > 0 &&
+      static_cast<uint32_t>(hash->result()) != block.handle.checksum) {
+    received = 0;
     return end(block, Arrival::kLost);
   }
-  sender_.on_filled(piece.block, block.received);
+  sender_.on_filled(piece.block, received);
   if (is_whole) end(block, Arrival::kWhole);
 }
 
-void BlockReceiver::on_view(const ViewNews& news) {
+void BlockReceiver::on_down(absl::FunctionRef<bool(Member)> is_down) {
   std::vector<BlockId> lost;
   for (const auto& [id, block] : blocks_) {
-    if (std::ranges::count(news.down, block.source.rank) > 0) lost.push_back(id);
+    if (is_down(block.handle.source)) lost.push_back(id);
+  }
+  for (const BlockId id : lost) {
+    if (const auto found = blocks_.find(id); found != blocks_.end())
+      end(found->second, Arrival::kLost);
+  }
+}
+
+// A reader that was referred is not kept a place by its source, and has another to turn to.
+void BlockReceiver::on_link_lost(Member peer) {
+  std::vector<BlockId> lost;
+  for (auto& [id, block] : blocks_) {
+    if (block.handle.source != peer) continue;
+    rewind(block);
+    if (block.handle.is_referral) lost.push_back(id);
   }
   for (const BlockId id : lost) end(blocks_.at(id), Arrival::kLost);
 }
 
-void BlockReceiver::on_link_lost(Member peer) {
-  for (auto& [id, block] : blocks_) {
-    if (block.source == peer) rewind(block);
-  }
-}
-
 void BlockReceiver::rewind(Block& block) {
-  if (!block.pulls.empty()) context_.count("pieces_pulled_again");
+  if (!block.pulls.empty()) host_.count("pieces_pulled_again");
   for (auto& [end, ticket] : block.pulls) window_.abandon(ticket);
   block.pulls.clear();
-  block.asked = block.received;
-}
-
-bool BlockReceiver::is_wanted(const Block& block) const {
-  return std::ranges::any_of(block.messages, [&](const Held& held) {
-    return context_.now < consumer_.wanted_until(held.carrier);
-  });
+  block.asked = block.progress.received;
 }
 
 Time BlockReceiver::tick() {
-  if (blocks_.empty()) return sweep_at_ = kNever;
-  while (!calls_.empty() && context_.now >= std::get<Time>(*calls_.begin())) {
-    end(blocks_.at(std::get<BlockId>(*calls_.begin())), Arrival::kTooLate);
+  const Time now = host_.now();
+  while (!unfinished_.empty() && now >= unfinished_.front().kept_until) unfinished_.pop_front();
+  while (!deadlines_.empty() && now >= deadlines_.begin()->first) {
+    is_overloaded_ = true;
+    end(blocks_.at(deadlines_.begin()->second), Arrival::kTooLate);
   }
-  if (context_.now >= sweep_at_) sweep();
-  sweep_at_ = std::min(sweep_at_, context_.now + kResendBackstop);
+  if (now >= sweep_at_) sweep();
 
-  window_.review(context_.now);
   room_at_ = kNever;
-  for (int idle_lines = 0; idle_lines < 2; copies_turn_ = !copies_turn_) {
-    const Turn turn = pull_next(copies_turn_ ? copies_ : calls_);
-    if (turn == Turn::kNoRoom) break;
-    idle_lines = turn == Turn::kMoved ? 0 : idle_lines + 1;
+  if (!blocks_.empty()) window_.review(now);
+  for (Turn turn = Turn::kMoved; turn == Turn::kMoved && !blocks_.empty();) {
+    turn = pull_next(Priority::kUrgent);
+    if (turn == Turn::kNothingToPull && copies_turn_) turn = pull_next(Priority::kCopy);
+    if (turn == Turn::kNothingToPull) turn = pull_next(Priority::kUnderWay);
+    if (turn == Turn::kNothingToPull) turn = pull_next(Priority::kNew);
+    if (turn == Turn::kNothingToPull && !copies_turn_) turn = pull_next(Priority::kCopy);
+    if (turn == Turn::kMoved) copies_turn_ = !copies_turn_;
   }
-  return std::min({sweep_at_, room_at_, window_.review(context_.now),
-                   calls_.empty() ? kNever : std::get<Time>(*calls_.begin())});
+  if (line(Priority::kNew).empty()) is_overloaded_ = false;
+
+  const Time forget_at = unfinished_.empty() ? kNever : unfinished_.front().kept_until;
+  sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kResendBackstop);
+  if (blocks_.empty()) return forget_at;
+  return std::min({forget_at, sweep_at_, room_at_, window_.review(now),
+                   deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
-BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
-  for (const auto& [when, lot, id] : line) {
+BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
+  const Time now = host_.now();
+  for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
-    if (block.asked >= block.offer.ready || window_.is_stuck(block.source.rank.value)) continue;
-    if (!block.has_begun() && filling_bytes_ + block.offer.size > kMostFillingBytes) continue;
-    const uint64_t piece =
-        std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
+    const BlockHandle& handle = block.handle;
+    if (block.asked >= handle.ready || window_.is_stuck(handle.source.rank.value)) continue;
+    if (!block.has_begun() && filling_bytes_ + handle.size > kMostFillingBytes) continue;
+    constexpr double kSteep = 2;  // A block that has just begun has a quarter of the share.
+    constexpr double kLots = 0;   // Spreads that at random.
+    double charge = 1;
+    {
+      const double done =
+          double(handle.block.first_sender == handle.source ? block.progress.received
+                                                            : handle.ready) /
+          handle.size;
+      const double luck =
+          double((handle.block.number * 7919 + handle.block.first_sender.rank.value * 104729) %
+                 101) /
+          100;
+      charge = std::exp2((kSteep + kLots * luck) * (1 - done));
+    }
+    const uint64_t piece = std::clamp<uint64_t>(window_.size() / charge / kPiecesPerWindow,
+                                                kLargeValueBytes, kMostPieceBytes);
     // A short rest is not worth a piece of its own.
-    const uint32_t rest = block.offer.ready - block.asked;
+    const uint32_t rest = handle.ready - block.asked;
     const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-    if (const Time room_at = window_.room_at(Lane::kBulk, bytes); room_at > context_.now) {
+    if (const Time room_at = window_.room_at(Lane::kBulk, bytes * charge); room_at > now) {
       room_at_ = room_at;
       return Turn::kNoRoom;
     }
-    if (!is_wanted(block)) {
+    if (!is_any_wanted(block.claims) || gives_way(block)) {
       end(block, Arrival::kTooLate);
-    } else if (block.has_begun() || begin(block)) {
-      block.pulls.emplace_back(
-          block.asked + bytes,
-          window_.take({.bulk = bytes}, block.source.rank.value, context_.now));
-      context_.send(block.source, Pull{block.offer.block, block.asked, bytes});
+    } else if (!block.has_begun()) {
+      if (!begin(block)) end(block, Arrival::kWhole);
+    } else {
+      block.pulls.emplace_back(block.asked + bytes, window_.take({.bulk = uint64_t(bytes * charge)},
+                                                                 handle.source.rank.value, now));
+      host_.send(handle.source, Pull{handle.block, block.asked, bytes});
       block.asked += bytes;
     }
     return Turn::kMoved;
@@ -192,86 +257,84 @@ BlockReceiver::Turn BlockReceiver::pull_next(const Line& line) {
   return Turn::kNothingToPull;
 }
 
-bool BlockReceiver::has_time(const Block& block) const {
-  // The window knows the present, but one hiccup shrinks it. Whole blocks say what that has cost.
-  const uint64_t each_round = std::max(window_.size(), kLargeValueBytes);
-  const Duration pulling =
-      std::min<Duration>(window_.delay() * block.offer.size / each_round,
-                         Duration(static_cast<int64_t>(microseconds_per_byte_ * block.offer.size)));
-  const Duration needs = std::min(window_.overdue_after(), kWayBack) + 2 * pulling;
-  return can_finish(needs, block.offered, block.deadline, context_.now);
+// Under overload the oldest block would always begin just too late.
+bool BlockReceiver::gives_way(const Block& block) {
+  if (!is_overloaded_ || block.priority != Priority::kNew) return false;
+  const Time ample = host_.now() + kAmpleTime;
+  return block.deadline < ample && std::get<Time>(*line(Priority::kNew).rbegin()) >= ample;
 }
 
-// Ends the block instead, if it cannot be had in time or there is no memory for it.
+// Returns false if there is no memory for it.
 bool BlockReceiver::begin(Block& block) {
-  const Offer& offer = block.offer;
-  // The estimate may be too gloomy, so a block gives way only to one that has a better chance.
-  if (!has_time(block) && has_time(blocks_.at(std::get<BlockId>(*calls_.rbegin())))) {
-    end(block, Arrival::kTooLate);
-    return false;
+  const BlockHandle& handle = block.handle;
+  Progress progress = resume(handle);
+  if (progress.received == 0) {
+    progress.value = Value::or_refused(handle.size, [&] {
+      return Value::uninitialized(handle.size, handle.checksum, handle.kept);
+    });
+    if (progress.value.is_refused()) return false;
+    progress.hash = std::make_unique<RunningHash>();
   }
-  Value value = Value::or_refused(
-      offer.size, [&] { return Value::uninitialized(offer.size, offer.checksum, offer.kept); });
-  if (value.is_refused()) {
-    end(block, Arrival::kWhole);
-    return false;
-  }
-  block.value = std::move(value);
-  block.began = context_.now;
-  block.hash = std::make_unique<RunningHash>();
-  filling_bytes_ += offer.size;
-  sender_.on_filling(offer.block, block.value);
-  for (const Held& held : block.messages) announce(block, held);
+  block.progress = std::move(progress);
+  block.asked = block.progress.received;
+  filling_bytes_ += handle.size;
+  sender_.on_filling(handle.block, block.progress.value);
+  if (block.asked > 0) sender_.on_filled(handle.block, block.asked);
+  promote(block);
+  for (const Claim& claim : block.claims) claim.on_arrival(block.progress.value, Arrival::kBegun);
   return true;
 }
 
-void BlockReceiver::announce(const Block& block, const Held& held) {
-  Carrier carrier = held.carrier;
-  if (auto* stage = std::get_if<Stage>(&carrier))
-    stage->time_left = TimeLeft::until(block.deadline, context_.now);
-  *payload_of(carrier) = block.value;
-  consumer_.on_arrival(held.from, held.epoch, std::move(carrier), Arrival::kBegun);
+BlockReceiver::Progress BlockReceiver::resume(const BlockHandle& handle) {
+  const auto found = std::ranges::find(unfinished_, handle.block, &Unfinished::id);
+  if (found == unfinished_.end() || found->progress.value.size() != handle.size) return {};
+  host_.count("block_resumed");
+  Progress progress = std::move(found->progress);
+  unfinished_.erase(found);
+  return progress;
 }
 
 void BlockReceiver::end(Block& block, Arrival arrival) {
-  const BlockId id = block.offer.block;
+  const BlockId id = block.handle.block;
   if (arrival != Arrival::kWhole)
-    context_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
+    host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
   for (auto& [end, ticket] : block.pulls) window_.abandon(ticket);
-  filling_bytes_ -= block.value.size();
-  if (block.received > 0 && arrival != Arrival::kLost) {
-    const double took = static_cast<double>((context_.now - block.began).count());
-    microseconds_per_byte_ = (microseconds_per_byte_ + took / block.received) / 2;
-  }
-  if (block.has_begun() && arrival != Arrival::kWhole) sender_.on_abandoned(id);
-  context_.send(block.source, Release{id, block.offers});
-  line_of(block).erase(place_of(block));
+  filling_bytes_ -= block.progress.value.size();
+  const bool is_whole = block.progress.received == block.handle.size;
+  const bool may_resume = arrival != Arrival::kWhole && block.progress.received > 0 &&
+                          std::ranges::any_of(block.claims, &Claim::may_resume);
+  if (!is_whole) sender_.on_abandoned(id, may_resume || arrival == Arrival::kLost);
+  host_.send(block.handle.source, Release{id, block.offers, may_resume});
+  leave(block);
 
-  const bool is_whole = arrival == Arrival::kWhole && block.has_begun();
-  const Value value = is_whole ? block.value : Value::refused(block.offer.size);
-  std::vector<Held> messages = std::move(block.messages);
-  blocks_.erase(id);
-  for (Held& held : messages) {
-    *payload_of(held.carrier) = value;
-    consumer_.on_arrival(held.from, held.epoch, std::move(held.carrier), arrival);
+  const Value value = is_whole ? block.progress.value : Value::refused(block.handle.size);
+  if (may_resume) {
+    if (unfinished_.size() >= kMostUnfinished) unfinished_.pop_front();
+    unfinished_.push_back({id, std::move(block.progress), host_.now() + kResumeWithin});
   }
+  const std::vector<Claim> claims = std::move(block.claims);
+  blocks_.erase(id);
+  for (const Claim& claim : claims) claim.on_arrival(value, arrival);
 }
 
 // An empty pull tells the sender that the block is still wanted, and finds out a link that only
 // seems to be open.
 void BlockReceiver::sweep() {
+  const Time now = host_.now();
   sweep_at_ = kNever;
   std::vector<std::pair<BlockId, Arrival>> ended;
   for (const auto& [id, block] : blocks_) {
-    if (!is_wanted(block)) {
+    if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);
-    } else if (context_.now >= block.heard + kSilentBackstops * context_.backstop()) {
+    } else if (now >= block.heard + kSilentBackstops * host_.backstop()) {
       ended.emplace_back(id, Arrival::kLost);
-    } else if (context_.now >= block.heard + kResendBackstop) {
-      context_.send(block.source, Pull{id});
+    } else if (now >= block.heard + kResendBackstop) {
+      host_.send(block.handle.source, Pull{id});
     }
   }
-  for (const auto& [id, arrival] : ended) end(blocks_.at(id), arrival);
+  for (const auto& [id, arrival] : ended) {
+    if (const auto found = blocks_.find(id); found != blocks_.end()) end(found->second, arrival);
+  }
 }
 
 }  // namespace holdfast::core

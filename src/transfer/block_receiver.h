@@ -1,8 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include <deque>
+#include <functional>
 #include <map>
+#include <random>
 
 #include "base/checksum.h"
 #include "flow/window.h"
@@ -10,8 +14,11 @@
 
 namespace holdfast::core {
 
-// Pulls the values that this rank is offered, under one window for all their senders. The earliest
-// deadline goes first, so that some finish in time when not all can. Calls and repair take turns.
+// Pulls the values that this process is offered, under one window for all their senders. It goes on
+// with the blocks that are under way before it begins another, and begins the oldest.
+//
+// It makes no forecast. A block is tried, and cancelled when its time is up. Only after that has
+// happened, and until the queue is gone, are blocks that have waited long turned away.
 class BlockReceiver {
  public:
   enum class Arrival : uint8_t {
@@ -21,81 +28,98 @@ class BlockReceiver {
     kLost,
   };
 
-  class Consumer {
-   public:
-    virtual ~Consumer() = default;
-    // After this, the message is of no use: kNever, or Time::min() if it is of none already.
-    [[nodiscard]] virtual Time wanted_until(const Carrier& carrier) const = 0;
-    virtual void on_arrival(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) = 0;
+  // In the order in which they are pulled. Copies take turns with the two before them.
+  enum class Priority : uint8_t {
+    kUrgent,    // A range cannot serve without it.
+    kUnderWay,  // It has begun to move, here or further up its chain, or others wait for it here.
+    kNew,
+    kCopy,
   };
 
-  BlockReceiver(const Context& context, BlockSender& sender, Consumer& consumer)
-      : context_(context),
-        sender_(sender),
-        consumer_(consumer),
-        window_(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now) {}
+  // One use for a value.
+  struct Claim {
+    Priority priority = Priority::kNew;
+    Time deadline = kNever;
+    bool may_resume = false;  // If it fails, it is likely to be made again.
+    std::function<bool()> is_wanted;
+    std::function<void(const Value&, Arrival)> on_arrival;
+  };
 
-  void on(Member from, Epoch epoch, Offer&& offer);
+  // `sharers` processes use this one's port, itself included.
+  BlockReceiver(TransferHost& host, BlockSender& sender, uint32_t sharers, const Lateness& lateness,
+                uint64_t seed)
+      : host_(host),
+        sender_(sender),
+        window_(sharers, /*crossings=*/2, lateness, host.now()),
+        random_(seed) {}
+
+  void fetch(const BlockHandle& handle, Claim claim);
+  // Ends the block if none of its claims is wanted any more.
+  void review(BlockId id);
+
   void on(Member from, const Ready& ready);
   void on(Member from, const Piece& piece);
   // Where the piece's bytes belong, so that a driver can receive them in place; else no bytes.
   [[nodiscard]] Value room_for(Member from, const Piece& piece) const;
-  void on_view(const ViewNews& news);
+  void on_down(absl::FunctionRef<bool(Member)> is_down);
   void on_link_lost(Member peer);
   Time tick();
 
  private:
-  struct Held {
-    Member from;
-    Epoch epoch;
-    Carrier carrier;
-  };
-  struct Block {
-    Offer offer;  // The first, without its message.
-    std::vector<Held> messages;
-    Member source;
-    uint32_t offers = 0;  // From the source.
-    uint32_t lot = 0;
-    Time offered;
-    Time began;  // To arrive.
-    Time deadline;
-    Time heard;
+  // The pieces that have arrived.
+  struct Progress {
     Value value;  // From the first pull on.
     std::unique_ptr<RunningHash> hash;
-    uint32_t asked = 0;
     uint32_t received = 0;
+  };
+  struct Block {
+    BlockHandle handle;
+    std::vector<Claim> claims;
+    Priority priority = Priority::kNew;
+    uint32_t offers = 0;  // From the source.
+    uint32_t lot = 0;
+    Time turn;  // Its deadline, or that of an ordinary call of its age if that is sooner.
+    Time deadline;
+    Time heard;
+    Progress progress;
+    uint32_t asked = 0;
     absl::InlinedVector<std::pair<uint32_t, Window::Ticket>, 4> pulls;  // By where they end.
 
-    [[nodiscard]] bool has_begun() const { return value.size() > 0; }
+    [[nodiscard]] bool has_begun() const { return progress.value.size() > 0; }
   };
-  // Blocks of one deadline go in random order, or all receivers would turn to one sender first.
+  struct Unfinished {
+    BlockId id;
+    Progress progress;
+    Time kept_until;
+  };
+  // Blocks of one turn go in random order, or all receivers would turn to one sender first.
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
   enum class Turn : uint8_t { kMoved, kNothingToPull, kNoRoom };
 
-  [[nodiscard]] Line& line_of(const Block& block) {
-    return block.deadline == kNever ? copies_ : calls_;
-  }
-  [[nodiscard]] static Line::value_type place_of(const Block& block);
-  [[nodiscard]] bool is_wanted(const Block& block) const;
-  void take_up(Block& block, Member from, const Offer& offer);
-  Turn pull_next(const Line& line);
-  [[nodiscard]] bool has_time(const Block& block) const;
+  [[nodiscard]] Line& line(Priority priority) { return lines_[static_cast<size_t>(priority)]; }
+  void enter(const Block& block);
+  void leave(const Block& block);
+  void promote(Block& block);
+  void take_up(Block& block, const BlockHandle& handle);
+  Turn pull_next(Priority priority);
+  [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
-  void announce(const Block& block, const Held& held);
+  Progress resume(const BlockHandle& handle);
   void rewind(Block& block);
   void end(Block& block, Arrival arrival);
   void sweep();
 
-  const Context& context_;
+  TransferHost& host_;
   BlockSender& sender_;
-  Consumer& consumer_;
   Window window_;
+  std::minstd_rand random_;
   std::map<BlockId, Block> blocks_;
-  Line calls_;
-  Line copies_;  // And all else that has no deadline.
+  std::array<Line, 4> lines_;  // By priority.
+  absl::btree_set<std::pair<Time, BlockId>> deadlines_;
+  std::deque<Unfinished> unfinished_;  // Oldest first.
   bool copies_turn_ = false;
+  bool is_overloaded_ = false;
   size_t filling_bytes_ = 0;
-  double microseconds_per_byte_ = 0;  // Of recent blocks.
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;
 };

@@ -1,112 +1,187 @@
 #include "transfer/block_sender.h"
 
+#include <algorithm>
+
 namespace holdfast::core {
+namespace {
+
+// A reader that was referred here waits for one to two of these for this rank's own answer.
+constexpr Duration kOfferSweep = kResendBackstop / 4;
+
+}  // namespace
+
+BlockSender::Blocks::iterator BlockSender::block_for(const Value& value) {
+  const auto [known, is_new] = ids_.try_emplace(value.bytes().data());
+  if (!is_new) return blocks_.find(known->second);
+  known->second = {host_.self(), ++last_number_};
+  const auto size = static_cast<uint32_t>(value.size());
+  return blocks_.insert_or_assign(known->second, Block{State::kWhole, value, size}).first;
+}
+
+BlockHandle BlockSender::handle_of(Blocks::const_iterator block) const {
+  const Value& value = block->second.value;
+  return {.block = block->first,
+          .size = static_cast<uint32_t>(value.size()),
+          .kept = static_cast<uint32_t>(value.bytes().size()),
+          .checksum = value.checksum(),
+          .source = host_.self(),
+          .ready = block->second.ready};
+}
+
+BlockHandle BlockSender::offer(Member to, const Value& value) {
+  const auto block = block_for(value);
+  Receiver& receiver = block->second.receivers[to];
+  ++receiver.offers;
+  receiver.heard = host_.now();
+  host_.count("block_offered");
+  return handle_of(block);
+}
+
+BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& value) {
+  const auto block = block_for(value);
+  const std::optional<Member> source = block->second.readers.add(reader);
+  if (!source) return offer(reader.member, value);
+  host_.count("reader_referred");
+  BlockHandle handle = handle_of(block);
+  handle.source = *source;
+  handle.ready = 0;
+  handle.is_referral = true;
+  return handle;
+}
 
 bool BlockSender::send(Member to, Carrier&& carrier, size_t credit, Time deadline) {
   Value* payload = payload_of(carrier);
-  const bool large = payload != nullptr && payload->large();
-  if (std::holds_alternative<Request>(carrier)) credit = kMostLoggedBytes;
-  const auto known = large ? ids_.find(payload->bytes().data()) : ids_.end();
-  if (!large || (payload->size() <= credit &&
-                 (known == ids_.end() || std::holds_alternative<Request>(carrier)))) {
-    std::visit([&](auto& message) { context_.send(to, std::move(message)); }, carrier);
+  const bool is_write = std::holds_alternative<Request>(carrier);
+  if (payload == nullptr || !payload->large() ||
+      payload->size() <= (is_write ? kMostLoggedBytes : credit)) {
+    std::visit([&](auto& message) { host_.send(to, std::move(message)); }, carrier);
     return false;
   }
-
-  const auto size = static_cast<uint32_t>(payload->size());
-  const BlockId id = known != ids_.end() ? known->second : BlockId{context_.self, ++last_number_};
-  ids_.emplace(payload->bytes().data(), id);
-  Block& block = blocks_.try_emplace(id, Block{*payload, size}).first->second;
-  Receiver& receiver = block.receivers[to];
-  ++receiver.offers;
-  receiver.heard = context_.now;
-  *payload = {};
-  context_.count("block_offered");
-  context_.send(
-      to, Offer{id, size, static_cast<uint32_t>(block.value.bytes().size()), block.value.checksum(),
-                block.ready, TimeLeft::until(deadline, context_.now), std::move(carrier)});
+  const BlockHandle handle = offer(to, std::exchange(*payload, {}));
+  host_.send(to, Offer{handle, TimeLeft::until(deadline, host_.now()), std::move(carrier)});
   return true;
+}
+
+bool BlockSender::withdraw(Member to, BlockId id) {
+  const auto block = blocks_.find(id);
+  if (block == blocks_.end()) return false;
+  const bool is_in_time = block->second.sent < block->second.value.size();
+  on(to, Release{id, 1});
+  return is_in_time;
 }
 
 Value BlockSender::find_whole(BlockId id) const {
   const auto block = blocks_.find(id);
-  const bool is_whole = block != blocks_.end() && block->second.ready == block->second.value.size();
-  return is_whole ? block->second.value : Value{};
+  return block != blocks_.end() && block->second.state == State::kWhole ? block->second.value
+                                                                        : Value{};
 }
 
+bool BlockSender::is_awaited(BlockId id) const {
+  const auto block = blocks_.find(id);
+  return block != blocks_.end() && !block->second.receivers.empty();
+}
+
+void BlockSender::on_expected(BlockId id) { blocks_[id].state = State::kArriving; }
+
 void BlockSender::on_filling(BlockId id, const Value& value) {
-  blocks_[id] = {value};
+  blocks_[id].value = value;
   ids_[value.bytes().data()] = id;
 }
 
 void BlockSender::on_filled(BlockId id, uint32_t bytes) {
   const auto block = blocks_.find(id);
   block->second.ready = bytes;
-  for (const auto& [to, receiver] : block->second.receivers) context_.send(to, Ready{id, bytes});
+  for (const auto& [to, receiver] : block->second.receivers) host_.send(to, Ready{id, bytes});
+  if (bytes < block->second.value.size()) return;
+  block->second.state = State::kWhole;
+  note_ended(id);
   forget_if_unused(block);
 }
 
-void BlockSender::on_abandoned(BlockId id) {
+void BlockSender::on_abandoned(BlockId id, bool may_resume) {
   const auto block = blocks_.find(id);
   for (const auto& [to, receiver] : block->second.receivers) {
-    context_.send(to, Ready{id, 0, Supply::kGone});
+    host_.send(to, Ready{id, 0, Supply::kGone});
   }
+  if (!may_resume) note_ended(id);
   forget(block);
 }
 
+void BlockSender::note_ended(BlockId id) { ended_[endings_++ % ended_.size()] = id; }
+
 void BlockSender::on(Member from, const Pull& pull) {
-  const auto found = blocks_.find(pull.block);
-  if (found == blocks_.end() || !found->second.receivers.contains(from) ||
-      uint64_t{pull.offset} + pull.bytes > found->second.ready) {
-    return context_.send(from, Ready{pull.block, 0, Supply::kGone});
+  auto found = blocks_.find(pull.block);
+  if (found == blocks_.end() && pull.bytes == 0 && pull.block.first_sender != host_.self() &&
+      std::ranges::count(ended_, pull.block) == 0) {
+    found = blocks_.try_emplace(pull.block).first;
+  }
+  if (found == blocks_.end() || uint64_t{pull.offset} + pull.bytes > found->second.ready) {
+    return host_.send(from, Ready{pull.block, 0, Supply::kGone});
   }
   Block& block = found->second;
-  block.receivers[from].heard = context_.now;
+  block.receivers[from].heard = host_.now();
   // This answer comes after the pieces of all earlier pulls, so those that are missing are lost.
   if (pull.bytes == 0)
-    return context_.send(from, Ready{pull.block, block.ready, Supply::kInterrupted});
-  context_.send(from, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
+    return host_.send(from, Ready{pull.block, block.ready, Supply::kInterrupted});
+  block.sent = std::max(block.sent, pull.offset + pull.bytes);
+  host_.send(from, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
 }
 
 void BlockSender::on(Member from, const Release& release) {
-  const auto block = blocks_.find(release.block);
-  if (block == blocks_.end()) return;
-  auto& receivers = block->second.receivers;
-  const auto receiver = receivers.find(from);
-  if (receiver == receivers.end()) return;
+  const auto found = blocks_.find(release.block);
+  if (found == blocks_.end()) return;
+  Block& block = found->second;
+  const auto receiver = block.receivers.find(from);
+  if (receiver == block.receivers.end()) return;
+  // Only the first sender's name for the value has to last.
+  if (release.may_resume && release.block.first_sender == host_.self()) {
+    block.kept_until = host_.now() + kResumeWithin;
+  }
   receiver->second.offers -= std::min(receiver->second.offers, release.offers);
-  if (receiver->second.offers == 0) receivers.erase(receiver);
-  forget_if_unused(block);
+  if (receiver->second.offers == 0) block.receivers.erase(receiver);
+  if (block.readers.is_headed_by(from)) block.readers.clear();
+  forget_if_unused(found);
 }
 
-void BlockSender::on_view(const ViewNews& news) {
-  if (news.down.empty()) return;
-  drop_receivers(
-      [&](Member to, const Receiver&) { return std::ranges::count(news.down, to.rank) > 0; });
+void BlockSender::on_down(absl::FunctionRef<bool(Member)> is_down) {
+  drop_receivers([&](const Block&, Member to, const Receiver&) { return is_down(to); });
 }
 
 void BlockSender::on_link_lost(Member peer) {
   for (const auto& [id, block] : blocks_) {
     if (block.receivers.contains(peer))
-      context_.send(peer, Ready{id, block.ready, Supply::kInterrupted});
+      host_.send(peer, Ready{id, block.ready, Supply::kInterrupted});
   }
 }
 
 Time BlockSender::tick() {
   if (blocks_.empty()) return sweep_at_ = kNever;
-  const Time now = context_.now;
+  const Time now = host_.now();
   if (now >= sweep_at_) {
-    const Time silent_since = now - kSilentBackstops * context_.backstop();
-    drop_receivers([&](Member, const Receiver& receiver) { return receiver.heard < silent_since; });
+    for (const auto& [id, block] : blocks_) {
+      if (block.state != State::kAskedFor) continue;
+      for (const auto& [to, receiver] : block.receivers) {
+        if (receiver.heard + kOfferSweep <= now) host_.send(to, Ready{id, 0, Supply::kGone});
+      }
+    }
+    const Duration silence = kSilentBackstops * host_.backstop();
+    drop_receivers([&](const Block& block, Member, const Receiver& receiver) {
+      return receiver.heard + (block.state == State::kAskedFor ? kOfferSweep : silence) <= now;
+    });
     sweep_at_ = kNever;
   }
-  return sweep_at_ = std::min(sweep_at_, now + kResendBackstop);
+  return sweep_at_ = std::min(sweep_at_, now + kOfferSweep);
 }
 
-void BlockSender::drop_receivers(absl::FunctionRef<bool(Member, const Receiver&)> unwanted) {
-  for (auto block = blocks_.begin(); block != blocks_.end(); block = forget_if_unused(block)) {
-    absl::erase_if(block->second.receivers,
-                   [&](const auto& entry) { return unwanted(entry.first, entry.second); });
+void BlockSender::drop_receivers(
+    absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted) {
+  for (auto found = blocks_.begin(); found != blocks_.end(); found = forget_if_unused(found)) {
+    Block& block = found->second;
+    absl::erase_if(block.receivers, [&](const auto& entry) {
+      if (!unwanted(block, entry.first, entry.second)) return false;
+      if (block.readers.is_headed_by(entry.first)) block.readers.clear();
+      return true;
+    });
   }
 }
 
@@ -116,9 +191,11 @@ BlockSender::Blocks::iterator BlockSender::forget(Blocks::iterator block) {
 }
 
 // Returns the next block.
-BlockSender::Blocks::iterator BlockSender::forget_if_unused(Blocks::iterator block) {
-  const auto& [value, ready, receivers] = block->second;
-  return receivers.empty() && ready == value.size() ? forget(block) : std::next(block);
+BlockSender::Blocks::iterator BlockSender::forget_if_unused(Blocks::iterator found) {
+  const Block& block = found->second;
+  const bool is_used =
+      !block.receivers.empty() || block.state == State::kArriving || host_.now() < block.kept_until;
+  return is_used ? std::next(found) : forget(found);
 }
 
 }  // namespace holdfast::core

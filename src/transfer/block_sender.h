@@ -3,53 +3,78 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "membership/context.h"
-#include "membership/view/view_news.h"
+#include <array>
+
+#include "transfer/reader_tree.h"
+#include "transfer/transfer_host.h"
 
 namespace holdfast::core {
 
-// Sends the messages that may hold a large value. A value that has credit goes at once. Any other
-// is offered, and moves only as its receiver pulls it.
+// Keeps the values that this process has on offer, and answers the pulls for their pieces.
 class BlockSender {
  public:
-  explicit BlockSender(const Context& context) : context_(context) {}
+  explicit BlockSender(TransferHost& host) : host_(host) {}
 
-  // Returns whether the value was only offered.
+  // Keeps the value until `to` has released it or fallen silent.
+  BlockHandle offer(Member to, const Value& value);
+  // The same for a stored value. While other readers pull it, the handle names one of them.
+  BlockHandle share(const ReaderTree::Reader& reader, const Value& value);
+  // Sends the message, with an offer in place of a value that is larger than `credit`. Returns
+  // whether the value was only offered.
   bool send(Member to, Carrier&& carrier, size_t credit, Time deadline);
+  // Takes an offer back. Returns whether that is in time: some of its bytes have never left.
+  bool withdraw(Member to, BlockId id);
 
-  // A value that this rank is still pulling can be sent on already, as far as it has arrived.
+  // A value that this process is pulling can be sent on already, as far as it has arrived.
+  void on_expected(BlockId id);
   void on_filling(BlockId id, const Value& value);
   void on_filled(BlockId id, uint32_t bytes);
-  void on_abandoned(BlockId id);
+  void on_abandoned(BlockId id, bool may_resume);
 
-  // The block, if this rank has all of it on offer; else no bytes.
+  // The block, if all of it is on offer here; else no bytes.
   [[nodiscard]] Value find_whole(BlockId id) const;
+  [[nodiscard]] bool is_awaited(BlockId id) const;
 
   void on(Member from, const Pull& pull);
   void on(Member from, const Release& release);
-  void on_view(const ViewNews& news);
+  void on_down(absl::FunctionRef<bool(Member)> is_down);
   void on_link_lost(Member peer);
   Time tick();
 
  private:
+  enum class State : uint8_t {
+    kAskedFor,  // By a reader that was referred here, and is ahead of this rank's own answer.
+    kArriving,
+    kWhole,
+  };
   struct Receiver {
     uint32_t offers = 0;
     Time heard;
   };
   struct Block {
+    State state = State::kAskedFor;
     Value value;
     uint32_t ready = 0;
+    uint32_t sent = 0;  // To the receiver that is furthest.
     absl::btree_map<Member, Receiver> receivers;
+    ReaderTree readers;
+    Time kept_until = Time::min();  // For a reader that ran out of time, and may resume.
   };
   using Blocks = absl::btree_map<BlockId, Block>;
 
-  void drop_receivers(absl::FunctionRef<bool(Member, const Receiver&)> unwanted);
+  Blocks::iterator block_for(const Value& value);
+  [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
+  void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
+  void note_ended(BlockId id);
   Blocks::iterator forget(Blocks::iterator block);
   Blocks::iterator forget_if_unused(Blocks::iterator block);
 
-  const Context& context_;
+  TransferHost& host_;
   Blocks blocks_;
   absl::flat_hash_map<const char*, BlockId> ids_;  // By where the bytes are.
+  // The last that were pulled here. A reader that is referred here for one of them is too late.
+  std::array<BlockId, 32> ended_{};
+  size_t endings_ = 0;
   uint64_t last_number_ = 0;
   Time sweep_at_ = kNever;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "wire/block_handle.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -24,6 +25,13 @@ struct TimeLeft {
   }
 };
 
+enum class Sharing : uint8_t {
+  kAllowed,  // Hops may merge the read with others.
+  kMerged,   // The origin is a hop that asks for several readers.
+  kAlone,    // Many want its large answer, and each must be told whom to pull it from.
+  kLast = kAlone,
+};
+
 // Who asked, and the way back.
 struct ReturnPath {
   Member origin;
@@ -33,10 +41,10 @@ struct ReturnPath {
   // The most bytes that the origin's window has room for, in a write's value or in the answer. With
   // 0, any small value is welcome.
   uint32_t credit = 0;
-  bool is_wait = false;  // Or has retry_for. Its answer may take longer than a call's deadline.
+  Sharing sharing = Sharing::kAllowed;
   // Set by the primary: for how long to send the range no heavy call. See Precedence.
   uint16_t rest_ms = 0;
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, is_wait, rest_ms)
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms)
 
   void ask_for_rest(Duration rest) {
     rest_ms = std::clamp<int64_t>(rest / std::chrono::milliseconds(1), rest_ms, UINT16_MAX);
@@ -87,7 +95,7 @@ struct Request {
 enum class Verdict : uint8_t {
   kAnswered,
   kRefused,    // This attempt is over. That says nothing of other attempts.
-  kOversize,   // The answer is small, but beyond the credit. Outcome::number is its size.
+  kOversize,   // The answer is beyond the credit, or large and merged. Outcome::number is its size.
   kStreaming,  // The answer is large, and follows on a direct link.
   kLast = kStreaming,
 };
@@ -96,8 +104,8 @@ struct Reply {
   ReturnPath path;
   Verdict verdict = Verdict::kAnswered;
   Outcome outcome;
-  std::vector<ReturnPath> onward;  // Others whom the receiver is to pass a large answer to.
-  HOLDFAST_FIELDS(path, verdict, outcome, onward)
+  std::optional<BlockHandle> block;  // In place of the outcome's value.
+  HOLDFAST_FIELDS(path, verdict, outcome, block)
 };
 
 }  // namespace holdfast::core

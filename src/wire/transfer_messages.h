@@ -7,36 +7,22 @@
 // A large value that no credit covers is only offered. Its receiver pulls it, piece by piece.
 namespace holdfast::core {
 
-// Names a value's bytes along the whole chain of ranks that pass them on.
-struct BlockId {
-  Member first_sender;
-  uint64_t number = 0;
-
-  auto operator<=>(const BlockId&) const = default;
-  HOLDFAST_FIELDS(first_sender, number)
-};
-
 // A message that may hold a large value.
-using Carrier = std::variant<Request, Reply, Stage, CopyPage>;
+using Carrier = std::variant<Request, Stage, CopyPage>;
 
 // That value; null for a page with no items.
 inline Value* payload_of(Carrier& carrier) {
   if (auto* request = std::get_if<Request>(&carrier)) return &request->value;
-  if (auto* reply = std::get_if<Reply>(&carrier)) return &reply->outcome.value;
   if (auto* stage = std::get_if<Stage>(&carrier)) return &stage->value;
   std::vector<Item>& items = std::get<CopyPage>(carrier).items;
   return items.empty() ? nullptr : &items.back().value;
 }
 
 struct Offer {
-  BlockId block;
-  uint32_t size = 0;
-  uint32_t kept = 0;  // As in Value::hollow.
-  uint32_t checksum = 0;
-  uint32_t ready = 0;  // The bytes that the sender has so far.
+  BlockHandle handle;
   TimeLeft time_left;
   Carrier carrier;  // Without its value.
-  HOLDFAST_FIELDS(block, size, kept, checksum, ready, time_left, carrier)
+  HOLDFAST_FIELDS(handle, time_left, carrier)
 };
 
 enum class Supply : uint8_t {
@@ -73,7 +59,8 @@ struct Piece {
 struct Release {
   BlockId block;
   uint32_t offers = 0;
-  HOLDFAST_FIELDS(block, offers)
+  bool may_resume = false;  // It keeps the pieces that it has, and may ask for the value again.
+  HOLDFAST_FIELDS(block, offers, may_resume)
 };
 
 using TransferMessage = std::variant<Offer, Ready, Pull, Piece, Release>;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/rank_transfer_host.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -76,7 +78,8 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
                    View::launch(std::make_shared<Layout>(uniform_sites(16, 1, 1), 4),
                                 std::vector<Address>(16), {2})};
   Router router_{context_.layout(), {}, 384, *this};
-  BlockSender blocks_{context_};
+  RankTransferHost transfer_host_{context_};
+  BlockSender blocks_{transfer_host_};
   Origin origin_{context_, router_, blocks_};
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/rank_transfer_host.h"
 #include "replication/replica.h"
 #include "replication/services.h"
 
@@ -22,7 +23,8 @@ class OneRank : public testing::Test, Host, RouterHost {
                                        std::vector<Address>(3))};
   Router router{context.layout(), kSelf.rank, context.settings.link_budget, *this};
   Membership membership{context, router, [](const ViewNews&) {}};
-  BlockSender blocks{context};
+  RankTransferHost transfer_host{context};
+  BlockSender blocks{transfer_host};
   Replier replier{context, blocks};
   RepairShare repair{Window(1, 2, context.lateness, {})};
   Services services{

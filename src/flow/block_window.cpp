@@ -1,0 +1,73 @@
+#include "flow/block_window.h"
+
+#include <utility>
+
+#include "base/value.h"
+
+namespace holdfast::core {
+namespace {
+
+// Well under half of what a put has, so that a slow one is still in time.
+constexpr Duration kBlockTarget = milliseconds(500);
+// With five copies, about as much as 300 Mbit/s carry in that time.
+constexpr uint64_t kNodeInitialBlockBytes = uint64_t{4} << 20;
+constexpr uint64_t kLeastBlockBytes = kMostLoggedBytes;
+constexpr uint64_t kMostBlockBytes = 2 * kMaxValueBytes;
+constexpr double kMostGrowth = 4;  // A round.
+
+}  // namespace
+
+BlockWindow::BlockWindow(uint32_t sharers, uint64_t seed)
+    : random_(seed), size_(std::max(kNodeInitialBlockBytes / sharers, kLeastBlockBytes)) {}
+
+Time BlockWindow::room_at(uint64_t bytes) const {
+  if (flights_ >= 2 && used_ + std::min(bytes, size_ / 2) > size_) return kNever;
+  return bytes > size_ && pause_ > Duration{} ? last_began_ + pause_ : Time::min();
+}
+
+BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now) {
+  const uint64_t charge = std::min(bytes, size_ / 2);
+  used_ += charge;
+  ++flights_;
+  last_began_ = now;
+  return {charge, now};
+}
+
+void BlockWindow::on_done(Flight& flight, Time now) {
+  if (flight.charge == 0) return;
+  delay_ = std::max(now - flight.began, Duration(1));
+  const double ratio = std::min(std::chrono::duration<double>(kBlockTarget) / delay_, kMostGrowth);
+  // A window that is not filled proves nothing.
+  if (ratio < 1 || kMostGrowth * used_ >= size_) {
+    const double size = static_cast<double>(size_) + flight.charge * (ratio - 1);
+    size_ = static_cast<uint64_t>(std::clamp<double>(size, kLeastBlockBytes, kMostBlockBytes));
+  }
+  // A block that is in time shortens the pause, and a quick one ends it.
+  pause_ = pause_ * std::min(3 * delay_, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
+  if (pause_ < delay_ / 2) pause_ = {};
+  if (pause_ == Duration{}) shrunk_at_ = Time::min();
+  abandon(flight);
+}
+
+// One late round may be a hiccup. A second shows that even two blocks from each rank are too many,
+// as with many ranks on a port. The pause is random, to keep those ranks apart.
+void BlockWindow::on_late(Flight& flight, Time now) {
+  if (flight.charge == 0) return;
+  delay_ = now - flight.began;
+  if (flight.began >= shrunk_at_) {
+    if (shrunk_at_ != Time::min()) {
+      const Duration least = std::min(std::max(pause_, delay_), 2 * kCallDeadline);
+      pause_ = least + least * (random_() % 1024) / 512;
+    }
+    size_ = std::max(std::min(size_, used_) / 2, kLeastBlockBytes);
+    shrunk_at_ = now;
+  }
+  abandon(flight);
+}
+
+void BlockWindow::abandon(Flight& flight) {
+  if (flight.charge > 0) --flights_;
+  used_ -= std::exchange(flight.charge, 0);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "membership/context.h"
+#include "transfer/transfer_host.h"
+
+namespace holdfast::core {
+
+// Transfers between the ranks of a job.
+class RankTransferHost final : public TransferHost {
+ public:
+  explicit RankTransferHost(const Context& context) : context_(context) {}
+
+  [[nodiscard]] Member self() const override { return context_.self; }
+  [[nodiscard]] Time now() const override { return context_.now; }
+  [[nodiscard]] Duration backstop() const override { return context_.backstop(); }
+  void send(Member to, Message&& message) override {
+    if (to.rank.value < context_.layout().size()) context_.send(to, std::move(message));
+  }
+  void count(std::string_view name) override { context_.count(name); }
+
+ private:
+  const Context& context_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,35 @@
+#include "transfer/reader_tree.h"
+
+namespace holdfast::core {
+namespace {
+
+// Each link of a chain adds a piece's time and a round trip and a half.
+constexpr size_t kChainedNodes = 8;
+constexpr uint32_t kMostChildren = 2;
+
+}  // namespace
+
+std::optional<Member> ReaderTree::add(const Reader& reader) {
+  if (const auto known = places_.find(reader.member); known != places_.end()) {
+    if (std::exchange(known->second.call, reader.call) != reader.call) return known->second.source;
+    // It repeats a call, so its source has failed it. Those behind it will ask again too.
+    clear();
+  }
+  const std::optional<Member> source = source_for(reader);
+  places_[reader.member] = {reader.call, source};
+  return source;
+}
+
+std::optional<Member> ReaderTree::source_for(const Reader& reader) {
+  const auto [first, is_first] = by_node_.try_emplace(reader.node, reader.member);
+  if (!is_first) return first->second;
+  branches_.push_back({reader.member});
+  if (branches_.size() == 1) return std::nullopt;
+  while (branches_[first_with_room_].children >= kMostChildren) ++first_with_room_;
+  Branch& parent =
+      branches_[branches_.size() <= kChainedNodes ? branches_.size() - 2 : first_with_room_];
+  ++parent.children;
+  return parent.member;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string_view>
+
+#include "flow/timing.h"
+#include "wire/message.h"
+
+namespace holdfast::core {
+
+// What transfers need of the process that they run in: a rank, a guest or a gateway.
+class TransferHost {
+ public:
+  virtual ~TransferHost() = default;
+  [[nodiscard]] virtual Member self() const = 0;
+  [[nodiscard]] virtual Time now() const = 0;
+  // How long a silence may last before it means a loss.
+  [[nodiscard]] virtual Duration backstop() const { return kResendBackstop; }
+  virtual void send(Member to, Message&& message) = 0;
+  // Counts a rare path. `name` is a literal.
+  virtual void count(std::string_view /*name*/) {}
+};
+
+}  // namespace holdfast::core
