@@ -1,7 +1,6 @@
 #include "transfer/block_receiver.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace holdfast::core {
 namespace {
@@ -219,26 +218,12 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
     const BlockHandle& handle = block.handle;
     if (block.asked >= handle.ready || window_.is_stuck(handle.source.rank.value)) continue;
     if (!block.has_begun() && filling_bytes_ + handle.size > kMostFillingBytes) continue;
-    constexpr double kSteep = 2;  // A block that has just begun has a quarter of the share.
-    constexpr double kLots = 0;   // Spreads that at random.
-    double charge = 1;
-    {
-      const double done =
-          double(handle.block.first_sender == handle.source ? block.progress.received
-                                                            : handle.ready) /
-          handle.size;
-      const double luck =
-          double((handle.block.number * 7919 + handle.block.first_sender.rank.value * 104729) %
-                 101) /
-          100;
-      charge = std::exp2((kSteep + kLots * luck) * (1 - done));
-    }
-    const uint64_t piece = std::clamp<uint64_t>(window_.size() / charge / kPiecesPerWindow,
-                                                kLargeValueBytes, kMostPieceBytes);
+    const uint64_t piece =
+        std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
     // A short rest is not worth a piece of its own.
     const uint32_t rest = handle.ready - block.asked;
     const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-    if (const Time room_at = window_.room_at(Lane::kBulk, bytes * charge); room_at > now) {
+    if (const Time room_at = window_.room_at(Lane::kBulk, bytes); room_at > now) {
       room_at_ = room_at;
       return Turn::kNoRoom;
     }
@@ -247,8 +232,8 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
     } else if (!block.has_begun()) {
       if (!begin(block)) end(block, Arrival::kWhole);
     } else {
-      block.pulls.emplace_back(block.asked + bytes, window_.take({.bulk = uint64_t(bytes * charge)},
-                                                                 handle.source.rank.value, now));
+      block.pulls.emplace_back(block.asked + bytes,
+                               window_.take({.bulk = bytes}, handle.source.rank.value, now));
       host_.send(handle.source, Pull{handle.block, block.asked, bytes});
       block.asked += bytes;
     }
