@@ -127,10 +127,12 @@ class Peer::Parts final : private RouterHost {
   void on_view(const ViewNews& news) {
     view_changed_ = true;
     context.precedence.on_view(context.now, context.random);
-    const auto is_down = [&](Member peer) { return std::ranges::count(news.down, peer.rank) > 0; };
-    if (!news.down.empty()) sender.on_down(is_down);
+    const auto is_down = [&](Member peer) {
+      return std::ranges::count(news.down, peer.rank) > 0 || !context.view->is_current(peer);
+    };
+    sender.on_down(is_down);
     ranges.on_view(news);
-    if (!news.down.empty()) receiver.on_down(is_down);
+    receiver.on_down(is_down);
     origin_.on_view(news);
     relay_.on_view(news);
     for (Parked& parked : std::exchange(parked_, {})) {
@@ -172,9 +174,14 @@ class Peer::Parts final : private RouterHost {
   void handle(Member from, Epoch /*epoch*/, RoutingMessage&& message) {
     router.on_message(from.rank, message);
   }
-  void handle(Member /*from*/, Epoch /*epoch*/, Reply&& reply) {
+  void handle(Member from, Epoch epoch, Reply&& reply) {
     if (!is_rank(reply.path.origin.rank)) return;
     if (reply.block && reply.path.origin == context.self && reply.path.hops.empty()) {
+      const Member source = reply.block->source;
+      if (!is_rank(source.rank)) return;
+      if (source.incarnation > context.view->state(source.rank).incarnation) {
+        return park(from, epoch, std::move(reply));
+      }
       return pull_answer(std::move(reply));
     }
     if (reply.outcome.value.is_refused()) {
@@ -223,6 +230,10 @@ class Peer::Parts final : private RouterHost {
       }
       handle({}, {}, std::move(whole));
     };
+    if (!context.view->is_current(block.source) ||
+        (block.is_referral && !context.view->is_up(block.source))) {
+      return on_arrival({}, Arrival::kLost);
+    }
     origin_.on_offered(number);
     receiver.fetch(block,
                    {.deadline = origin_.deadline_of(number),
@@ -233,7 +244,8 @@ class Peer::Parts final : private RouterHost {
 
   static BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
     using enum BlockReceiver::Priority;
-    if (const auto* page = std::get_if<CopyPage>(&carrier)) return page->urgent ? kUrgent : kCopy;
+    if (const auto* page = std::get_if<CopyPage>(&carrier))
+      return page->is_urgent ? kUrgent : kCopy;
     if (std::holds_alternative<Request>(carrier)) return kNew;
     return deadline == kNever ? kUrgent : kUnderWay;  // The log waits for one with no deadline.
   }

@@ -12,6 +12,8 @@ constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 constexpr size_t kMostUnfinished = 2;
+// A reader that was referred has another source to turn to, so it asks and gives up sooner.
+constexpr Duration kReferralSilence = kResendBackstop / 6;
 // Under overload, a block with less time left than this gives way to one with more.
 constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;
 
@@ -205,7 +207,7 @@ Time BlockReceiver::tick() {
   if (line(Priority::kNew).empty()) is_overloaded_ = false;
 
   const Time forget_at = unfinished_.empty() ? kNever : unfinished_.front().kept_until;
-  sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kResendBackstop);
+  sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
   if (blocks_.empty()) return forget_at;
   return std::min({forget_at, sweep_at_, room_at_, window_.review(now),
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
@@ -308,12 +310,15 @@ void BlockReceiver::sweep() {
   const Time now = host_.now();
   sweep_at_ = kNever;
   std::vector<std::pair<BlockId, Arrival>> ended;
-  for (const auto& [id, block] : blocks_) {
+  const Duration slack = host_.backstop() - kResendBackstop;
+  for (auto& [id, block] : blocks_) {
+    const Duration silence = block.handle.is_referral ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);
-    } else if (now >= block.heard + kSilentBackstops * host_.backstop()) {
+    } else if (now >= block.heard + kSilentBackstops * (silence + slack)) {
       ended.emplace_back(id, Arrival::kLost);
-    } else if (now >= block.heard + kResendBackstop) {
+    } else if (now >= std::max(block.heard, block.probed) + silence) {
+      block.probed = now;
       host_.send(block.handle.source, Pull{id});
     }
   }

@@ -81,6 +81,7 @@ class BlockReceiver {
     Time turn;  // Its deadline, or that of an ordinary call of its age if that is sooner.
     Time deadline;
     Time heard;
+    Time probed = Time::min();
     Progress progress;
     uint32_t asked = 0;
     absl::InlinedVector<std::pair<uint32_t, Window::Ticket>, 4> pulls;  // By where they end.

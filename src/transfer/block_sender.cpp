@@ -119,7 +119,8 @@ void BlockSender::on(Member from, const Pull& pull) {
     return host_.send(from, Ready{pull.block, 0, Supply::kGone});
   }
   Block& block = found->second;
-  block.receivers[from].heard = host_.now();
+  const auto [receiver, is_new] = block.receivers.try_emplace(from);
+  if (is_new || block.state != State::kAskedFor) receiver->second.heard = host_.now();
   // This answer comes after the pieces of all earlier pulls, so those that are missing are lost.
   if (pull.bytes == 0)
     return host_.send(from, Ready{pull.block, block.ready, Supply::kInterrupted});
