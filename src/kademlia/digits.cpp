@@ -3,8 +3,6 @@
 #include <cmath>
 #include <optional>
 
-#include "kademlia/scatter.h"
-
 namespace holdfast::core {
 namespace {
 
@@ -51,14 +49,8 @@ Block Digits::block_of(const Layout& layout, Rank rank, uint32_t digits) const {
 Rank Digits::preferred_hop(const Layout& layout, Rank from, Rank target) const {
   const uint32_t shared = level(layout.id_of(from), layout.id_of(target));
   if (shared == count) return target;
-  return layout.by_id()[mirror(layout.place_of(from), block_of(layout, from, shared + 1),
-                               block_of(layout, target, shared + 1))];
-}
-
-uint32_t mirror(uint32_t place, Block own, Block other) {
-  const uint32_t offset = place - own.begin;
-  if (offset < other.size()) return other.begin + offset;
-  return other.begin + scatter((uint64_t{place} << 32) | other.begin, other.size());
+  return layout.by_id()[layout.mirror(layout.place_of(from), block_of(layout, from, shared + 1),
+                                      block_of(layout, target, shared + 1), (shared + 1) * bits)];
 }
 
 }  // namespace holdfast::core

@@ -34,8 +34,4 @@ struct Digits {
   [[nodiscard]] Rank preferred_hop(const Layout& layout, Rank from, Rank target) const;
 };
 
-// The place in `other` that matches `place` in `own`. The relation is symmetric, but for the few
-// places that only the larger block has, which are scattered over the smaller.
-uint32_t mirror(uint32_t place, Block own, Block other);
-
 }  // namespace holdfast::core

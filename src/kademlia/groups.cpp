@@ -9,6 +9,8 @@
 namespace holdfast::core {
 namespace {
 
+constexpr uint64_t kMostNodesInOneSection = 512;
+
 using Group = absl::InlinedVector<NodeId, kMaxCopies>;
 
 // Deals round-robin, so that neighbours in `nodes` land in different groups. Leftover nodes each
@@ -21,20 +23,36 @@ void deal(const std::vector<NodeId>& nodes, uint32_t copies, std::vector<Group>&
   for (size_t i = 0; i < nodes.size(); ++i) groups[first + i % count].push_back(nodes[i]);
 }
 
+using Section = std::vector<Group>;
+
 // Drops the nodes that have no rank in `plane`, and deals the groups that this leaves short anew.
-void regroup(const Layout& layout, uint32_t plane, std::vector<Group>& groups) {
-  std::vector<NodeId> loose;
-  for (Group& group : groups) {
-    group.erase(std::remove_if(group.begin(), group.end(),
-                               [&](NodeId node) { return layout.ranks_of(node).size() <= plane; }),
-                group.end());
-    if (group.size() >= layout.copies()) continue;
-    loose.insert(loose.end(), group.begin(), group.end());
-    group.clear();
+// Nodes stay in their section if it has enough loose ones to make a group.
+void regroup(const Layout& layout, uint32_t plane, const std::vector<uint32_t>& section_of,
+             std::vector<Section>& sections) {
+  std::vector<NodeId> strays;
+  for (Section& groups : sections) {
+    std::vector<NodeId> loose;
+    for (Group& group : groups) {
+      group.erase(
+          std::remove_if(group.begin(), group.end(),
+                         [&](NodeId node) { return layout.ranks_of(node).size() <= plane; }),
+          group.end());
+      if (group.size() >= layout.copies()) continue;
+      loose.insert(loose.end(), group.begin(), group.end());
+      group.clear();
+    }
+    std::erase_if(groups, [](const Group& group) { return group.empty(); });
+    if (loose.size() < layout.copies()) {
+      strays.insert(strays.end(), loose.begin(), loose.end());
+      continue;
+    }
+    std::ranges::sort(loose);
+    deal(loose, layout.copies(), groups);
   }
-  std::erase_if(groups, [](const Group& group) { return group.empty(); });
-  std::ranges::sort(loose);
-  deal(loose, layout.copies(), groups);
+  std::ranges::sort(strays);
+  std::vector<Group> mixed;
+  deal(strays, layout.copies(), mixed);
+  for (Group& group : mixed) sections[section_of[group.front().value]].push_back(std::move(group));
 }
 
 // std::shuffle differs between standard libraries, and all ranks must agree.
@@ -44,6 +62,39 @@ void shuffle(auto& items, uint64_t& seed) {
   }
 }
 
+// A node's links reach its own section, and about 8 nodes of each other one. Their sum is least
+// with sections of about the square root of 8 times the nodes.
+size_t section_count(uint64_t nodes) {
+  size_t count = 1;
+  while (nodes > kMostNodesInOneSection && (nodes / count) * (nodes / count) > 16 * nodes) count *= 2;
+  return count;
+}
+
+// Deals the groups into sections with nearly equal numbers of ranks.
+std::vector<Section> cut(const Layout& layout, std::vector<Group> groups) {
+  std::vector<Section> sections(section_count(layout.node_count()));
+  if (sections.size() == 1) return {std::move(groups)};
+  const auto ranks_in = [&](const Group& group) {
+    size_t ranks = 0;
+    for (const NodeId node : group) ranks += layout.ranks_of(node).size();
+    return ranks;
+  };
+  std::ranges::stable_sort(groups, std::greater{}, ranks_in);
+  std::vector<size_t> sizes(sections.size());
+  for (Group& group : groups) {
+    const auto smallest = std::ranges::min_element(sizes);
+    *smallest += ranks_in(group);
+    sections[smallest - sizes.begin()].push_back(std::move(group));
+  }
+  // Columns follow this order, and the same column of two sections should not share a domain.
+  uint64_t seed = uint64_t{1} << 63;
+  for (Section& section : sections) {
+    shuffle(section, seed);
+    for (Group& group : section) shuffle(group, seed);
+  }
+  return sections;
+}
+
 }  // namespace
 
 IdOrder order_ranks(const Layout& layout) {
@@ -51,17 +102,43 @@ IdOrder order_ranks(const Layout& layout) {
   std::ranges::generate(nodes, [next = 0U]() mutable { return NodeId{next++}; });
   std::vector<Group> groups;
   deal(nodes, layout.copies(), groups);
+  std::vector<Section> sections = cut(layout, std::move(groups));
 
-  IdOrder order{.group_starts = {0}};
-  order.ranks.reserve(layout.size());
-  uint64_t seed = 0;
-  for (uint32_t plane = 0; !groups.empty(); regroup(layout, ++plane, groups)) {
-    shuffle(groups, seed);
-    for (Group& group : groups) {
-      shuffle(group, seed);
-      for (const NodeId node : group) order.ranks.push_back(layout.ranks_of(node)[plane]);
-      order.group_starts.push_back(static_cast<uint32_t>(order.ranks.size()));
+  IdOrder order{.section_starts = {0}, .group_starts = {0}};
+  order.columns.resize(nodes.size());
+  std::vector<uint32_t> section_of(nodes.size());
+  for (uint32_t section = 0; section < sections.size(); ++section) {
+    // Each group's columns are far apart, so that any few groups cover the columns evenly.
+    uint32_t column = 0;
+    for (size_t turn = 0; turn < 2 * kMaxCopies; ++turn) {
+      for (const Group& group : sections[section]) {
+        if (turn >= group.size()) continue;
+        section_of[group[turn].value] = section;
+        order.columns[group[turn].value] = column++;
+      }
     }
+  }
+
+  std::vector<IdOrder> parts(sections.size());
+  uint64_t seed = 0;
+  for (uint32_t plane = 0; !std::ranges::all_of(sections, &Section::empty);
+       regroup(layout, ++plane, section_of, sections)) {
+    for (size_t section = 0; section < sections.size(); ++section) {
+      IdOrder& part = parts[section];
+      shuffle(sections[section], seed);
+      for (Group& group : sections[section]) {
+        shuffle(group, seed);
+        for (const NodeId node : group) part.ranks.push_back(layout.ranks_of(node)[plane]);
+        part.group_starts.push_back(static_cast<uint32_t>(part.ranks.size()));
+      }
+    }
+  }
+  for (const IdOrder& part : parts) {
+    for (const uint32_t start : part.group_starts) {
+      order.group_starts.push_back(order.section_starts.back() + start);
+    }
+    order.ranks.insert(order.ranks.end(), part.ranks.begin(), part.ranks.end());
+    order.section_starts.push_back(static_cast<uint32_t>(order.ranks.size()));
   }
   return order;
 }

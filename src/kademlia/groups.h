@@ -6,17 +6,23 @@
 
 namespace holdfast::core {
 
-// Every rank in the order that its ID will have: by plane, then group, then place in the group.
+// Every rank in the order that its ID will have: by section, plane, group, and place in the group.
 struct IdOrder {
   std::vector<Rank> ranks;
-  std::vector<uint32_t> group_starts;  // Places in `ranks`, rising from 0 to its size.
+  // Places in `ranks`, each rising from 0 to its size.
+  std::vector<uint32_t> section_starts;
+  std::vector<uint32_t> group_starts;
+  std::vector<uint32_t> columns;  // By node: its number within its section.
 };
 
 // Ranks with neighbouring IDs hold the same ranges, so this order decides the replica sets. Nodes
 // are dealt into groups of about layout.copies(), and plane n is the nth rank of every node. All
 // planes use the same groups, which keeps the sets of nodes that share data few. Each plane
-// shuffles them differently, so that a lost node is rebuilt by many others. Reads only the layout's
-// hardware and copies.
+// shuffles them differently, so that a lost node is rebuilt by many others.
+//
+// A job of over 512 nodes is first cut into sections of whole groups, each with a share of every
+// domain. All the ranks of a node then have their neighbours by ID on the nodes of one section.
+// Reads only the layout's hardware and copies.
 IdOrder order_ranks(const Layout& layout);
 
 }  // namespace holdfast::core

@@ -10,6 +10,8 @@
 
 #include "kademlia/copies.h"
 #include "kademlia/groups.h"
+#include "kademlia/mirrors.h"
+#include "kademlia/scatter.h"
 
 namespace holdfast::core {
 namespace {
@@ -67,9 +69,11 @@ void check_one_domain_a_node(const std::vector<Site>& sites) {
   }
 }
 
-// The place nearest the middle that cuts no group, or the middle itself inside one group.
-uint32_t fork_between(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end) {
+// The place nearest the middle that cuts no section, else no group, else the middle itself.
+uint32_t fork_between(const IdOrder& order, uint32_t begin, uint32_t end) {
   const uint32_t middle = begin + (end - begin + 1) / 2;
+  const bool has_sections = *std::ranges::upper_bound(order.section_starts, begin) < end;
+  const std::vector<uint32_t>& group_starts = has_sections ? order.section_starts : order.group_starts;
   const auto after = std::ranges::lower_bound(group_starts, middle);
   const uint32_t above = *after;
   const uint32_t below = *(after - 1);
@@ -89,9 +93,10 @@ Layout::Layout(std::vector<Site> sites, uint32_t copies)
   copies_ = choose_copies(*this, copies);
   domain_share_ = domain_share_for(*this, copies_);
   IdOrder order = order_ranks(*this);
-  by_id_ = std::move(order.ranks);
+  by_id_ = order.ranks;
   forks_.resize(size());
-  root_ = {0, size(), assign_ids(order.group_starts, 0, size(), 0, 0)};
+  root_ = {0, size(), assign_ids(order, 0, size(), 0, 0)};
+  if (order.section_starts.size() > 2) mirrors_ = std::make_shared<const Mirrors>(*this, order);
 }
 
 std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Layout>& layout,
@@ -150,7 +155,7 @@ void Layout::number_hardware() {
 // Halving by population, and not by fixed bit fields, keeps blocks of one depth nearly equal
 // however uneven the job is. A block far smaller than its peers would draw a link from each of
 // their ranks. Returns the block's fork.
-uint32_t Layout::assign_ids(const std::vector<uint32_t>& group_starts, uint32_t begin, uint32_t end,
+uint32_t Layout::assign_ids(const IdOrder& order, uint32_t begin, uint32_t end,
                             uint64_t prefix, uint32_t bits) {
   if (bits == largest_block_.size()) {
     largest_block_.push_back(0);
@@ -164,11 +169,18 @@ uint32_t Layout::assign_ids(const std::vector<uint32_t>& group_starts, uint32_t 
     entry.place = begin;
     return 0;
   }
-  const uint32_t fork = fork_between(group_starts, begin, end);
+  const uint32_t fork = fork_between(order, begin, end);
   const uint64_t upper = prefix | (uint64_t{1} << (63 - bits));
-  forks_[fork] = {assign_ids(group_starts, begin, fork, prefix, bits + 1),
-                  assign_ids(group_starts, fork, end, upper, bits + 1)};
+  forks_[fork] = {assign_ids(order, begin, fork, prefix, bits + 1),
+                  assign_ids(order, fork, end, upper, bits + 1)};
   return fork;
+}
+
+uint32_t Layout::mirror(uint32_t place, Block own, Block other, uint32_t bits) const {
+  if (mirrors_) return mirrors_->mirror(*this, place, own, other, bits);
+  const uint32_t offset = place - own.begin;
+  if (offset < other.size()) return other.begin + offset;
+  return other.begin + scatter((uint64_t{place} << 32) | other.begin, other.size());
 }
 
 RangeId Layout::range_of(std::string_view key) const {

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "jobs.h"
+#include "kademlia/placement.h"
 #include "mesh.h"
 
 namespace holdfast::core {
@@ -101,6 +102,46 @@ TEST(Router, LinksFitTheBudgetOnLopsidedJobsAndAfterALostChassis) {
     const size_t links = survey(layout, mesh).most_links;
     fmt::print("{} extra ranks on one node: {} links\n", extra_ranks, links);
     EXPECT_LE(links, 384 - kReservedLinks);
+  }
+}
+
+// The most nodes that the contacts and fellow holders of one node's ranks are on, in or out.
+size_t most_nodes_reached(const Layout& layout, Mesh& mesh) {
+  std::vector reached(layout.node_count(), std::vector<bool>(layout.node_count()));
+  const auto link = [&](Rank one, Rank other) {
+    reached[layout.node_of(one).value][layout.node_of(other).value] = true;
+    reached[layout.node_of(other).value][layout.node_of(one).value] = true;
+  };
+  for (const Rank rank : layout.by_id()) {
+    const Placement holders = place(layout, {rank.value}, [&](Rank each) { return mesh.is_up(each); });
+    for (const Rank holder : holders) link(holders.front(), holder);
+    if (!mesh.is_up(rank)) continue;
+    for (const Rank contact : mesh[rank].neighbours()) link(rank, contact);
+  }
+  size_t most = 0;
+  for (const auto& row : reached) most = std::max<size_t>(most, std::ranges::count(row, true));
+  return most;
+}
+
+// A kernel keeps 1,024 neighbours. Heartbeats and the council add a few dozen to these.
+TEST(Router, ANodesLinksReachFewNodes) {
+  std::vector<std::pair<std::string, std::vector<Site>>> jobs;
+  for (const auto& [nodes, ranks] :
+       {std::pair(2000U, 8U), {2000U, 6U}, {2003U, 8U}, {2000U, 12U}, {1024U, 8U}}) {
+    jobs.emplace_back(fmt::format("{} x {}", nodes, ranks), uniform_sites(nodes, ranks, 64));
+  }
+  std::vector<Site>& uneven = jobs.emplace_back("2000 x 4 to 12", std::vector<Site>{}).second;
+  std::mt19937 random(1);
+  for (const Site& site : uniform_sites(2000, 1, 64)) uneven.insert(uneven.end(), 4 + random() % 9, site);
+  for (const auto& [name, sites] : jobs) {
+    const Layout layout(sites, 0);
+    Mesh mesh(layout, {384});
+    const size_t calm = most_nodes_reached(layout, mesh);
+    mesh.set_up(mesh.ranks_in({5}), false);
+    const size_t after_a_loss = most_nodes_reached(layout, mesh);
+    fmt::print("{}: {} nodes, and {} without a chassis\n", name, calm, after_a_loss);
+    EXPECT_LT(calm, &sites == &uneven ? 700U : 470U) << name;
+    EXPECT_LT(after_a_loss, 768U) << name;
   }
 }
 
