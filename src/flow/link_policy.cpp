@@ -158,6 +158,7 @@ void LinkPolicy::dial(LinkId id, Link& link) {
   // The gap to the allowance is kept for those that dial us, or full ranks could never meet.
   if (links_.size() > ceiling_ && transport_.sockets_open() >= ceiling_ + ceiling_ / 8) {
     count("dial_waited_for_socket");
+    needs_socket_ = true;
     link.next_dial = now_ + kUrgentShedInterval;
     return set_timer(id, link, link.next_dial);
   }
@@ -305,7 +306,10 @@ void LinkPolicy::shed() {
     }
   }
   std::ranges::sort(quiet);
-  const size_t target = staying > ceiling_ ? ceiling_ - ceiling_ / 16 : staying;
+  // Goodbyes to silent peers hold their sockets for seconds, so a dial that waits has one more
+  // link closed for it even if few enough are staying.
+  const size_t needed = std::exchange(needs_socket_, false) && staying > 0 ? 1 : 0;
+  const size_t target = staying > ceiling_ ? ceiling_ - ceiling_ / 16 : staying - needed;
   for (const auto& [last_moved, id] : quiet) {
     const bool idle = now_ - last_moved >= kIdleAfter;
     if (staying <= (idle ? std::min(budget_, target) : target)) break;

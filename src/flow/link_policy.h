@@ -101,6 +101,7 @@ class LinkPolicy {
   Time now_;
   Time shed_at_ = kNever;
   Time relax_at_ = kNever;  // When a lowered ceiling rises again.
+  bool needs_socket_ = false;  // A dial has waited for one since the last shed().
   Time last_squeeze_;
   Time last_break_;
   std::vector<Rank> suspended_;

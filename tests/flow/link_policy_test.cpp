@@ -347,6 +347,26 @@ TEST_F(Policy, AtTheCeilingADialWaitsForAnotherLinkToClose) {
   EXPECT_EQ(streams.back().link.peer, member(1));
 }
 
+TEST_F(Policy, ADialDoesNotWaitForGoodbyesThatNobodyAnswers) {
+  for (uint32_t rank = 10; rank < 30; ++rank) connect(rank);
+  policy->on_out_of_sockets();
+  pass({});
+  for (FakeStream& stream : streams) {
+    if (stream.said_goodbye) stream.queued = 1;  // These are never answered.
+  }
+  streams[10].say_goodbye();
+  streams[10].queued = 1;
+  send(1, 0);
+  for (int round = 0; round < 20; ++round) {
+    pass(5ms);
+    for (size_t index = 0; index < 20; ++index) {
+      FakeStream& stream = streams[index];
+      if (stream.said_goodbye && stream.queued == 0 && !stream.dropped) end(stream, Ending::kOrderly);
+    }
+  }
+  EXPECT_EQ(streams.back().link.peer, member(1));
+}
+
 TEST_F(Policy, RunningOutOfSocketsLowersTheCeilingForAWhile) {
   const auto closing = [&] { return std::ranges::count(streams, true, &FakeStream::said_goodbye); };
   for (uint32_t rank = 10; rank < 30; ++rank) connect(rank);
