@@ -1,5 +1,6 @@
 #include "membership/membership.h"
 
+#include "membership/council/canvasser.h"
 #include "membership/council/council.h"
 #include "membership/council/council_client.h"
 #include "membership/council/view_broadcast.h"
@@ -49,6 +50,7 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
+    canvasser_.on_view();
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
       suspicions_.on_view();
@@ -143,7 +145,7 @@ class Membership::Roles {
   }
 
   template <class Ask>
-  requires std::same_as<Ask, Prepare> || std::same_as<Ask, Accept>
+  requires std::same_as<Ask, Prepare> || std::same_as<Ask, Accept> || std::same_as<Ask, Canvass>
   void handle(Member from, Epoch epoch, Ask&& ask) {
     const View& view = *context_.view;
     if (epoch > view.epoch()) {
@@ -151,15 +153,26 @@ class Membership::Roles {
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
       broadcast_.inform(from, epoch);
-    } else if (acceptor_.listens_to(from, view)) {
-      context_.send(from, acceptor_.answer(ask));
+    } else if (acceptor_.listens_to(from, view) && acceptor_.listens_to(ask.ballot.proposer, view)) {
+      if constexpr (std::same_as<Ask, Canvass>) {
+        canvasser_.on_canvass(std::forward<Ask>(ask));
+      } else {
+        context_.send(from, acceptor_.answer(ask));
+      }
     }
   }
 
   template <class Vote>
   requires std::same_as<Vote, Promise> || std::same_as<Vote, Accepted> || std::same_as<Vote, Outbid>
   void handle(Member from, Epoch epoch, Vote&& vote) {
-    if (epoch == context_.view->epoch()) proposer_.on_vote(from, std::forward<Vote>(vote));
+    if (epoch != context_.view->epoch()) return;
+    MembershipMessage message = std::forward<Vote>(vote);
+    if (context_.view->is_current(from)) canvasser_.on_vote(from.rank, message);
+    proposer_.on_vote(from, std::move(message));
+  }
+
+  void handle(Member /*from*/, Epoch epoch, Tally&& tally) {
+    if (epoch == context_.view->epoch()) proposer_.on_tally(std::move(tally));
   }
 
   void handle(Member from, Epoch /*epoch*/, Decided&& decided) {
@@ -246,7 +259,7 @@ class Membership::Roles {
     const Time next = std::min({tick_detector(), readmission_.tick(), joins_.tick(),
                                 council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
     return std::min(
-        {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick()});
+        {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(), canvasser_.tick()});
   }
 
   const Context& context_;
@@ -259,6 +272,7 @@ class Membership::Roles {
   ViewBroadcast broadcast_;
   Acceptor acceptor_;
   Proposer proposer_;
+  Canvasser canvasser_{context_, acceptor_};
   CouncilUpkeep upkeep_{context_};
   DetectorTimeouts timeouts_{context_};
   Council council_{context_, proposer_, upkeep_};

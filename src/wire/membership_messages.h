@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -139,6 +140,29 @@ struct Outbid {
   HOLDFAST_FIELDS(by)
 };
 
+// A recovery needs every survivor's vote. It has one of each block of IDs ask the others.
+struct Canvass {
+  Ballot ballot;
+  std::optional<Accept> accept;  // None to ask for promises.
+  std::vector<Rank> voters;
+  HOLDFAST_FIELDS(ballot, accept, voters)
+};
+
+struct PromiseOf {
+  Rank voter;
+  Promise promise;
+  HOLDFAST_FIELDS(voter, promise)
+};
+
+// The votes that a Canvass has brought in since the last Tally.
+struct Tally {
+  Ballot ballot;
+  bool accepted = false;            // Otherwise they have promised.
+  std::vector<PromiseOf> promises;  // One for each ballot that a voter has accepted before.
+  std::vector<Rank> voters;         // All the others.
+  HOLDFAST_FIELDS(ballot, accepted, promises, voters)
+};
+
 // The broadcast of views.
 
 struct Decided {
@@ -179,7 +203,7 @@ struct Roll {
 
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt,
-                 Prepare, Promise, Accept, Accepted, Outbid, Decided, Nudge, FetchView, ViewUpdate,
+                 Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate,
                  Farewell, Roll>;
 
 }  // namespace holdfast::core

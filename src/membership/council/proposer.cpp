@@ -1,6 +1,7 @@
 #include "membership/council/proposer.h"
 
 #include "flow/timing.h"
+#include "membership/council/canvasser.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -9,7 +10,7 @@ namespace {
 constexpr Duration kRepeat = milliseconds(40);
 constexpr Duration kSlowestRepeat = milliseconds(320);
 constexpr Duration kYield = milliseconds(10);
-// A recovery asks every survivor, and must not run out of descriptors doing so.
+// A recovery needs every survivor's vote. Beyond this many, it has others canvass them.
 constexpr size_t kMaxAskedAtOnce = 128;
 
 }  // namespace
@@ -30,7 +31,6 @@ void Proposer::enter(Phase phase) {
   phase_ = phase;
   answered_.assign(electorate_.voters.size(), false);
   answers_ = 0;
-  next_voter_ = 0;
   repeats_ = 0;
   due_ = waiting_since_ = context_.now;
 }
@@ -63,23 +63,59 @@ Time Proposer::tick() {
 // Repeats keep their ballot, so a round completes however slow the voters are.
 void Proposer::ask() {
   const bool preparing = phase_ == Phase::kPreparing;
-  const size_t voters = electorate_.voters.size();
-  due_ = context_.now +
-         doubled(kRepeat, voters > kMaxAskedAtOnce ? 0 : repeats_++, kSlowestRepeat) +
-         slack_for(2, context_.slack());
+  due_ = context_.now + doubled(kRepeat, repeats_++, kSlowestRepeat) + slack_for(2, context_.slack());
   const Prepare prepare{ballot_};
   const Accept accept = preparing ? Accept{} : Accept{ballot_, change_, electorate_.excluded};
-  bool ask_self = false;
-  for (size_t seen = 0, asked = 0; seen < voters && asked < kMaxAskedAtOnce; ++seen) {
-    const size_t index = next_voter_++ % voters;
-    if (answered_[index]) continue;
-    ++asked;
-    ask_self = ask_self || electorate_.voters[index] == context_.self;
-    context_.send(electorate_.voters[index],
-                  preparing ? MembershipMessage(prepare) : MembershipMessage(accept));
+  const std::vector<Member> missing = unanswered();
+  if (missing.size() > kMaxAskedAtOnce) {
+    canvass(context_.layout().root(), {ballot_, preparing ? std::nullopt : std::optional(accept)});
+  } else {
+    for (const Member voter : missing) {
+      MembershipMessage message = preparing ? MembershipMessage(prepare) : MembershipMessage(accept);
+      if (electorate_.excluded.empty()) {
+        context_.send(voter, std::move(message));
+      } else {
+        send_to_voter(context_, voter, std::move(message));
+      }
+    }
   }
-  if (!ask_self) return;
+  if (!std::ranges::binary_search(missing, context_.self)) return;
   on_vote(context_.self, preparing ? acceptor_.answer(prepare) : acceptor_.answer(accept));
+}
+
+// The ranks of a small block have links to each other. One of them is asked for all: each in turn,
+// and only those that have voted if there are any, as the others may be dead.
+void Proposer::canvass(Block block, const Canvass& question) {
+  const Layout& layout = context_.layout();
+  if (block.size() > kMaxAskedAtOnce) {
+    canvass(layout.half(block, false), question);
+    return canvass(layout.half(block, true), question);
+  }
+  const auto& voters = electorate_.voters;
+  std::vector<Rank> missing;
+  std::vector<Rank> voted;
+  for (uint32_t place = block.begin; place < block.end; ++place) {
+    const Rank rank = layout.by_id()[place];
+    const auto voter = std::ranges::lower_bound(voters, rank, {}, &Member::rank);
+    if (voter == voters.end() || voter->rank != rank || *voter == context_.self) continue;
+    (answered_[voter - voters.begin()] ? voted : missing).push_back(rank);
+  }
+  if (missing.empty()) return;
+  const std::vector<Rank>& helpers = voted.empty() ? missing : voted;
+  const Member helper = context_.view->member(helpers[(repeats_ - 1) % helpers.size()]);
+  send_to_voter(context_, helper, Canvass{question.ballot, question.accept, std::move(missing)});
+}
+
+// The promises go first, so that what they have accepted is known before the last vote counts.
+void Proposer::on_tally(Tally&& tally) {
+  const auto count = [&](Rank voter, MembershipMessage&& vote) {
+    if (voter.value < context_.layout().size()) on_vote(context_.view->member(voter), std::move(vote));
+  };
+  for (PromiseOf& each : tally.promises) count(each.voter, std::move(each.promise));
+  for (const Rank voter : tally.voters) {
+    count(voter, tally.accepted ? MembershipMessage(Accepted{tally.ballot})
+                                : MembershipMessage(Promise{tally.ballot}));
+  }
 }
 
 bool Proposer::count_vote(Member from) {

@@ -39,6 +39,7 @@ class Proposer {
 
   // Takes a Promise, Accepted or Outbid that was sent in the current view.
   void on_vote(Member from, MembershipMessage&& vote);
+  void on_tally(Tally&& tally);
   void on_view();
   Time tick();
 
@@ -48,6 +49,7 @@ class Proposer {
 
   void enter(Phase phase);
   void ask();
+  void canvass(Block block, const Canvass& question);
   bool count_vote(Member from);
   void on_promise(Member from, Promise&& promise);
 
@@ -63,7 +65,6 @@ class Proposer {
   Change change_;
   std::vector<bool> answered_;
   size_t answers_ = 0;
-  size_t next_voter_ = 0;
   uint32_t repeats_ = 0;
   uint32_t defeats_ = 0;
   Time due_;
