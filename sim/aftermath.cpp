@@ -146,24 +146,12 @@ bool Aftermath::survivors_span_floor() {
   return cluster_.view().meets_floor(survivors);
 }
 
-// Wrongly taken for dead, and every process that it knows of is gone or replaced, so it cannot say
-// so.
-bool Aftermath::is_forgotten(const Process& process) {
-  const View& known = process.peer().view();
-  if (!cluster_.view().is_dead(process.member())) return false;
-  for (Rank rank; rank.value < known.layout().size(); rank = rank.next()) {
-    if (rank != process.rank() && cluster_.find(known.member(rank)) != nullptr) return false;
-  }
-  return known.epoch() < cluster_.view().epoch();
-}
-
 void Aftermath::restart_the_dead() {
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     const bool joining = cluster_.process(rank).state() == Process::State::kJoining;
     if (joining) {
       cluster_.power_on(rank);
-    } else if (const Process* process = cluster_.find(cluster_.view().member(rank));
-               process == nullptr || is_forgotten(*process)) {
+    } else if (cluster_.find(cluster_.view().member(rank)) == nullptr) {
       cluster_.restart(rank);
     }
   }

@@ -39,7 +39,6 @@ class Aftermath {
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   void recover(bool reset_lost, bool old_values_are_safe = true);
-  [[nodiscard]] bool is_forgotten(const Process& process);
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   void stop_if_ended() const;
   void act_on_lack_of_hardware();

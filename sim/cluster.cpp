@@ -124,7 +124,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
     if (view->state(rank).address != joiner.address()) return join(joiner, presumes_death);
     const Member self = view->member(rank);
     if (std::ranges::count(restarts_, self, &Restart::member) == 0) {
-      restarts_.push_back({self, joiner.site() != layout_->site_of(rank)});
+      restarts_.push_back({self, joiner.site() != layout_->site_of(rank), {}, joiner.address()});
     }
     joiner.start(self, std::move(view), settings_of(rank));
     note(joiner, "joined");
@@ -140,7 +140,8 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
   Join request{known.member(rank), known.next_incarnation(rank),
                joiner.address(),   joiner.site(),
                joiner.index(),     presumes_death || old.state() == Process::State::kKilled};
-  const Restart noted{{rank, request.incarnation}, joiner.site() != old.site()};
+  const Restart noted{
+      {rank, request.incarnation}, joiner.site() != old.site(), {}, joiner.address()};
   const Call claim{.op = Op::kJoin, .value = encode_value(request)};
   request.confirmed = true;
   sponsor.call(claim, [=, this, &joiner, &sponsor](const std::optional<Outcome>& outcome) {

@@ -263,6 +263,16 @@ void Process::log(std::string_view line) { cluster_.note(*this, line); }
 
 bool Process::job_has_ended() { return cluster_.ended(); }
 
+std::vector<Contact> Process::contacts_on_record() {
+  const View& view = cluster_.view();
+  std::vector<Contact> contacts;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const RankState& state = view.state(rank);
+    if (view.is_up(rank)) contacts.push_back({rank, state.address, true, state.incarnation});
+  }
+  return contacts;
+}
+
 bool Process::has_exited(Member /*who*/, const Address& address) {
   const Process& other = cluster_.processes()[index_at(address)];
   return other.dead() && other.powered() &&

@@ -95,6 +95,7 @@ class Process final : Host, Transport, Sleeper {
   void log(std::string_view line) override;
   Outcome snapshot(RangeId range, std::string_view description) override;
   bool job_has_ended() override;
+  std::vector<Contact> contacts_on_record() override;
   bool has_exited(Member who, const Address& address) override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 

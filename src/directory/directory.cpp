@@ -68,7 +68,8 @@ Descriptor open_afresh(const std::filesystem::path& directory) {
 JobRecord record_of(const Secret& secret, const View& view) {
   JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
   const auto add = [&](Rank rank) {
-    record.contacts.push_back({rank, view.state(rank).address, view.is_up(rank)});
+    record.contacts.push_back(
+        {rank, view.state(rank).address, view.is_up(rank), view.state(rank).incarnation});
   };
   std::vector<Rank> up;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxNodeBytes = 512;
+constexpr size_t kMaxNoteBytes = 512;
 
 fs::path folder_of(const std::string& directory, const Secret& job) {
   return fs::path(directory) / fmt::format("holdfast.restarts.{:016x}", hash_of(encode(job)));
@@ -32,9 +32,9 @@ void note_restart(const std::string& directory, const Secret& job, const Restart
       fmt::format("{}.{}.{}", rank.value, incarnation.value, restart.moved ? "moved" : "stayed");
   std::error_code ignored;  // Creating the file gives the reason.
   fs::create_directory(path.parent_path(), ignored);
-  // A note that exists is left alone, and the node's name is only for messages.
+  // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
   if (fs::exists(path, ignored)) return;
-  if (std::ofstream file(path); file) return void(file << restart.node);
+  if (std::ofstream file(path); file) return void(file << encode(restart));
   throw StartError(
       fmt::format("cannot write {:?} ({}); a restarted rank must be able to write in "
                   "HOLDFAST_DIR",
@@ -50,9 +50,10 @@ std::vector<Restart> restarts_in(const std::string& directory, const Secret& job
     Member member;
     if (words.size() == 3 && absl::SimpleAtoi(words[0], &member.rank.value) &&
         absl::SimpleAtoi(words[1], &member.incarnation.value)) {
-      std::string node(kMaxNodeBytes, '\0');
-      node.resize(std::ifstream(entry.path()).read(node.data(), kMaxNodeBytes).gcount());
-      restarts.push_back({member, words[2] == "moved", std::move(node)});
+      std::string bytes(kMaxNoteBytes, '\0');
+      bytes.resize(std::ifstream(entry.path()).read(bytes.data(), kMaxNoteBytes).gcount());
+      Restart details = decode<Restart>(bytes).value_or(Restart{});
+      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address});
     }
   }
   if (!error || error == std::errc::no_such_file_or_directory) return restarts;

@@ -4,6 +4,7 @@
 
 #include "base/memory_reserve.h"
 #include "wire/message.h"
+#include "wire/start_messages.h"
 
 namespace holdfast::core {
 
@@ -23,6 +24,8 @@ class Host {
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
   // Whether the job's record said that it has ended, when it was last read. Does not block.
   virtual bool job_has_ended() { return false; }
+  // The ranks that the record listed then.
+  virtual std::vector<Contact> contacts_on_record() { return {}; }
   // Whether this machine's kernel says that the process at `address` has ended. False for other
   // machines: a refused connection proves nothing, as firewalls refuse too.
   virtual bool has_exited(Member /*who*/, const Address& /*address*/) { return false; }

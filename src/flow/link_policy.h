@@ -100,7 +100,7 @@ class LinkPolicy {
   size_t ceiling_ = ceiling_for(transport_.sockets_allowed());
   Time now_;
   Time shed_at_ = kNever;
-  Time relax_at_ = kNever;  // When a lowered ceiling rises again.
+  Time relax_at_ = kNever;     // When a lowered ceiling rises again.
   bool needs_socket_ = false;  // A dial has waited for one since the last shed().
   Time last_squeeze_;
   Time last_break_;

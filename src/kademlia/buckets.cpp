@@ -36,7 +36,8 @@ void Buckets::seed(uint32_t level, Block own, Block block, uint32_t bits_left) {
   if (block.contains(own_place_)) return;
   const std::span<const Rank> ranks = ranks_in(block);
   Bucket& bucket = buckets_[first_at(level) + digits_.digit(layout_.id_of(ranks[0]), level)];
-  const uint32_t preferred = layout_.mirror(own_place_, own, block, (level + 1) * digits_.bits) - block.begin;
+  const uint32_t preferred =
+      layout_.mirror(own_place_, own, block, (level + 1) * digits_.bits) - block.begin;
   bucket[0] = ranks[preferred];
   // Each rank starts its spares somewhere else, so that a lost contact's traffic spreads over the
   // block. They are neighbours by ID, and so mostly in different domains.

@@ -66,7 +66,8 @@ void shuffle(auto& items, uint64_t& seed) {
 // with sections of about the square root of 8 times the nodes.
 size_t section_count(uint64_t nodes) {
   size_t count = 1;
-  while (nodes > kMostNodesInOneSection && (nodes / count) * (nodes / count) > 16 * nodes) count *= 2;
+  while (nodes > kMostNodesInOneSection && (nodes / count) * (nodes / count) > 16 * nodes)
+    count *= 2;
   return count;
 }
 

@@ -73,7 +73,8 @@ void check_one_domain_a_node(const std::vector<Site>& sites) {
 uint32_t fork_between(const IdOrder& order, uint32_t begin, uint32_t end) {
   const uint32_t middle = begin + (end - begin + 1) / 2;
   const bool has_sections = *std::ranges::upper_bound(order.section_starts, begin) < end;
-  const std::vector<uint32_t>& group_starts = has_sections ? order.section_starts : order.group_starts;
+  const std::vector<uint32_t>& group_starts =
+      has_sections ? order.section_starts : order.group_starts;
   const auto after = std::ranges::lower_bound(group_starts, middle);
   const uint32_t above = *after;
   const uint32_t below = *(after - 1);
@@ -155,8 +156,8 @@ void Layout::number_hardware() {
 // Halving by population, and not by fixed bit fields, keeps blocks of one depth nearly equal
 // however uneven the job is. A block far smaller than its peers would draw a link from each of
 // their ranks. Returns the block's fork.
-uint32_t Layout::assign_ids(const IdOrder& order, uint32_t begin, uint32_t end,
-                            uint64_t prefix, uint32_t bits) {
+uint32_t Layout::assign_ids(const IdOrder& order, uint32_t begin, uint32_t end, uint64_t prefix,
+                            uint32_t bits) {
   if (bits == largest_block_.size()) {
     largest_block_.push_back(0);
     smallest_block_.push_back(size());

@@ -84,9 +84,9 @@ class Layout {
     return upper ? Block{block.fork, block.end, forks_[block.fork][1]}
                  : Block{block.begin, block.fork, forks_[block.fork][0]};
   }
-  // The place in `other` that matches `place` in `own`, for two blocks with prefixes of `bits` bits.
-  // The relation is symmetric, but for the few places that only the larger block has, which are
-  // scattered over the smaller.
+  // The place in `other` that matches `place` in `own`, for two blocks with prefixes of `bits`
+  // bits. The relation is symmetric, but for the few places that only the larger block has, which
+  // are scattered over the smaller.
   [[nodiscard]] uint32_t mirror(uint32_t place, Block own, Block other, uint32_t bits) const;
   // The most ranks that share a prefix of `bits` bits.
   [[nodiscard]] uint32_t largest_block(uint32_t bits) const {
@@ -115,8 +115,8 @@ class Layout {
 
   void number_hardware();
   void take_usual_sizes(const Layout& launch);
-  uint32_t assign_ids(const IdOrder& order, uint32_t begin, uint32_t end,
-                      uint64_t prefix, uint32_t bits);
+  uint32_t assign_ids(const IdOrder& order, uint32_t begin, uint32_t end, uint64_t prefix,
+                      uint32_t bits);
 
   std::shared_ptr<const Layout> launch_;  // Null if this is the layout at launch.
   std::shared_ptr<const std::vector<Site>> sites_;
@@ -129,7 +129,7 @@ class Layout {
   std::vector<Domain> domains_;
   std::vector<Rank> by_id_;
   Block root_;
-  std::shared_ptr<const Mirrors> mirrors_;  // Null in a job of one section.
+  std::shared_ptr<const Mirrors> mirrors_;      // Null in a job of one section.
   std::vector<std::array<uint32_t, 2>> forks_;  // For each fork, those of its halves.
   std::vector<uint32_t> largest_block_;
   std::vector<uint32_t> smallest_block_;

@@ -13,8 +13,7 @@ constexpr uint32_t kRun = 8;
 
 }  // namespace
 
-Mirrors::Mirrors(const Layout& layout, const IdOrder& order)
-    : keys_(layout.size()) {
+Mirrors::Mirrors(const Layout& layout, const IdOrder& order) : keys_(layout.size()) {
   for (NodeId node; node.value < layout.node_count(); node = node.next()) {
     uint32_t plane = 0;
     for (const Rank rank : layout.ranks_of(node)) {

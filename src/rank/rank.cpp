@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <mutex>
 
 #include "base/block_pool.h"
 #include "bootstrap/startup.h"
@@ -34,6 +35,13 @@ uint32_t ranks_on_host(const View& view, Rank self) {
   }
   return count;
 }
+
+// What the job's record said. A background task fills it, as reading the file may block.
+struct LastRecord {
+  std::atomic<bool> ended = false;
+  std::mutex mutex;
+  std::vector<Contact> contacts;
+};
 
 // Connects a Peer to the network, the clock and the job's directory.
 class RankMachine final : public Machine, private Host, private Links::Receiver {
@@ -132,11 +140,17 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
   bool job_has_ended() override {
     background_.post(
-        [directory = Directory(config_.dir), secret = net_.identity.secret, ended = job_ended_] {
-          const auto job = directory.read_job();
-          if (job && job->has_finished(secret)) *ended = true;
+        [directory = Directory(config_.dir), secret = net_.identity.secret, record = record_] {
+          auto job = directory.read_job();
+          if (job && job->has_finished(secret)) record->ended = true;
+          const std::lock_guard lock(record->mutex);
+          if (job && job->secret == secret) record->contacts = std::move(job->contacts);
         });
-    return *job_ended_;
+    return record_->ended;
+  }
+  std::vector<Contact> contacts_on_record() override {
+    const std::lock_guard lock(record_->mutex);
+    return record_->contacts;
   }
   bool has_exited(Member /*who*/, const Address& address) override {
     return is_vacant_here(address);
@@ -180,7 +194,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   std::optional<Epoch> reviewed_;
   uint64_t kept_free_ = 0;
   Time next_tidy_;
-  std::shared_ptr<std::atomic<bool>> job_ended_ = std::make_shared<std::atomic<bool>>(false);
+  std::shared_ptr<LastRecord> record_ = std::make_shared<LastRecord>();
   bool stopping_ = false;
 };
 

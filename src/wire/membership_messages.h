@@ -203,7 +203,7 @@ struct Roll {
 
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt,
-                 Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate,
-                 Farewell, Roll>;
+                 Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge,
+                 FetchView, ViewUpdate, Farewell, Roll>;
 
 }  // namespace holdfast::core

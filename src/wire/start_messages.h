@@ -65,8 +65,9 @@ struct Contact {
   Rank rank;
   Address address;
   bool up = true;
+  Incarnation incarnation;
   bool operator==(const Contact&) const = default;
-  HOLDFAST_FIELDS(rank, address, up)
+  HOLDFAST_FIELDS(rank, address, up, incarnation)
 };
 
 // How the start stands. It answers a Registration or a Roster, and ends the start.

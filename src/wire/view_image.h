@@ -139,8 +139,9 @@ struct Restart {
   Member member;
   bool moved = false;  // To another site than its rank had.
   std::string node;
+  Address address;
   bool operator==(const Restart&) const = default;
-  HOLDFAST_FIELDS(member, moved, node)
+  HOLDFAST_FIELDS(member, moved, node, address)
 };
 
 // What the user has declared with `holdfast recover`.

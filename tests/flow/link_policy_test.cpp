@@ -361,7 +361,8 @@ TEST_F(Policy, ADialDoesNotWaitForGoodbyesThatNobodyAnswers) {
     pass(5ms);
     for (size_t index = 0; index < 20; ++index) {
       FakeStream& stream = streams[index];
-      if (stream.said_goodbye && stream.queued == 0 && !stream.dropped) end(stream, Ending::kOrderly);
+      if (stream.said_goodbye && stream.queued == 0 && !stream.dropped)
+        end(stream, Ending::kOrderly);
     }
   }
   EXPECT_EQ(streams.back().link.peer, member(1));

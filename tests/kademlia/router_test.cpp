@@ -113,7 +113,8 @@ size_t most_nodes_reached(const Layout& layout, Mesh& mesh) {
     reached[layout.node_of(other).value][layout.node_of(one).value] = true;
   };
   for (const Rank rank : layout.by_id()) {
-    const Placement holders = place(layout, {rank.value}, [&](Rank each) { return mesh.is_up(each); });
+    const Placement holders =
+        place(layout, {rank.value}, [&](Rank each) { return mesh.is_up(each); });
     for (const Rank holder : holders) link(holders.front(), holder);
     if (!mesh.is_up(rank)) continue;
     for (const Rank contact : mesh[rank].neighbours()) link(rank, contact);
@@ -132,7 +133,8 @@ TEST(Router, ANodesLinksReachFewNodes) {
   }
   std::vector<Site>& uneven = jobs.emplace_back("2000 x 4 to 12", std::vector<Site>{}).second;
   std::mt19937 random(1);
-  for (const Site& site : uniform_sites(2000, 1, 64)) uneven.insert(uneven.end(), 4 + random() % 9, site);
+  for (const Site& site : uniform_sites(2000, 1, 64))
+    uneven.insert(uneven.end(), 4 + random() % 9, site);
   for (const auto& [name, sites] : jobs) {
     const Layout layout(sites, 0);
     Mesh mesh(layout, {384});

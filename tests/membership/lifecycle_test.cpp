@@ -525,6 +525,52 @@ TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
   EXPECT_EQ(recover(job, {0}, {dead, false, true, {{{{1}, {1}}}}}).status, Status::kUnknown);
 }
 
+TEST(Recover, FetchesTheViewOfARestartThatStillRuns) {
+  WarmTroupe job(7, 1, 0);
+  job.cut_off({0});
+  job.set({{1}}, State::kKilled);
+  job.run(1s);
+  ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
+  const Restart restart{job.view().member({1}), false, {}, job.view().state({1}).address};
+  const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
+  job.set(dead, State::kSilent);
+  // The restart does not find the survivor by itself.
+  job.drop(
+      [&](const Letter& letter) { return letter.from.rank == Rank{1} && letter.is<Heartbeat>(); });
+  const auto all = job.ranks_where([](Rank rank) { return rank.value >= 1; });
+  const Outcome outcome = recover(job, {0}, {all, false, true, {restart}});
+  EXPECT_EQ(outcome.status, Status::kConflict);
+  EXPECT_EQ(recover(job, {0}, {dead, false, true, {restart}}).status, Status::kOk);
+  EXPECT_TRUE(job.view().is_up(restart.member));
+}
+
+// What the first attempt had accepted must come back through the canvassers.
+TEST(Recover, OfALargeJobGoesThroughAFewCanvassers) {
+  WarmTroupe job(150, 4, 10);
+  std::vector<Rank> seats;
+  for (const Member seat : job.view().council()) seats.push_back(seat.rank);
+  const auto others =
+      job.ranks_where([&](Rank rank) { return std::ranges::count(seats, rank) == 0; });
+  const Rank first = others[0];
+  const Rank second = others[1];
+  const Rank silent = others[2];
+  job.set(seats, State::kSilent);
+  std::set<Rank> asked;
+  job.drop([&](const Letter& letter) {
+    const bool is_ballot = letter.is<Prepare>() || letter.is<Accept>() || letter.is<Canvass>();
+    if (is_ballot && letter.from.rank == first) asked.insert(letter.to.rank);
+    return letter.is<Accepted>() && letter.from.rank == silent;
+  });
+  const Outcome outcome = recover(job, first, {seats, false, true});
+  ASSERT_EQ(outcome.status, Status::kUnknown);
+  EXPECT_THAT(decode_value<std::vector<Rank>>(outcome.value).value(), ElementsAre(silent));
+  EXPECT_LT(asked.size(), 32U);
+
+  job.fate = nullptr;
+  EXPECT_EQ(recover(job, second, {seats, false, true}).status, Status::kOk);
+  EXPECT_EQ(job.view().last_changes(1).front().author.rank, first);
+}
+
 // The troupe itself fails the test if two views ever share an epoch.
 TEST(Recover, BuildsOnAViewThatOnlyOneSurvivorHeardOf) {
   WarmTroupe job(12, 1, 0);

@@ -111,7 +111,10 @@ TEST(Restart, IsOnRecordWithItsNode) {
   ranks[1].reset();
   ranks[1] = open_rank(job.config(1));
   const auto restarts = restarts_in(job.dir(), Directory(job.dir()).read_job()->secret);
-  EXPECT_THAT(restarts, testing::ElementsAre(Restart{ranks[1]->self(), false, "node1"}));
+  ASSERT_THAT(restarts, testing::SizeIs(1));
+  EXPECT_EQ(restarts[0].member, ranks[1]->self());
+  EXPECT_EQ(restarts[0].node, "node1");
+  EXPECT_TRUE(has_ip(restarts[0].address));
 }
 
 // The note stands for a restart behind a firewall that refuses connections, as a dead port does.

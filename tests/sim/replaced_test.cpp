@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/sim/script.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -14,6 +15,29 @@ TEST(Replaced, AWaitEndsAsClosedAndNotAsATimeoutThatNeverRanOut) {
   job.pass(2s);
   job.faults.replace_while_alive({job.client()});
   EXPECT_EQ(job.finish(wait).status, Status::kClosed);
+}
+
+// Nobody dials a rank that is taken for dead, and it knows none of the processes that now run.
+TEST(Replaced, ARankFindsTheJobOnRecordWhenAllThatItKnewWereRestarted) {
+  Script job(Script::job(7, 3));
+  job.put("kept");
+  const Rank sleeper = job.client();
+  Process& process = job.cluster.process(sleeper);
+  process.pause(false);
+  job.pass(1s);
+  const Ranks others = job.faults.all_but({sleeper});
+  const Call recover{.op = Op::kRecover, .value = encode_value(Recovery{{sleeper}})};
+  job.cluster.process(others[0]).call(recover, [](const auto& /*outcome*/) {});
+  job.until([&] { return job.view().is_dead(process.member()); });
+  for (const Rank rank : others) {
+    job.faults.apply(FaultKind::kKill, {rank}, kForGood);
+    job.cluster.restart(rank);
+    job.pass(3s);
+  }
+  process.resume();
+  job.until([&] { return job.view().is_up(process.member()); });
+  EXPECT_GT(job.count("stranger_on_record_asked"), 0);
+  EXPECT_EQ(job.get(sleeper), "kept");
 }
 
 TEST(Replaced, ASettleEndsAsClosedAndNotAsUnknownForEver) {

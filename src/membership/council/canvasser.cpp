@@ -18,7 +18,8 @@ void send_to_voter(const Context& context, Member voter, MembershipMessage&& ask
 }
 
 void Canvasser::on_canvass(Canvass&& canvass) {
-  if (canvass.ballot < tally_.ballot) return context_.send(canvass.ballot.proposer, Outbid{tally_.ballot});
+  if (canvass.ballot < tally_.ballot)
+    return context_.send(canvass.ballot.proposer, Outbid{tally_.ballot});
   report();
   context_.count("canvassed");
   tally_ = {canvass.ballot, canvass.accept.has_value()};
@@ -46,8 +47,11 @@ void Canvasser::on_vote(Rank from, const MembershipMessage& vote) {
   const Ballot& ballot = promise != nullptr ? promise->ballot : std::get<Accepted>(vote).ballot;
   if (ballot != tally_.ballot || tally_.accepted != (promise == nullptr)) return;
   awaited_.erase(voter);
-  const auto same = [&](const PromiseOf& each) { return each.promise.accepted == promise->accepted; };
-  if (promise != nullptr && promise->accepted.round > 0 && std::ranges::none_of(tally_.promises, same)) {
+  const auto same = [&](const PromiseOf& each) {
+    return each.promise.accepted == promise->accepted;
+  };
+  if (promise != nullptr && promise->accepted.round > 0 &&
+      std::ranges::none_of(tally_.promises, same)) {
     tally_.promises.push_back({from, *promise});
   } else {
     tally_.voters.push_back(from);

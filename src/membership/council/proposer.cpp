@@ -63,7 +63,8 @@ Time Proposer::tick() {
 // Repeats keep their ballot, so a round completes however slow the voters are.
 void Proposer::ask() {
   const bool preparing = phase_ == Phase::kPreparing;
-  due_ = context_.now + doubled(kRepeat, repeats_++, kSlowestRepeat) + slack_for(2, context_.slack());
+  due_ =
+      context_.now + doubled(kRepeat, repeats_++, kSlowestRepeat) + slack_for(2, context_.slack());
   const Prepare prepare{ballot_};
   const Accept accept = preparing ? Accept{} : Accept{ballot_, change_, electorate_.excluded};
   const std::vector<Member> missing = unanswered();
@@ -71,7 +72,8 @@ void Proposer::ask() {
     canvass(context_.layout().root(), {ballot_, preparing ? std::nullopt : std::optional(accept)});
   } else {
     for (const Member voter : missing) {
-      MembershipMessage message = preparing ? MembershipMessage(prepare) : MembershipMessage(accept);
+      MembershipMessage message =
+          preparing ? MembershipMessage(prepare) : MembershipMessage(accept);
       if (electorate_.excluded.empty()) {
         context_.send(voter, std::move(message));
       } else {
@@ -109,7 +111,8 @@ void Proposer::canvass(Block block, const Canvass& question) {
 // The promises go first, so that what they have accepted is known before the last vote counts.
 void Proposer::on_tally(Tally&& tally) {
   const auto count = [&](Rank voter, MembershipMessage&& vote) {
-    if (voter.value < context_.layout().size()) on_vote(context_.view->member(voter), std::move(vote));
+    if (voter.value < context_.layout().size())
+      on_vote(context_.view->member(voter), std::move(vote));
   };
   for (PromiseOf& each : tally.promises) count(each.voter, std::move(each.promise));
   for (const Rank voter : tally.voters) {

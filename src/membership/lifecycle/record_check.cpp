@@ -1,6 +1,7 @@
 #include "membership/lifecycle/record_check.h"
 
 #include "flow/timing.h"
+#include "membership/lifecycle/strangers.h"
 
 namespace holdfast::core {
 namespace {
@@ -29,8 +30,24 @@ void RecordCheck::check() {
   if (!in_touch && (silent_rounds_ <= kQuickChecks || silent_rounds_ % spacing == 0)) {
     context_.count("record_asked");
     job_has_ended_ = context_.host.job_has_ended();
+    ask_a_stranger();
   }
   due_ = context_.now + kCheckPeriod;
+}
+
+// Every process that this rank knows may have been replaced since, and nobody dials a rank that is
+// taken for dead.
+void RecordCheck::ask_a_stranger() {
+  const View& view = *context_.view;
+  std::vector<Contact> strangers = context_.host.contacts_on_record();
+  std::erase_if(strangers, [&](const Contact& each) {
+    return each.rank.value >= view.layout().size() ||
+           each.incarnation <= view.state(each.rank).incarnation;
+  });
+  if (strangers.empty()) return;
+  context_.count("stranger_on_record_asked");
+  const Contact& chosen = strangers[context_.random() % strangers.size()];
+  ask_stranger(context_, {chosen.rank, chosen.incarnation}, chosen.address);
 }
 
 }  // namespace holdfast::core

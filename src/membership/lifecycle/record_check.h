@@ -20,6 +20,7 @@ class RecordCheck {
 
  private:
   void check();
+  void ask_a_stranger();
 
   const Context& context_;
   std::optional<Member> watched_;

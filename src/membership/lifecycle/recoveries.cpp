@@ -2,6 +2,7 @@
 
 #include "flow/timing.h"
 #include "membership/lifecycle/old_values.h"
+#include "membership/lifecycle/strangers.h"
 #include "membership/view/seating.h"
 #include "wire/codec.h"
 
@@ -53,7 +54,7 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
               .deadline = now + context_.settings.call_deadline,
               .due = now};
   if (id) find_known_dead();
-  if (risks_old_values()) return end(Status::kCancelled);
+  if (unseen_restarts().empty() && risks_old_values()) return end(Status::kCancelled);
   if (std::ranges::binary_search(attempt_->request.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
   }
@@ -66,13 +67,18 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
   std::ranges::copy(attempt_->known_dead, std::back_inserter(to_probe_));
 }
 
+std::vector<Restart> Recoveries::unseen_restarts() const {
+  std::vector<Restart> unseen;
+  std::ranges::copy_if(attempt_->request.restarts, std::back_inserter(unseen),
+                       [&](const Restart& each) { return is_unseen(each, *context_.view); });
+  return unseen;
+}
+
 void Recoveries::find_known_dead() {
   const View& view = *context_.view;
   const Recovery& request = attempt_->request;
   std::vector<bool> restarted(view.layout().size());
-  for (const Restart& restart : request.restarts) {
-    if (is_unseen(restart, view)) restarted[restart.member.rank.value] = true;
-  }
+  for (const Restart& restart : unseen_restarts()) restarted[restart.member.rank.value] = true;
   for (const Rank rank : view.suspended()) {
     if (view.is_dead(view.member(rank)) && rank != context_.self.rank && !restarted[rank.value] &&
         !std::ranges::binary_search(request.dead, rank)) {
@@ -133,7 +139,7 @@ void Recoveries::on_view() {
   std::erase_if(attempt_->known_dead, [&](Member who) {
     return view.state(who.rank).standing != Standing::kDead || !view.is_current(who);
   });
-  if (risks_old_values()) return end(Status::kCancelled);
+  if (attempt_->proposing && risks_old_values()) return end(Status::kCancelled);
   // The user declared the processes that were probed dead, not their replacements.
   for (const Rank rank : attempt_->request.dead) {
     const bool came_back = view.is_up(rank) && view.state(rank).since > attempt_->first_epoch;
@@ -177,10 +183,13 @@ Time Recoveries::tick() {
       end(Status::kConflict, std::vector(attempt_->answering));
       return kNever;
     }
-    if (may_propose()) {
-      propose();
-    } else {
+    if (!may_propose()) {
       probe();
+    } else if (risks_old_values()) {
+      end(Status::kCancelled);
+      return kNever;
+    } else {
+      propose();
     }
   }
   return std::min(attempt_->due, attempt_->deadline);
@@ -188,7 +197,8 @@ Time Recoveries::tick() {
 
 bool Recoveries::may_propose() const {
   if (!attempt_->id) return attempt_->refused;
-  const bool probed = attempt_->probes >= kProbeRounds || to_probe_.empty();
+  const bool probed =
+      attempt_->probes >= kProbeRounds || (to_probe_.empty() && unseen_restarts().empty());
   return probed && context_.view->epoch() >= attempt_->heard_of;
 }
 
@@ -197,6 +207,13 @@ void Recoveries::probe() {
   for (size_t index = 0; index < count; ++index) {
     const Member who = to_probe_[(attempt_->probes * count + index) % to_probe_.size()];
     context_.send(who, Probe{stamp_of(context_.now)});
+  }
+  // A restart that still runs has a later view, in which nothing may have to be given up.
+  const std::vector<Restart> unseen = unseen_restarts();
+  const size_t asked = std::min(unseen.size(), kProbesInRound);
+  for (size_t index = 0; index < asked; ++index) {
+    const Restart& restart = unseen[(attempt_->probes * asked + index) % unseen.size()];
+    if (restart.address != Address{}) ask_stranger(context_, restart.member, restart.address);
   }
   ++attempt_->probes;
   attempt_->due = context_.now + kProbePause;
@@ -237,10 +254,6 @@ void Recoveries::propose() {
       }
       electorate.voters.push_back(who);
       if (!view.is_up(who)) change.resumed.push_back(who);
-      // A voter that has missed this rank's restart needs its address, to fetch the view.
-      if (context_.self.incarnation.value > 0) {
-        context_.send(who, Heartbeat{view.state(context_.self.rank).address});
-      }
     }
     electorate.quorum = electorate.voters.size();
     const auto eligible = [&](Rank rank) { return must_vote(view.member(rank)); };

@@ -55,6 +55,7 @@ class Recoveries {
   };
 
   void begin(std::optional<CallId> id, Change change, Recovery request);
+  [[nodiscard]] std::vector<Restart> unseen_restarts() const;
   void find_known_dead();
   // The request, with the known dead declared too.
   [[nodiscard]] Recovery all_gone() const;
