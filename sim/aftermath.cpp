@@ -126,9 +126,7 @@ void Aftermath::recover_if_needed() {
   stop_if_ended();
   if (!council_is_lost()) return;
   // As a user would, this stops the restarts first, and names every rank that has no process.
-  for (Process& process : cluster_.processes()) {
-    if (process.state() == Process::State::kJoining) cluster_.kill(process);
-  }
+  for (Process& process : cluster_.processes()) cluster_.give_up(process);
   const ViewPtr latest = cluster_.shared_view();
   const bool data_lost = any_lost();
   cluster_.forget_lost_views();

@@ -85,12 +85,13 @@ class Cluster {
   void announce(std::string_view fault);
   void on_view(const Process& process);
 
+  void give_up(Process& joiner);  // Ends a restart that has yet to join.
+
  private:
   Process& spawn(Rank rank, Site site);
   [[nodiscard]] Settings settings_of(Rank rank) const;
   void join(Process& joiner, bool presumes_death);
   void join_through(Process& joiner, Process& sponsor, bool presumes_death);
-  void give_up(Process& joiner);
 
   Settings settings_;
   std::set<Rank> leasing_;

@@ -153,7 +153,8 @@ class Membership::Roles {
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
       broadcast_.inform(from, epoch);
-    } else if (acceptor_.listens_to(from, view) && acceptor_.listens_to(ask.ballot.proposer, view)) {
+    } else if (acceptor_.listens_to(from, view) &&
+               acceptor_.listens_to(ask.ballot.proposer, view)) {
       if constexpr (std::same_as<Ask, Canvass>) {
         canvasser_.on_canvass(std::forward<Ask>(ask));
       } else {
@@ -258,8 +259,8 @@ class Membership::Roles {
   Time tick_roles() {
     const Time next = std::min({tick_detector(), readmission_.tick(), joins_.tick(),
                                 council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
-    return std::min(
-        {next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(), canvasser_.tick()});
+    return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
+                     canvasser_.tick()});
   }
 
   const Context& context_;
