@@ -143,6 +143,7 @@ void declare_link(sim::LinkOptions& link, const auto& add) {
   add("--gigabits", link.gigabits, "A node's bandwidth, each way", 0.01, 1e4);
   add("--packets", link.packets, "A node's packets a second, each way; 0 sets no limit", 0, 1e9);
   add("--queue-ms", link.queue_ms, "A node's queue, as the time to empty it", 0.1, 1e5);
+  add("--nodes-per-link", link.nodes, "So many nodes share one link", 1, 100'000);
   add("--packet-bytes", link.packet_bytes, "The most that a packet carries", 500, 65'000);
 }
 
@@ -171,6 +172,7 @@ CLI::App* declare_overload(CLI::App& parent, Options& options) {
   add("--link-slowdown", run.link_slowdown, "All links are so many times slower", 1, 1000);
   add("--slow-from", run.slow_from, "from this second on,", 0, 3000);
   add("--slow-seconds", run.slow_seconds, "for so long", 0.001, 3000);
+  add("--slow-links", run.slow_links, "Only so many links are; 0 means all", 0, 100'000);
   add("--patience", run.patience, "Seconds to wait for calm", 0, 3000);
   app.add_option("--seed", options.seed, "Decides every random choice");
   app.add_flag("--json", options.json, "Report as JSON");

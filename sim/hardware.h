@@ -10,6 +10,7 @@ struct LinkOptions {
   double packets = 0;    // A second; 0 sets no limit.
   double queue_ms = 1000;
   uint32_t packet_bytes = 1448;  // The most that one carries.
+  uint32_t nodes = 1;  // That share it.
 };
 
 // Current servers on such links, for the runs that measure. The processor's costs are those of
@@ -21,6 +22,7 @@ inline Model servers_on(const LinkOptions& link, double processor_slowdown = 1) 
   return {.latency = 25us,
           .jitter = 10us,
           .node_bytes_per_second = link.gigabits * 1e9 / 8,
+          .nodes_per_link = link.nodes,
           .packet_gap = span_of(link.packets > 0 ? 1 / link.packets : 0),
           .queue = span_of(link.queue_ms / 1000),
           .packet_bytes = link.packet_bytes,

@@ -15,8 +15,6 @@ constexpr Span kSegmentTime = 1ms;
 constexpr size_t kMostSegmentBytes = size_t{256} << 10;
 constexpr int kLeastSegmentsInQueue = 8;
 
-bool is_local(const Socket& from) { return from.process().node() == from.other().process().node(); }
-
 bool would_bounce(const Socket& from) { return from.other().is_gone() || from.connection().broken; }
 
 bool joins(const Connection& connection, const Process& a, const Process& b) {
@@ -96,13 +94,18 @@ Span Network::work_for(size_t payload, uint32_t packets) const {
                   model_.packet_gap * packets);
 }
 
-Network::Ports& Network::ports_of(const Socket& socket) {
-  return ports_[socket.process().node().value];
+uint32_t Network::link_of(const Socket& socket) const {
+  return socket.process().node().value / model_.nodes_per_link;
 }
 
+bool Network::is_local(const Socket& from) const { return link_of(from) == link_of(from.other()); }
+
+Network::Ports& Network::ports_of(const Socket& socket) { return ports_[link_of(socket)]; }
+
 void Network::set_slowdown(NodeId node, double factor) {
-  ports_[node.value].up.set_slowdown(factor);
-  ports_[node.value].down.set_slowdown(factor);
+  Ports& ports = ports_[node.value / model_.nodes_per_link];
+  ports.up.set_slowdown(factor);
+  ports.down.set_slowdown(factor);
 }
 
 void Network::send(Socket& from, Signal signal) {

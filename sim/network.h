@@ -109,6 +109,8 @@ class Network {
   void size_segments();
   [[nodiscard]] Span draw_latency() { return model_.latency + dice_.up_to(model_.jitter); }
   [[nodiscard]] Span work_for(size_t payload, uint32_t packets) const;
+  [[nodiscard]] uint32_t link_of(const Socket& socket) const;
+  [[nodiscard]] bool is_local(const Socket& from) const;
   [[nodiscard]] Ports& ports_of(const Socket& socket);
 
   Agenda& agenda_;

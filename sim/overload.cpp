@@ -150,6 +150,16 @@ class OverloadRun {
   }
 
  private:
+  [[nodiscard]] Ranks slowed_ranks() const {
+    const uint32_t size = cluster_.layout().size();
+    if (options_.slow_links == 0) return first_ranks(size);
+    Ranks ranks;
+    for (uint64_t left = options_.slow_links; left > 0; --left) {
+      ranks.push_back({static_cast<uint32_t>((left * size - 1) / options_.slow_links)});
+    }
+    return ranks;
+  }
+
   // Returns how long the faults last.
   Span schedule_faults() {
     Span length{};
@@ -167,7 +177,7 @@ class OverloadRun {
     }
     if (options_.link_slowdown == 1) return length;
     cluster_.agenda().after(span_of(options_.slow_from), [this] {
-      injector_.slow_links(injector_.all_but({}), options_.link_slowdown,
+      injector_.slow_links(slowed_ranks(), options_.link_slowdown,
                            span_of(options_.slow_seconds));
     });
     return std::max(length, span_of(options_.slow_from + options_.slow_seconds));

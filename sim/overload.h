@@ -35,7 +35,8 @@ struct OverloadOptions {
 
   // Times count from the first call.
   std::vector<harness::Fault> faults;
-  double link_slowdown = 1;  // Of every link.
+  double link_slowdown = 1;
+  uint32_t slow_links = 0;  // So many, evenly spread; 0 means all.
   double slow_from = 2;
   double slow_seconds = 10;
 
