@@ -10,7 +10,7 @@ struct LinkOptions {
   double packets = 0;    // A second; 0 sets no limit.
   double queue_ms = 1000;
   uint32_t packet_bytes = 1448;  // The most that one carries.
-  uint32_t nodes = 1;  // That share it.
+  uint32_t nodes = 1;            // That share it.
 };
 
 // Current servers on such links, for the runs that measure. The processor's costs are those of

@@ -15,8 +15,8 @@ struct Model {
   // A node's link, each way. All its connections share one queue, which drops what does not fit.
   double node_bytes_per_second = 25e9 / 8;
   uint32_t nodes_per_link = 1;  // So many share one, as the nodes that one machine stands in for.
-  Span packet_gap = 0us;  // The least time that a packet takes.
-  Span queue = 1s;        // As the time that the link needs to empty it.
+  Span packet_gap = 0us;        // The least time that a packet takes.
+  Span queue = 1s;              // As the time that the link needs to empty it.
   size_t packet_bytes = 1448;
   size_t receive_buffer = size_t{4}
                           << 20;  // A connection's sender waits while this much is unread.

@@ -177,8 +177,7 @@ class OverloadRun {
     }
     if (options_.link_slowdown == 1) return length;
     cluster_.agenda().after(span_of(options_.slow_from), [this] {
-      injector_.slow_links(slowed_ranks(), options_.link_slowdown,
-                           span_of(options_.slow_seconds));
+      injector_.slow_links(slowed_ranks(), options_.link_slowdown, span_of(options_.slow_seconds));
     });
     return std::max(length, span_of(options_.slow_from + options_.slow_seconds));
   }

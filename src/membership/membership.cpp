@@ -118,8 +118,8 @@ class Membership::Roles {
     if (!isolation_.is_cut_off()) witness_.on_ask(from, ask);
   }
 
-  void handle(Member /*from*/, Epoch /*epoch*/, Testimony&& testimony) {
-    suspicions_.on_testimony(testimony);
+  void handle(Member from, Epoch /*epoch*/, Testimony&& testimony) {
+    suspicions_.on_testimony(from, testimony);
   }
 
   void handle(Member from, Epoch epoch, Petition&& petition) {

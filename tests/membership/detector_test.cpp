@@ -255,6 +255,34 @@ TEST_F(Detector, LearnsPatienceFromSlowAnswersAndUnlearnsIt) {
   EXPECT_LT(settle({{10}}), 350ms);
 }
 
+TEST(NodeEvidence, ARankThatItsSiblingsSeeRunningOutlastsLostPackets) {
+  WarmTroupe job(16, 4, 4);
+  const auto leaves_node = [&](const Letter& letter) {
+    return letter.from.rank == Rank{9} &&
+           job.layout().node_of(letter.to.rank) != job.layout().node_of({9});
+  };
+  job.hold(leaves_node);
+  job.run(1400ms);  // Three timeouts of TCP's in a row.
+  job.fate = nullptr;
+  job.release_held();
+  job.run(10s);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.drop(leaves_node);
+  EXPECT_LT(job.settle({{9}}, 5s), 2500ms);
+}
+
+TEST(NodeEvidence, ANodeIsMissedAsSoonThoughOneNodeThatWatchesItFindsNoWitness) {
+  WarmTroupe job(64, 8, 16);
+  const std::vector<Rank> node = job.node_of({40});
+  const Rank watcher = watchers_of(job.view(), node.front()).front().rank;
+  const std::vector<Rank> deaf = job.node_of(watcher);
+  job.drop([&](const Letter& letter) {
+    return letter.is<AskWitness>() && std::ranges::count(deaf, letter.from.rank) > 0;
+  });
+  job.set(node, State::kSilent);
+  EXPECT_LT(job.settle(node, 2s), 350ms);
+}
+
 TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   Troupe job(16, 8, 4);
   job.stagger();

@@ -23,22 +23,26 @@ Members siblings_of(const View& view, Rank rank, Rank asker) {
 }
 
 NodeCheck::NodeCheck(const Context& context, Rank suspect)
-    : awaited_(siblings_of(*context.view, suspect, context.self.rank)),
-      probed_(awaited_),
+    : probed_(siblings_of(*context.view, suspect, context.self.rank)),
+      awaited_(probed_),
       began_(context.now) {
   for (const Member sibling : probed_) {
     context.send(sibling, Probe{stamp_of(began_)});
-    all_left_ = all_left_ && context.host.link_to(sibling) != LinkState::kNone;
+    const LinkState link = context.host.link_to(sibling);
+    if (link == LinkState::kOpen) ++over_open_links_;
+    if (link == LinkState::kNone) all_left_ = false;
   }
 }
 
-void NodeCheck::on_heard(Member from) { heard_ = heard_ || std::ranges::count(probed_, from) > 0; }
+bool NodeCheck::on_heard(Member from) {
+  if (first_heard_ || std::ranges::count(probed_, from) == 0) return false;
+  first_heard_ = from;
+  return true;
+}
 
 void NodeCheck::on_link_lost(Member peer) {
   const auto found = std::ranges::find(awaited_, peer);
-  if (found == awaited_.end()) return;
-  awaited_.erase(found);
-  lost_ = true;
+  if (found != awaited_.end()) awaited_.erase(found);
 }
 
 }  // namespace holdfast::core

@@ -11,6 +11,9 @@ constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
 constexpr int kSlacksForFewProbes = 3;
+// A rank that runs, on a node that answers, has only bad connections. By then TCP has resent what
+// they held, or they have been replaced.
+constexpr Duration kRunningRankWait = seconds(2);
 constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
@@ -63,7 +66,13 @@ void Suspicions::on_heard(Member from) {
   if (suspicions_.empty()) return;
   // What a dead process sent can still arrive after its port has refused a connection.
   for (Suspicion& suspicion : suspicions_) {
-    if (suspicion.node && !suspicion.refused) suspicion.node->on_heard(from);
+    if (suspicion.refused || !suspicion.node || !suspicion.node->on_heard(from)) continue;
+    // Where the job has no third node, its siblings are the witnesses already.
+    const Members witnesses =
+        first_witnesses(*context_.view, context_.self.rank, suspicion.suspect.rank);
+    if (witnesses.empty() || same_node(witnesses.front(), from)) continue;
+    suspicion.may_run = true;
+    ask(from, suspicion.suspect);
   }
   close_if([&](const Suspicion& suspicion) {
     return suspicion.suspect == from && !suspicion.needs_answer && suspicion.breaks == 0 &&
@@ -80,9 +89,14 @@ void Suspicions::on_probe_answer(Member from, Time sent) {
   });
 }
 
-void Suspicions::on_testimony(const Testimony& testimony) {
+void Suspicions::on_testimony(Member from, const Testimony& testimony) {
   Suspicion* suspicion = find(testimony.suspect);
   if (suspicion == nullptr || time_of(testimony.stamp) < suspicion->first_asked) return;
+  if (suspicion->may_run && same_node(from, testimony.suspect)) {
+    // That it runs does not mean that anyone else can reach it.
+    if (testimony.finding == Finding::kAnswers) return context_.count("suspect_seen_running");
+    suspicion->may_run = false;
+  }
   if (testimony.finding == Finding::kAnswers && !suspicion->blocks) {
     context_.count("suspect_vouched_for");
     close_if([&](const Suspicion& each) { return each.suspect == testimony.suspect; });
@@ -121,6 +135,7 @@ void Suspicions::on_refused(Member peer) {
   if (suspicion == nullptr || suspicion->refused) return;
   suspicion->refused = true;
   suspicion->node.reset();
+  suspicion->may_run = false;
   suspicion->ask_at = context_.now;
 }
 
@@ -162,17 +177,23 @@ Time Suspicions::tick() {
   return next;
 }
 
+bool Suspicions::same_node(Member one, Member other) const {
+  return context_.layout().node_of(one.rank) == context_.layout().node_of(other.rank);
+}
+
+void Suspicions::ask(Member witness, Member suspect) {
+  const auto slack_ms =
+      static_cast<uint16_t>(heartbeats_.slack_asked_by(suspect) / milliseconds(1));
+  context_.send(witness, AskWitness{suspect, stamp_of(context_.now), slack_ms});
+}
+
 void Suspicions::ask_witnesses(Suspicion& suspicion) {
   const Time now = context_.now;
   const Member suspect = suspicion.suspect;
   const Members witnesses = witnesses_for(suspect.rank, suspicion.rounds);
-  const auto slack_ms =
-      static_cast<uint16_t>(heartbeats_.slack_asked_by(suspect) / milliseconds(1));
-  for (const Member witness : witnesses) {
-    context_.send(witness, AskWitness{suspect, stamp_of(now), slack_ms});
-  }
-  if (!suspicion.node && heartbeats_.watches(suspect))
-    suspicion.node.emplace(context_, suspect.rank);
+  for (const Member witness : witnesses) ask(witness, suspect);
+  if (suspicion.may_run) ask(*suspicion.node->first_heard(), suspect);
+  if (!suspicion.node && !suspicion.only_blocks()) suspicion.node.emplace(context_, suspect.rank);
   // A rank that is the whole council may have outlived every witness, and then decides alone.
   const bool last_alive = suspicion.rounds > kQuickRounds && !suspicion.finding &&
                           context_.view->council() == std::vector{context_.self};
@@ -247,9 +268,10 @@ Time Suspicions::judge(Suspicion& suspicion) {
   if (suspicion.accused) return kNever;
   const bool cut = suspicion.finding == Finding::kAnswers;
   const std::optional<NodeCheck>& node = suspicion.node;
+  Duration wait = kWitnessWait;
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
-  const Duration wait =
-      cut || (suspicion.blocks && !suspicion.missed) ? kCutLinkWait : kWitnessWait;
+  if (cut || suspicion.only_blocks()) wait = kCutLinkWait;
+  if (!cut && suspicion.may_run) wait = kRunningRankWait;
   // On a network that is slow, a few connections may all be waiting for TCP to resend a packet.
   // Those to a whole node of ranks are not.
   const int slacks = node && node->is_silent() && node->is_broad() ? 1 : kSlacksForFewProbes;

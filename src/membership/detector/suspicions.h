@@ -36,7 +36,7 @@ class Suspicions {
   void open(Member suspect, Doubt doubt);
   void on_heard(Member from);
   void on_probe_answer(Member from, Time sent);
-  void on_testimony(const Testimony& testimony);
+  void on_testimony(Member from, const Testimony& testimony);
   void on_broken(Member peer);
   void on_refused(Member peer);
   void on_view();
@@ -65,14 +65,19 @@ class Suspicions {
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
     uint64_t finding_stamp = 0;
-    std::optional<NodeCheck> node;  // Only its watchers have links for that.
+    std::optional<NodeCheck> node;
+    bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
     std::optional<Member> accused;
     bool accused_dead = false;
+
+    [[nodiscard]] bool only_blocks() const { return blocks && !missed && !refused; }
   };
 
   Suspicion* find(Member suspect);
   Suspicion* start(Member suspect, uint32_t depth);
   void close_if(absl::FunctionRef<bool(const Suspicion&)> ends);
+  [[nodiscard]] bool same_node(Member one, Member other) const;
+  void ask(Member witness, Member suspect);
   void ask_witnesses(Suspicion& suspicion);
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
   [[nodiscard]] Duration slack_for(Member suspect) const;

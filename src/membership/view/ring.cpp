@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "kademlia/scatter.h"
 #include "membership/view/view.h"
 
 namespace holdfast::core {
@@ -9,6 +10,7 @@ namespace {
 
 // Bounds how many ranks one rank watches when most of the job is in one domain.
 constexpr uint32_t kLongestRun = 8;
+constexpr uint32_t kWatchingNodes = 4;
 
 // Merges lists so that each one's entries are evenly spaced.
 std::vector<Rank> interleave(const std::vector<std::vector<Rank>>& lists) {
@@ -25,6 +27,19 @@ std::vector<Rank> interleave(const std::vector<std::vector<Rank>>& lists) {
   return merged;
 }
 
+// `ranks` has one rank of each of a domain's nodes, then a second of each, and so on. Turning
+// those rounds gives a node's ranks their watchers on several nodes, so that one slow watcher
+// does not delay the news of its loss. A few are enough, and each costs links to more nodes.
+void vary_neighbours(std::span<Rank> ranks, uint32_t nodes, uint32_t domain) {
+  for (uint32_t round = 0; size_t{round + 1} * nodes <= ranks.size(); ++round) {
+    const std::span<Rank> part = ranks.subspan(size_t{round} * nodes, nodes);
+    const uint32_t turn = round % kWatchingNodes;
+    if (turn == 0) continue;
+    std::ranges::rotate(part,
+                        part.begin() + scatter(uint64_t{domain} * kWatchingNodes + turn, nodes));
+  }
+}
+
 }  // namespace
 
 Ring::Ring(const Layout& layout) : position_(layout.size()) {
@@ -35,6 +50,9 @@ Ring::Ring(const Layout& layout) : position_(layout.size()) {
   }
   std::vector<std::vector<Rank>> domains(nodes_by_domain.size());
   std::ranges::transform(nodes_by_domain, domains.begin(), interleave);
+  for (uint32_t domain = 0; domains.size() > 1 && domain < domains.size(); ++domain) {
+    vary_neighbours(domains[domain], layout.nodes_in({domain}), domain);
+  }
   order_ = interleave(domains);
   for (uint32_t index = 0; index < order_.size(); ++index) position_[order_[index].value] = index;
 }
