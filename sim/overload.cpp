@@ -236,6 +236,11 @@ class OverloadRun {
     }
     report_["suspensions_of_healthy_ranks"] = suspensions;
     report_["views"] = cluster_.view().epoch().value;
+    std::map<std::string, uint64_t> rare_paths;
+    for (const Process& process : cluster_.processes()) {
+      for (const auto& [name, times] : process.stats().events) rare_paths[name] += times;
+    }
+    report_["rare_paths"] = rare_paths;
     report_["by_second_from_launch"] = timeline_.report();
 
     const NetworkCounts& counts = cluster_.network().counts();

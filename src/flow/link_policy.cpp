@@ -212,7 +212,7 @@ void LinkPolicy::on_accepted(LinkId id, StreamPtr stream) {
     lost = link.spare && !link.spare->has_parted();
     link.spare = std::move(stream);
     if (id.peer < self_) link.current->say_goodbye();
-    renew(id, link);
+    renew(id, link, now_);
   }
   if (lost) report(id, LinkLoss::kBroken);
 }
@@ -250,24 +250,31 @@ void LinkPolicy::on_ended(LinkId id, const Stream& stream, Ending ending) {
 }
 
 void LinkPolicy::on_view(const std::vector<Rank>& suspended, MemberOf member_of) {
-  for (const Rank rank : std::exchange(suspended_, suspended)) {
-    if (std::ranges::binary_search(suspended, rank)) continue;
+  const auto before = std::exchange(suspended_, {});
+  for (const Rank rank : suspended) suspended_.emplace_back(rank, now_);
+  for (const auto& [rank, since] : before) {
+    if (const auto still = std::ranges::lower_bound(suspended, rank);
+        still != suspended.end() && *still == rank) {
+      suspended_[still - suspended.begin()].second = since;
+      continue;
+    }
     if (rank != self_.rank) {
       for (const Lane lane : {Lane::kSmall, Lane::kBulk}) {
         const auto found = links_.find({member_of(rank), lane});
-        if (found != links_.end()) renew(found->first, found->second);
+        if (found != links_.end()) renew(found->first, found->second, since);
       }
     } else if (now_ < last_break_ + kRecentBreak) {
       // We were cut off. A rank that was merely slow must not add a redial of every link to its
       // load.
       count("all_links_renewed");
-      for (const LinkId id : sorted_ids()) renew(id, links_.at(id));
+      for (const LinkId id : sorted_ids()) renew(id, links_.at(id), since);
     }
   }
 }
 
 // A connection that the other end has dropped during a cut would swallow the next message.
-void LinkPolicy::renew(LinkId id, Link& link) {
+// One that has been heard on since `doubted_at` has outlived the cut.
+void LinkPolicy::renew(LinkId id, Link& link, Time doubted_at) {
   link.dials = 0;
   link.next_dial = now_;
   if (!link.is_open()) {
@@ -277,7 +284,8 @@ void LinkPolicy::renew(LinkId id, Link& link) {
   } else if (link.current->is_retransmitting()) {
     count("stalled_link_given_up");
     link.current->give_up();
-  } else if (now_ - link.current->last_heard() > kSurelyShared) {
+  } else if (const Time heard = link.current->last_heard();
+             heard <= doubted_at && now_ - heard > kSurelyShared) {
     count("silent_link_renewed");
     link.current->say_goodbye();
   }

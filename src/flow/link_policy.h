@@ -88,7 +88,7 @@ class LinkPolicy {
   void use_accepted(LinkId id, Link& link, StreamPtr stream);
   void dial(LinkId id, Link& link);
   void on_dial_answered();
-  void renew(LinkId id, Link& link);
+  void renew(LinkId id, Link& link, Time doubted_at);
   void shed();
   void report(LinkId id, LinkLoss loss);
   void count(std::string_view name) { ++events_[name]; }
@@ -104,7 +104,7 @@ class LinkPolicy {
   bool needs_socket_ = false;  // A dial has waited for one since the last shed().
   Time last_squeeze_;
   Time last_break_;
-  std::vector<Rank> suspended_;
+  std::vector<std::pair<Rank, Time>> suspended_;  // Sorted, and since when this rank has known.
   DialBudget dials_;
   Timers timers_;
   absl::node_hash_map<LinkId, Link> links_;

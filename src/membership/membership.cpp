@@ -257,8 +257,9 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next = std::min({tick_detector(), readmission_.tick(), joins_.tick(),
-                                council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
+    const Time next =
+        std::min({tick_detector(), lasting_links_.delays_return() ? kNever : readmission_.tick(),
+                  joins_.tick(), council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
     return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
                      canvasser_.tick()});
   }
@@ -328,7 +329,7 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
   roles.closer_.on_link_lost(peer);
   if (!roles.active() || !roles.context_.view->is_current(peer)) return;
   roles.council_client_.on_link_lost(peer.rank);
-  roles.lasting_links_.on_link_lost(peer);
+  roles.lasting_links_.on_link_lost(peer, loss);
   if (loss == LinkLoss::kRefused) {
     roles.note_reachable(peer);
     roles.suspicions_.on_refused(peer);

@@ -309,6 +309,19 @@ TEST_F(Policy, ARankThatReturnsHasItsDoubtfulConnectionsReplaced) {
   EXPECT_THAT(streams.back().sent, ElementsAre(1));
 }
 
+TEST_F(Policy, AConnectionThatWasHeardOnDuringTheSuspensionIsKept) {
+  const auto member_of = [](Rank each) { return member(each.value); };
+  const FakeStream& older = connect(1);
+  policy->on_view({Rank{1}, Rank{2}}, member_of);
+  pass(5s);
+  const FakeStream& newer = accept(2);
+  pass(2s);
+  policy->on_view({Rank{0}, Rank{1}, Rank{2}}, member_of);
+  policy->on_view({}, member_of);
+  EXPECT_TRUE(older.said_goodbye);
+  EXPECT_FALSE(newer.is_leaving());
+}
+
 TEST_F(Policy, OurOwnReturnRenewsEveryLinkOnlyAfterABreak) {
   const FakeStream& silent = connect(1);
   pass(2s);

@@ -1,5 +1,7 @@
 #include "membership/detector/lasting_links.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "flow/transport.h"
 #include "membership/detector/node_check.h"
 #include "membership/detector/witness.h"
@@ -8,24 +10,39 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kDialsAtOnce = 2;
+// Some may lead to ranks that have failed, or that this one cannot reach.
+constexpr Duration kLongestDelayOfReturn = seconds(2);
 // Far enough to cover the next ranks that this one would watch or ask, if its neighbours failed.
 constexpr uint32_t kRingReach = 3;
 
 }  // namespace
 
 void LastingLinks::on_view() {
-  const RankState& own = context_.view->state(context_.self.rank);
-  if (own.standing == Standing::kUp && std::exchange(up_since_, own.since) != own.since) {
+  const View& view = *context_.view;
+  const RankState& own = view.state(context_.self.rank);
+  if (std::exchange(since_, own.since) != own.since) {
     review_at_ = context_.now;
+    return_by_ =
+        own.standing == Standing::kSilent ? context_.now + kLongestDelayOfReturn : Time::min();
   } else if (review_at_ == kNever) {
     // A failover goes first, and a rank that returns opens its own links, or all would call on it.
     const Duration spread(context_.random() % kLongestWaitForLink.count());
-    review_at_ = context_.now + kLongestWaitForLink + spread;
+    if (view.is_up(context_.self)) review_at_ = context_.now + kLongestWaitForLink + spread;
   }
+  // A range keeps a suspended holder on its list only if it cannot serve without it.
+  if (delays_return() && !view.ranges_of(context_.self).empty()) return_by_ = Time::min();
 }
 
 bool LastingLinks::on_probe_answer(Member from) {
   return std::erase_if(dials_, [&](const Dial& dial) { return dial.peer == from; }) > 0;
+}
+
+void LastingLinks::on_link_lost(Member peer, LinkLoss loss) {
+  const auto dial = std::ranges::find(dials_, peer, &Dial::peer);
+  if (dial == dials_.end()) return;
+  // The other end had dropped that connection, and the probe has found it out.
+  if (dial->was_open && loss == LinkLoss::kBroken) left_.push_back(peer.rank);
+  dials_.erase(dial);
 }
 
 std::vector<Rank> LastingLinks::wanted() const {
@@ -60,6 +77,8 @@ std::vector<Rank> LastingLinks::wanted() const {
   for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).holders);
   std::ranges::copy(router_.neighbours(), std::back_inserter(ranks));
   sort_from(for_detector);
+  absl::flat_hash_set<uint32_t> seen;
+  std::erase_if(ranks, [&](Rank rank) { return rank == self || !seen.insert(rank.value).second; });
   // More would only be closed again.
   ranks.resize(std::min<size_t>(ranks.size(), context_.settings.link_budget));
   std::ranges::reverse(ranks);
@@ -71,19 +90,20 @@ Time LastingLinks::tick() {
   const Time now = context_.now;
   if (now >= review_at_) {
     review_at_ = kNever;
-    left_ = view.is_up(context_.self) ? wanted() : std::vector<Rank>{};
+    left_ = !view.is_dead(context_.self) ? wanted() : std::vector<Rank>{};
   }
   std::erase_if(dials_, [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; });
   for (; !left_.empty() && dials_.size() < kDialsAtOnce; left_.pop_back()) {
     const Member peer = view.member(left_.back());
-    if (peer == context_.self || !view.is_up(peer) || context_.is_linked(peer.rank) ||
-        std::ranges::count(dials_, peer, &Dial::peer) > 0) {
-      continue;
-    }
+    const bool is_open = context_.is_linked(peer.rank);
+    if (!view.is_up(peer) || (is_open && view.is_up(context_.self))) continue;
     context_.send(peer, Probe{stamp_of(now)});
-    dials_.push_back({peer, now});
+    dials_.push_back({peer, now, is_open});
   }
-  return left_.empty() ? review_at_ : std::min(review_at_, dials_.front().began + kConnectTimeout);
+  if (dials_.empty()) return_by_ = Time::min();
+  const Time next =
+      dials_.empty() ? review_at_ : std::min(review_at_, dials_.front().began + kConnectTimeout);
+  return delays_return() ? std::min(next, return_by_) : next;
 }
 
 }  // namespace holdfast::core

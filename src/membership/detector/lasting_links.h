@@ -10,6 +10,9 @@ namespace holdfast::core {
 // Opens the links that a rank keeps, before a call or a failure needs them: to its neighbours on
 // the ring, its fellow holders and its contacts. Only a few dials are under way at a time, so they
 // take what room the network has and build no queue.
+//
+// A rank that finds itself suspended tries them all, as a cut may have broken any, and returns only
+// afterwards. Its node has thousands to replace, and is slow to all who depend on it meanwhile.
 class LastingLinks {
  public:
   LastingLinks(const Context& context, const Router& router)
@@ -18,13 +21,16 @@ class LastingLinks {
   void on_view();
   // Returns whether that answer had to wait for one of these dials.
   bool on_probe_answer(Member from);
-  void on_link_lost(Member peer) { on_probe_answer(peer); }
+  void on_link_lost(Member peer, LinkLoss loss);
   Time tick();
+
+  [[nodiscard]] bool delays_return() const { return context_.now < return_by_; }
 
  private:
   struct Dial {
     Member peer;
     Time began;
+    bool was_open;
   };
 
   [[nodiscard]] std::vector<Rank> wanted() const;
@@ -33,8 +39,9 @@ class LastingLinks {
   const Router& router_;
   std::vector<Rank> left_;  // The next is last.
   std::vector<Dial> dials_;
-  Epoch up_since_ = context_.view->state(context_.self.rank).since;
+  Epoch since_ = context_.view->state(context_.self.rank).since;
   Time review_at_;
+  Time return_by_ = Time::min();
 };
 
 }  // namespace holdfast::core
