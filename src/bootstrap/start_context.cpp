@@ -151,7 +151,7 @@ MachineFacts StartContext::machine_facts() const {
 }
 
 Duration StartContext::poll_interval() const {
-  return std::max<Duration>(200ms, config.size * 400us);
+  return std::max<Duration>(200ms, config.size * 550us);
 }
 
 }  // namespace holdfast::core

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
+constexpr Duration kPausePerWaitingRank = 1100us;  // Under 5,000 opens a second in all.
 constexpr uint32_t kMaxGuessedRuns = 32;
 
 void check(const RankConfig& config) {
@@ -254,7 +255,12 @@ void Startup::back_off() {
                (registering && start_.callers_have_news());
       },
       start_.scatter(pause_));
-  pause_ = std::min(2 * pause_, start_.poll_interval() / 4);
+  // All ranks may be waiting for rank 0, and each look at the directory takes four opens.
+  const bool awaits_rank_zero = !search_ && !registering && !start_.rendezvous;
+  const Duration longest = start_.poll_interval() / 4;
+  pause_ = std::min(2 * pause_, awaits_rank_zero
+                                    ? std::max(longest, start_.config.size * kPausePerWaitingRank)
+                                    : longest);
 }
 
 Meeting Startup::open_meeting() {

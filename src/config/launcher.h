@@ -14,6 +14,7 @@ std::string process_environment(const char* name);
 struct Launcher {
   const char* rank;
   const char* size;
+  const char* mark = nullptr;  // Must be set too, if the others have names that any script may use.
 };
 
 // The launcher that started this process; null if none did.

@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "directory/file_claim.h"
 #include "runtime/address.h"
@@ -22,7 +24,6 @@ constexpr const char* kMeetingFile = "holdfast.meeting";
 constexpr const char* kJobFile = "holdfast.job";
 constexpr std::string_view kFormat = "holdfast 2\n";
 constexpr size_t kMaxFileBytes = size_t{16} << 10;
-constexpr size_t kMaxContacts = 64;
 constexpr size_t kMaxJobsRemembered = 16;
 constexpr int kMaxRevisions = 100;
 
@@ -60,6 +61,21 @@ Descriptor open_afresh(const std::filesystem::path& directory) {
   if (opened || errno != ENOENT || !directory.has_relative_path()) return opened;
   open_afresh(directory.parent_path());
   return open();
+}
+
+// NFS may give our files another owner, such as `nobody`. A file of our own shows which.
+bool is_mapped_owner(const std::string& directory, const struct stat& file) {
+  static std::atomic<uint64_t> known = 0;  // So a process that polls makes one such file.
+  const uint64_t owner = hash_of(fmt::format("{} {} {}", directory, file.st_dev, file.st_uid));
+  if (known == owner) return true;
+  const std::string path = fmt::format("{}/.holdfast.owner.{:x}", directory, random_number());
+  Descriptor probe = open_path(path.c_str(), O_WRONLY | O_CREAT | O_EXCL);
+  struct stat own {};
+  const bool is_ours = probe && fstat(probe.get(), &own) == 0 && own.st_uid == file.st_uid;
+  probe.reset();
+  unlink(path.c_str());
+  if (is_ours) known = owner;
+  return is_ours;
 }
 
 }  // namespace
@@ -138,7 +154,7 @@ std::string Directory::read_file(const char* name) const {
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) fail("read", name);
-  if (status.st_uid != geteuid()) {
+  if (status.st_uid != geteuid() && !is_mapped_owner(path_, status)) {
     throw StartError(
         fmt::format("{:?} belongs to user {}, not to this one ({}); run as that user, or give this "
                     "job a HOLDFAST_DIR of its own",

@@ -24,6 +24,8 @@ struct Meeting {
   HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
 };
 
+inline constexpr size_t kMaxContacts = 64;  // In a JobRecord.
+
 // What a restarted rank must know of the launch.
 struct JobIdentity {
   BatchJob batch_job;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
-#include <vector>
 
 #include "runtime/handshake.h"
 
@@ -18,58 +18,64 @@ constexpr auto kClaimPoll = std::chrono::milliseconds(10);
 constexpr int kPollsBeforeEviction = 50;
 constexpr int kMaxClaimPolls = 3000;
 
-std::vector<fs::path> entries_of(const fs::path& directory) {
-  std::vector<fs::path> entries;
-  std::error_code gone;
-  for (fs::directory_iterator entry(directory, gone); entry != end(entry); entry.increment(gone)) {
-    entries.push_back(entry->path());
+// False if the file is gone. NFS may also say so of a rename that it has only repeated.
+bool move_file(const fs::path& from, const fs::path& to) {
+  std::error_code error;
+  fs::rename(from, to, error);
+  if (error && error.value() != ENOENT && error.value() != ESTALE) {
+    throw fs::filesystem_error("rename", to, error);
   }
-  return entries;
-}
-
-bool has_vanished(const std::error_code& error) {
-  return error.value() == ENOENT || error.value() == ESTALE;
+  return !error;
 }
 
 }  // namespace
 
 FileClaim::FileClaim(fs::path file)
-    : file_(std::move(file)),
-      name_(fmt::format("{:x}", random_number())),
-      own_(file_.parent_path() / fmt::format(".{}.{}", file_.filename().native(), name_)),
-      claim_(file_.native() + ".claim") {
-  fs::create_directories(own_);
+    : file_(std::move(file)), bid_prefix_(fmt::format(".{}.bid.", file_.filename().native())) {
+  const std::string name = fmt::format("{:016x}", random_number());
+  draft_ = file_.parent_path() / fmt::format(".{}.{}", file_.filename().native(), name);
+  bid_ = file_.parent_path() / (bid_prefix_ + name);
+  fs::create_directories(file_.parent_path());
 }
 
 FileClaim::~FileClaim() {
-  for (const fs::path* directory : {&own_, &claim_}) {
-    unlink((*directory / name_).c_str());
-    rmdir(directory->c_str());  // Fails if another process has claimed it since.
-  }
+  unlink(draft_.c_str());
+  unlink(bid_.c_str());
 }
 
+std::vector<fs::path> FileClaim::rival_bids() const {
+  std::vector<fs::path> bids;
+  for (const fs::path& entry : fs::directory_iterator(file_.parent_path())) {
+    if (entry.filename().native().starts_with(bid_prefix_) && entry != bid_) bids.push_back(entry);
+  }
+  std::ranges::sort(bids);
+  return bids;
+}
+
+// Of bids that meet, the lowest stays and the others wait until there is none.
 void FileClaim::acquire() {
-  std::vector<fs::path> holders;
-  for (int polls = 0, unchanged = 0;; ++polls) {
-    std::error_code error;
-    fs::rename(own_, claim_, error);
-    // NFS may report a rename as failed when it has only repeated it. If not, commit() fails.
-    if (!error || error.value() == ENOENT) return;
-    const bool held = error.value() == ENOTEMPTY || error.value() == EEXIST || has_vanished(error);
-    if (!held || polls == kMaxClaimPolls) throw fs::filesystem_error("claim", claim_, error);
-    unchanged = std::exchange(holders, entries_of(claim_)) == holders ? unchanged + 1 : 0;
+  std::vector<fs::path> rivals;
+  bool has_bid = false;
+  for (int polls = 0, unchanged = 0; polls < kMaxClaimPolls; ++polls) {
+    if (!has_bid && rivals.empty()) {
+      move_file(draft_, bid_);
+      has_bid = true;
+    }
+    unchanged = std::exchange(rivals, rival_bids()) == rivals ? unchanged + 1 : 0;
+    if (rivals.empty() && has_bid) return;
+    if (rivals.empty()) continue;
+    if (has_bid && rivals.front() < bid_) {
+      move_file(bid_, draft_);
+      has_bid = false;
+    }
     if (unchanged >= kPollsBeforeEviction) {
-      for (const fs::path& holder : holders) unlink(holder.c_str());
+      for (const fs::path& rival : rivals) unlink(rival.c_str());
     }
     std::this_thread::sleep_for(kClaimPoll);
   }
+  throw fs::filesystem_error("claim", file_, std::make_error_code(std::errc::device_or_resource_busy));
 }
 
-bool FileClaim::commit() {
-  std::error_code error;
-  fs::rename(claim_ / name_, file_, error);
-  if (error && !has_vanished(error)) throw fs::filesystem_error("commit", file_, error);
-  return !error;
-}
+bool FileClaim::commit() { return move_file(bid_, file_); }
 
 }  // namespace holdfast::core

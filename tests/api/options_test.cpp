@@ -45,10 +45,16 @@ TEST(Options, TheInnermostLauncherGivesThePlace) {
   EXPECT_THAT(place(variables), Pair(0, 32));
   variables.insert({{"FLUX_TASK_RANK", "1"}, {"FLUX_JOB_SIZE", "16"}});
   EXPECT_THAT(place(variables), Pair(1, 16));
+  variables.insert({{"PALS_RANKID", "7"}, {"PMI_SIZE", "8"}});
+  EXPECT_THAT(place(variables), Pair(7, 8));
   variables.insert({{"PMI_RANK", "2"}, {"PMI_SIZE", "8"}});
   EXPECT_THAT(place(variables), Pair(2, 8));
   variables.insert({{"OMPI_COMM_WORLD_RANK", "3"}, {"OMPI_COMM_WORLD_SIZE", "6"}});
   EXPECT_THAT(place(variables), Pair(3, 6));
+  variables.insert({{"RANK", "9"}, {"WORLD_SIZE", "10"}});
+  EXPECT_THAT(place(variables), Pair(3, 6)) << "any script may set these";
+  variables["TORCHELASTIC_RUN_ID"] = "none";
+  EXPECT_THAT(place(variables), Pair(9, 10));
   variables.insert({{"HOLDFAST_RANK", "4"}, {"HOLDFAST_SIZE", "5"}});
   EXPECT_THAT(place(variables), Pair(4, 5));
 }

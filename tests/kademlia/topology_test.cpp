@@ -71,6 +71,10 @@ TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
 TEST_F(TopologyFile, ReadsEachOfSlurmsForms) {
   for (const std::string_view text : {
            "BlockName=a Nodes=n[1-2]\nBlockName=spare\nBlockName=b Nodes=\"n3\" #2\nBlockSizes=2\n",
+           "SwitchName=a Nodes=\"n1 n2\"\nSwitchName=old Level=0 Nodes=\n"
+           "SwitchName=gone Nodes= LinkSpeed=1\nSwitchName=b Nodes=n3\n",
+           "- topology: t\n  block:\n    blocks:\n      - block: a\n        nodes: >\n"
+           "          n1,\n          n2\n      - {block: b, nodes: n3}\n",
            "RingName=a Nodes=n2,n1\nRingName=b Nodes=n3\n",
            "SwitchName=a Nodes=n[1-2]\nSwitchName=rail2 Nodes=n2,n1\nSwitchName = b Nodes = n3\n",
            // From `scontrol show topology`.
@@ -193,7 +197,8 @@ TEST_F(TopologyFile, NamesTheLineOfAMistake) {
       {"n[1-999999999999] a\n", "limit of 1000000 hosts"},
       {"r[1-9999]c[1-9999]n[1-9999] a\n", "limit of 1000000 hosts"},
       {"n[1-99999999999999999999] a\n", "up to 18 digits"},
-      {"SwitchName=a Nodes=\n", "needs a value"},
+      {"SwitchName=a Nodes\n", "needs a value"},
+      {"SwitchName=a Nodes=\n", "lists no hosts"},
       {"SwitchName=a Node=n1\n", "no key of topology.conf"},
       {"Nodes=n1\n", "needs a SwitchName"},
       {"n1,a\nn2,N/A\n", "placeholder"},

@@ -1,3 +1,4 @@
+#include <sys/fsuid.h>
 #include <barrier>
 #include <cstring>
 #include <fstream>
@@ -87,6 +88,22 @@ TEST(OneJob, AStalledClaimIsEvictedAndCannotCommit) {
   const Ranks ranks = job.open();
   EXPECT_FALSE(stalled.commit());
   EXPECT_TRUE(stores(*attach(job.dir()), "key", "value"));
+}
+
+TEST(OneJob, OpensWhereNewFilesGetAnotherOwnerButTrustsNoThirdOne) {
+  if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  const tools::ScratchDirectory scratch;
+  permissions(scratch.path(), std::filesystem::perms::all);
+  const Directory directory(scratch.path());
+  const auto as_file_owner = [](uid_t owner, const std::function<void()>& action) {
+    std::thread([&] {
+      setfsuid(owner);
+      action();
+    }).join();
+  };
+  as_file_owner(65534, [&] { directory.write(JobRecord{.host = "mapped"}); });
+  EXPECT_THAT(error_of([&] { static_cast<void>(directory.read_job()); }), HasSubstr("belongs to"));
+  as_file_owner(65534, [&] { EXPECT_EQ(directory.read_job().value().host, "mapped"); });
 }
 
 TEST(OneJob, ARankOfAnotherBatchJobIsRefusedAtLaunchAndHarmsNobody) {

@@ -107,7 +107,7 @@ void expand(const std::vector<Part>& parts, size_t index, const std::string& sta
 
 std::vector<std::string> expand_hosts(std::string_view list, size_t limit) {
   std::vector<std::string> names;
-  for (const std::string_view untrimmed : split_outside_brackets(list, ",")) {
+  for (const std::string_view untrimmed : split_outside_brackets(list, ", \t\n")) {
     const std::string_view pattern = trim_blanks(untrimmed);
     if (pattern.empty()) continue;
     const std::vector<Part> parts = parse_pattern(pattern);

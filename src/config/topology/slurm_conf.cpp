@@ -18,7 +18,21 @@ constexpr auto kUnusedKeys =
                                      "ringsize", "dims", "placementdims", "anchors"});
 
 std::vector<std::string_view> conf_words(const TopologyLine& line) {
-  return filled_fields_of(std::string_view(line.text).substr(0, line.text.find('#')), " \t=");
+  const std::string_view text = std::string_view(line.text).substr(0, line.text.find('#'));
+  const auto is_key = [&](std::string_view word) {
+    const size_t next = text.find_first_not_of(" \t", word.end() - text.begin());
+    return next != std::string_view::npos && text[next] == '=';
+  };
+  // `scontrol` prints "Nodes=" with nothing after it for a switch that has none.
+  std::vector<std::string_view> words;
+  bool awaits_value = false;
+  for (const std::string_view word : filled_fields_of(text, " \t=")) {
+    if (awaits_value && is_key(word)) words.emplace_back();
+    words.push_back(word);
+    awaits_value = is_key(word) && lower_case(word) == "nodes";
+  }
+  if (awaits_value) words.emplace_back();
+  return words;
 }
 
 bool is_include(std::span<const std::string_view> words) {
