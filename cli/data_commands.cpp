@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
+#include "config/options.h"
 #include "holdfast/store.h"
 #include "tools/system/files.h"
 #include "tools/system/shown.h"
@@ -117,12 +118,26 @@ int scan(const Arguments& arguments) {
   }
 }
 
-int snapshot(const Arguments& arguments) {
+std::string save_in_series(const Arguments& arguments) {
+  const core::SeriesOptions series = core::series_options(core::process_environment);
+  if (series.directory.empty()) {
+    throw std::invalid_argument("name a new directory to save in, or set HOLDFAST_SNAPSHOT_DIR");
+  }
+  return core::extend_series(*core::attach(arguments.guest.dir), series).path;
+}
+
+std::string save_at_path(const Arguments& arguments) {
   // The ranks write it, and they have other working directories.
-  const std::string path = std::filesystem::absolute(arguments.path);
-  const auto start = std::chrono::steady_clock::now();
+  std::string path = std::filesystem::absolute(arguments.path);
   Store store = arguments.attach();
   store.snapshot(path)->wait().check();
+  return path;
+}
+
+int snapshot(const Arguments& arguments) {
+  const auto start = std::chrono::steady_clock::now();
+  const std::string path =
+      arguments.path.empty() ? save_in_series(arguments) : save_at_path(arguments);
   const double seconds = Seconds(std::chrono::steady_clock::now() - start).count();
   if (arguments.guest.json) {
     Json object{{"seconds", seconds}};
@@ -155,7 +170,9 @@ void declare_scan(CLI::App& app, Arguments& given) {
 }
 
 void declare_snapshot(CLI::App& app, Arguments& given) {
-  app.add_option("path", given.path, "A new directory that all ranks can write")->required();
+  app.add_option(
+      "path", given.path,
+      "A new directory that all ranks can write; by default the next in HOLDFAST_SNAPSHOT_DIR");
   given.guest.declare(app);
 }
 

@@ -11,6 +11,7 @@
 #include "config/setting.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
+#include "kademlia/capacity.h"
 #include "kademlia/copies.h"
 #include "kademlia/digits.h"
 #include "kademlia/odds.h"
@@ -137,6 +138,25 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
   return advice;
 }
 
+// The budget with which writes do not end Full, even once the copies of a lost domain or of two
+// lost nodes have been made again on the rest. A tenth more is for the tables, and for uneven
+// hashing.
+uint64_t memory_setting_mib(const Layout& layout, double fullest_bytes) {
+  constexpr double kMebibyte = 1 << 20;
+  constexpr double kSlack = 1.1;
+  constexpr uint64_t kSample = 1000;
+  uint32_t lost = 2;
+  for (core::DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
+    lost = std::max(lost, layout.nodes_in(domain));
+  }
+  const double nodes = layout.node_count();
+  // No node holds two copies of a key.
+  const double growth = nodes / std::max<double>(nodes - lost, layout.copies());
+  const double usable = static_cast<double>(core::for_user_data(kSample)) / kSample;
+  return std::llround(
+      std::ceil(fullest_bytes * std::max(growth, 1.0) * kSlack / usable / kMebibyte));
+}
+
 nlohmann::ordered_json answer(const Question& question) {
   const std::optional<double> data_bytes = core::bytes_in(question.data);
   if (!data_bytes || *data_bytes > 1e18) {
@@ -159,6 +179,7 @@ nlohmann::ordered_json answer(const Question& question) {
           {"replica_sets", odds.replica_sets},
           {"bytes_per_rank", std::llround(per_rank)},
           {"bytes_on_fullest_rank", std::llround(per_rank * odds.fullest_rank)},
+          {"memory_setting_mib", memory_setting_mib(layout, per_rank * odds.fullest_rank)},
           {"fullest_node_over_mean", odds.fullest_node},
           {"hops", digits.hops()},
           {"routing_links", digits.links},
@@ -181,9 +202,10 @@ void print_table(const nlohmann::ordered_json& plan) {
                   number("replica_sets"), number("copies_after_domain_loss")));
   if (number("bytes_per_rank") > 0) {
     constexpr double kMebibyte = 1 << 20;
-    row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest; leave room for repair",
+    row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest",
                                      std::ceil(number("bytes_per_rank") / kMebibyte),
                                      std::ceil(number("bytes_on_fullest_rank") / kMebibyte)));
+    row("Setting", fmt::format("HOLDFAST_MEMORY={:.0f}MiB", number("memory_setting_mib")));
   }
   row("Hops", fmt::format("at most {}, over about {} links a rank", number("hops"),
                           number("routing_links")));

@@ -3,6 +3,8 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "tools/launcher/job.h"
+#include "tools/launcher/job_notes.h"
+#include "tools/launcher/respawn.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
 
@@ -37,6 +39,37 @@ class ExitCode {
   int first_kill_ = 0;
 };
 
+// Restarts ranks that fail while the job runs.
+class Respawner {
+ public:
+  explicit Respawner(tools::Job& job) : job_(job), notes_(job.directory()) { notes_.clear(); }
+
+  bool restarts(const tools::Exit& exit) {
+    const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
+    if (exit.ok() || !notes_.may_restart(exit.rank.value) || !budgets_[exit.rank].spend(code)) {
+      return false;
+    }
+    fmt::print(stderr, "holdfast: {}; restarting it\n", to_text(exit));
+    job_.restart(exit.rank);
+    return true;
+  }
+
+  // A rank that was restarted as the job closed would wait for a new job.
+  void end_latecomers() {
+    if (budgets_.empty() || job_.running() > budgets_.size()) return;
+    const std::optional<std::set<uint32_t>> rejoined = notes_.rejoined_if_finished();
+    if (!rejoined) return;
+    for (const auto& [rank, budget] : budgets_) {
+      if (!rejoined->contains(rank.value)) job_.signal(rank, SIGKILL);
+    }
+  }
+
+ private:
+  tools::Job& job_;
+  tools::JobNotes notes_;
+  std::map<core::Rank, tools::RespawnBudget> budgets_;
+};
+
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
 int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
   job.signal_all(signal);
@@ -49,10 +82,11 @@ int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
 struct Arguments {
   tools::JobOptions options{.shape = {.nodes = 6}};
   bool quiet = false;
+  bool respawns = false;
 };
 
 int run(const Arguments& arguments) {
-  const auto& [options, quiet] = arguments;
+  const auto& [options, quiet, respawns] = arguments;
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::Job job(options);
@@ -61,24 +95,29 @@ int run(const Arguments& arguments) {
                options.shape.nodes, job.directory().string());
   }
   ExitCode code;
+  std::optional<Respawner> respawner;
+  if (respawns) respawner.emplace(job);
   while (job.running() > 0) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
     for (const tools::Exit& exit : job.reap(50ms)) {
+      if (respawner && respawner->restarts(exit)) continue;
       if (!exit.ok()) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
       code.note(exit);
       start.note(exit);
     }
+    if (respawner) respawner->end_latecomers();
     start.review(job.directory());
   }
   return code.get();
 }
 
 void declare(CLI::App& app, Arguments& arguments) {
-  auto& [options, quiet] = arguments;
+  auto& [options, quiet, respawns] = arguments;
   add_shape_options(app, options.shape);
   app.add_option("--dir", options.directory, "Where the ranks meet; by default a new directory")
       ->envname("HOLDFAST_DIR");
   app.add_flag("--quiet", quiet, "Do not print the job's directory");
+  app.add_flag("--respawn", respawns, "Restart ranks that are killed or fail");
   app.add_option("program", options.command, "What each rank runs, after --")->required();
   app.footer(
       "Once it has started, the job goes on when ranks die. The exit code is that of the first "

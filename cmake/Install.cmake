@@ -16,6 +16,8 @@ install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfa
   PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium libyaml-cpp PRE_EXCLUDE_REGEXES .)
 install(DIRECTORY include/holdfast TYPE INCLUDE)
 install(FILES LICENSE TYPE DOC)
+install(FILES examples/slurm/job.sbatch examples/slurm/ensemble.sbatch examples/slurm/member.f90
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Holdfast)
 install(EXPORT Holdfast FILE HoldfastConfig.cmake NAMESPACE Holdfast::

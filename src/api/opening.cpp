@@ -8,6 +8,7 @@
 
 #include "api/failure.h"
 #include "config/options.h"
+#include "directory/event_log.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
 #include "snapshot/restore.h"
@@ -105,7 +106,12 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   config.snapshot = [writer](const Peer& peer, RangeId range, std::string_view directory) {
     return writer->answer(range, peer.view().range(range).generation, directory);
   };
-  config.log = options.log ? log_to_stderr : +[](std::string_view /*event*/) {};
+  config.log = [events =
+                    EventLog(config.dir, "rank " + std::to_string(config.rank), config.site.node),
+                is_shown = options.log](std::string_view event) {
+    const std::string line = events.add(event);
+    if (is_shown) log_to_stderr(line);
+  };
 
   prepare_series(options.series);
   const std::string snapshot = snapshot_to_restore(options);

@@ -34,11 +34,16 @@ void read_place(const holdfast_options& options, const Sources& sources, const L
   Setting size = sources.number("size", options.size);
   if (launcher != nullptr && !rank.given()) rank = sources.variable(launcher->rank);
   if (launcher != nullptr && !size.given()) size = sources.variable(launcher->size);
+  if (!size.given() && sources.variable("PALS_RANKID").given()) {
+    throw std::invalid_argument(
+        "PALS does not say how many ranks it started; set HOLDFAST_SIZE to mpiexec's -n");
+  }
   if (!rank.given() || !size.given()) {
-    throw std::invalid_argument(fmt::format(
-        "{} is not set, and neither Slurm, Open MPI, PMI nor Flux started this process; "
-        "set HOLDFAST_RANK and HOLDFAST_SIZE, or use a launcher or `holdfast run`",
-        rank.given() ? size.source : rank.source));
+    throw std::invalid_argument(
+        fmt::format("{} is not set, and neither Slurm, Open MPI, PMI, PALS, Flux nor torchrun "
+                    "started this process; "
+                    "set HOLDFAST_RANK and HOLDFAST_SIZE, or use a launcher or `holdfast run`",
+                    rank.given() ? size.source : rank.source));
   }
   config.size = size.as_number(1, kMaxRanks);
   config.rank = rank.as_number(0, kMaxRanks);
@@ -156,6 +161,9 @@ GuestConfig guest_options(const holdfast_options& options, const Environment& en
   const Sources sources(environment);
   GuestConfig config;
   config.dir = directory({.dir = options.dir}, sources);
+  const Setting node = sources.text("node", options.node);
+  config.node = node.given() ? node.as_name() : host_name();
+  config.awaits_start = true;
   config.interrupted = interrupted_of(options);
   if (const Setting timeout = sources.number("timeout", options.timeout); timeout.given()) {
     config.timeout = timeout.as_seconds();

@@ -73,7 +73,8 @@ void FileClaim::acquire() {
     }
     std::this_thread::sleep_for(kClaimPoll);
   }
-  throw fs::filesystem_error("claim", file_, std::make_error_code(std::errc::device_or_resource_busy));
+  throw fs::filesystem_error("claim", file_,
+                             std::make_error_code(std::errc::device_or_resource_busy));
 }
 
 bool FileClaim::commit() { return move_file(bid_, file_); }

@@ -15,6 +15,8 @@ struct GuestConfig {
   std::optional<Rank> through;                 // Use only this rank, instead of any that answers.
   Duration timeout = std::chrono::seconds(5);  // For finding the first rank.
   std::function<bool()> interrupted;           // As in RankConfig.
+  std::string node;                            // If set, a rank of this node is preferred.
+  bool awaits_start = false;  // Whether to wait even if no rank is starting a job yet.
 };
 
 // Attaches to the job in config.dir without storing anything. Calls pass through one live rank,

@@ -5,8 +5,10 @@
 #include <filesystem>
 
 #include "bootstrap/start_context.h"
+#include "guest/home_rank.h"
 #include "runtime/loop_endpoint.h"
 #include "runtime/socket.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -24,25 +26,71 @@ Guest::Guest(const GuestConfig& config)
   if (config.dir.empty())
     throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
   const Time deadline = after(reactor_.tick(), config.timeout);
-  auto job = directory_.read_job();
-  // A job that is still gathering its ranks may well be launched in time.
-  for (auto meeting = directory_.read_meeting();
-       (!job || job->finished) && meeting && meeting->failure.empty() && reactor_.now() < deadline;
-       job = directory_.read_job(), meeting = directory_.read_meeting()) {
-    wait_interruptibly(
-        reactor_, [] { return false; }, reactor_.now() + kReviewInterval / 4, config.interrupted);
+  // An interruption must outlast the attempt that it ends.
+  GuestConfig patient = config;
+  if (config.interrupted) {
+    patient.interrupted = [&config, seen = false]() mutable {
+      return seen = seen || config.interrupted();
+    };
   }
-  job = directory_.read_job();
-  if (!job) {
-    throw StartError(fmt::format(
-        "no job has started in {:?}; set HOLDFAST_DIR to the directory that the job's ranks use",
-        config.dir));
+  await_job(patient, deadline);
+  if (config.through) {
+    narrow_to(*config.through, config);
+  } else if (!config.node.empty()) {
+    move_home(config);
   }
-  if (job->finished) throw StartError(fmt::format("the job in {:?} has finished", config.dir));
-  job_ = std::move(*job);
-  if (config.through) narrow_to(*config.through, config, deadline);
-  find_first_gateway(config, deadline);
+  if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
   attached_ = true;
+}
+
+// Ends with a gateway. The record on file may be that of an earlier job, finished or dead.
+void Guest::await_job(const GuestConfig& config, Time deadline) {
+  constexpr Duration kLongestPause = 2s;
+  for (Duration pause = 10ms;; pause = std::min(pause * 5 / 4, kLongestPause)) {
+    try {
+      auto job = directory_.read_job();
+      if (!job) {
+        throw StartError(
+            fmt::format("no job has started in {:?}; set HOLDFAST_DIR to the directory that the "
+                        "job's ranks use",
+                        config.dir));
+      }
+      if (job->finished) throw StartError(fmt::format("the job in {:?} has finished", config.dir));
+      job_ = std::move(*job);
+      return find_first_gateway(config, deadline);
+    } catch (const StartError&) {
+      review_.cancel();
+      search_.reset();
+      const auto meeting = directory_.read_meeting();
+      // The meeting goes once the record is there.
+      const auto job = directory_.read_job();
+      const bool is_starting = (meeting && meeting->failure.empty()) ||
+                               (job && !job->finished && job->secret != job_.secret);
+      if (reactor_.tick() >= deadline || !(config.awaits_start || is_starting)) throw;
+    }
+    wait_interruptibly(
+        reactor_, [] { return false; }, std::min(reactor_.now() + pause, deadline),
+        config.interrupted);
+  }
+}
+
+// Calls through a rank of the guest's own node cross the network once less, and the two fail
+// together. It leaves no gateway if that rank does not answer.
+void Guest::move_home(const GuestConfig& config) {
+  review_.cancel();
+  exchange_.reset();
+  Channel channel(std::move(gateway_));
+  const std::optional<Outcome> answer = ask_gateway(
+      reactor_, channel, {.op = Op::kHome, .value = encode_value(place_of_guest(config.node))},
+      config.interrupted);
+  const auto home = decode_value<std::optional<Contact>>(answer.value_or(Outcome{}).value);
+  if (!home || !*home) return;
+  JobRecord only = job_;
+  only.contacts = {**home};
+  search_.emplace(reactor_, only, Address{}, [this](ConnectionPtr got) { use(std::move(got)); });
+  wait_interruptibly(
+      reactor_, [&] { return gateway_ || search_->all_refused(); }, reactor_.tick() + kGuestSilence,
+      config.interrupted);
 }
 
 void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
@@ -60,8 +108,7 @@ void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
                   config.dir, search_->describe_silence()));
 }
 
-void Guest::narrow_to(Rank rank, const GuestConfig& config, Time deadline) {
-  find_first_gateway(config, deadline);
+void Guest::narrow_to(Rank rank, const GuestConfig& config) {
   review_.cancel();
   exchange_.reset();
   Channel channel(std::move(gateway_));

@@ -53,8 +53,10 @@ class Guest final : public Machine {
     std::optional<JobRecord> job;
   };
 
+  void await_job(const GuestConfig& config, Time deadline);
+  void move_home(const GuestConfig& config);
   void find_first_gateway(const GuestConfig& config, Time deadline);
-  void narrow_to(Rank rank, const GuestConfig& config, Time deadline);
+  void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();
   void use(ConnectionPtr gateway);

@@ -8,6 +8,7 @@
 #include "base/block_pool.h"
 #include "bootstrap/startup.h"
 #include "guest/gateway.h"
+#include "guest/home_rank.h"
 #include "kademlia/capacity.h"
 #include "peer/peer.h"
 #include "rank/record_keeper.h"
@@ -16,6 +17,7 @@
 #include "runtime/links.h"
 #include "runtime/loop_endpoint.h"
 #include "runtime/socket.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -80,6 +82,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] bool is_backed_up() const override { return peer_->is_backed_up(); }
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
+    if (call.op == Op::kHome) {
+      const GuestPlace place = decode_value<GuestPlace>(call.value).value_or(GuestPlace{});
+      return complete(id, {.value = encode_value(home_rank(peer_->view(), place))});
+    }
     peer_->submit(id, std::move(call), waited);
   }
 

@@ -1,5 +1,6 @@
 #include "replication/reads.h"
 
+#include "storage/usage.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -17,6 +18,9 @@ void Reads::answer(Request&& request) {
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
     outcome = page(request);
+  } else if (request.op == Op::kUsage) {
+    const Cursor from{request.argument, request.value.bytes()};
+    outcome.value = encode_value(usage_of(replica_.table, request.key, from));
   } else if (request.op == Op::kCut) {
     outcome = replica_.cuts.take(request, make_version(generation_, replica_.committed()),
                                  services_.context.now);

@@ -31,6 +31,7 @@ enum class Op : uint8_t {
   // All keys with their values: as they are now, or if `key` names a cut, as they were then.
   // Outcome::version is the cut's. kConflict if the primary no longer has it.
   kExport,
+  kUsage,  // A UsagePage of the keys that start with `key`.
   // Attempt `argument` at the cut named `key`, of range `target`. See replication/cuts.h.
   kCut,
   kCheckCut,
@@ -39,6 +40,7 @@ enum class Op : uint8_t {
   // Questions about the job.
   kStats,   // The Stats of rank `target`.
   kView,    // The ViewImage that this rank holds.
+  kHome,    // The rank that a guest had best use; see guest/home_rank.h.
   kLocate,  // The Location of `key`.
   // Membership.
   kJoin,     // `value` is a Join; see Joins for the answer.

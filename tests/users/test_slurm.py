@@ -1,5 +1,6 @@
-"""The sbatch script under a real Slurm, whose nodes lose power and reboot."""
+"""`holdfast launch` and its sbatch script under a real Slurm, whose nodes lose power and reboot."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -9,7 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from jobs import SOURCE, shell
+from jobs import BUILD, LIBRARY, SOURCE, shell
 
 PRIVATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # Ranks store a block each, and read them all once the faults are over and the file "go" is there.
@@ -29,24 +30,28 @@ with holdfast.open() as store:
     sys.stdout.write(("." * 999 + "\\n") * int(os.environ.get("CHATTER_KB", 0)))
 print(found)
 """
-# Since 23.02, srun exits with 1 when its node has failed.
-NEWER_SRUN = """#!/bin/bash
-log=$(mktemp -p .)
-{srun} "$@" 2>"$log"
-code=$?
-cat "$log" >&2
-grep -q "Node failure" "$log" && exit 1
-exit $code
+# Each rank adds one to a count, once in each of its lives, and runs until the file "go" is there.
+COUNTER = """
+import os, pathlib, time, holdfast
+with holdfast.open() as store:
+    count = store.add("count")
+    print(f"rank {store.rank} on {os.environ['SLURMD_NODENAME']} counts {count}", flush=True)
+    pathlib.Path(f"count-{count}").touch()
+    while not os.path.exists("go"):
+        time.sleep(0.1)
 """
 SUBMIT = 'sbatch --nodes=8 {} job.sbatch "$PYTHON" program.py; await test -e ready'
 # A rebooted node then always aborts its srun. By default, Slurm may take it out of the job first.
 STAYS_IN_JOB = ["ReturnToService=2", "KillWait=1"]
 ABORTED = "Aborting, (io error and missing step|step missing and io error)"
 
+FORTRAN = f"-I{BUILD}/fortran member.f90 -lholdfast_fortran {' '.join(LIBRARY)}"
+BUILD_MEMBER = f"mpif90.mpich {FORTRAN} -o member; export UCX_TLS=tcp,self"
+
 # Each is the arguments of slurm_cluster.
 SCENARIOS = {
     "nodes": [
-        f"""PATH=$PWD/newer:$PATH; power_off n3; {SUBMIT.format("--ntasks=12")}
+        f"""power_off n3; {SUBMIT.format("--ntasks=12")}
         power_off n6; reboot n1; await nodes_are down 'n[3,6]'; touch go""",
         *STAYS_IN_JOB,
     ],
@@ -69,6 +74,48 @@ SCENARIOS = {
         test $HOLDFAST_RANK = 2 && exit 7
         printf "$1 "; sleep 3; echo "$(cat) $HOLDFAST_RANK"' - 'a  $b'"""
     ],
+    "spares": [
+        """sbatch --nodes=8 job.sbatch --spares 2 --lost-after 5 "$PYTHON" counter.py
+        await test -e count-6; reboot n1; await test -e count-7
+        holdfast drain --dir holdfast-1 n4; await test -e count-8; touch go""",
+        *STAYS_IN_JOB,
+        "SlurmdTimeout=300",
+    ],
+    # The node's processes die while it can still be reached, and Slurm never takes it out.
+    "clean_reboot": [
+        """sbatch --nodes=6 job.sbatch --lost-after 5 "$PYTHON" counter.py; await test -e count-6
+        kill -KILL "${init[n2]}"; sleep 1; power_off n2 || true; sleep 2; power_on n2; touch go""",
+        *STAYS_IN_JOB,
+        "SlurmdTimeout=300",
+    ],
+    "batch_node_set_down": [
+        """export HOLDFAST_SNAPSHOT_DIR=saved HOLDFAST_SNAPSHOT_EVERY=1
+        sbatch --nodes=5 job.sbatch "$PYTHON" counter.py; await test -e count-5
+        await test -e saved/snapshot-000003; scontrol update nodename=n0 state=down reason=test
+        release_requeued; await test -e count-10; touch go""",
+        "KillWait=10",
+    ],
+    "time_limit": [
+        """sbatch --nodes=3 --time=1 job.sbatch --requeue "$PYTHON" counter.py
+        release_requeued; await test -e count-6; touch go"""
+    ],
+    "cancelled": [
+        """sbatch --nodes=3 job.sbatch "$PYTHON" counter.py; await test -e count-3; sleep 2
+        scancel 1; sleep 4"""
+    ],
+    "calm_ensemble": [f"{BUILD_MEMBER}; sbatch ensemble.sbatch ./member 70 0"],
+    # The reboot and the batch node take the two spares, so the drain ends in a requeue.
+    "ensemble": [
+        f"""{BUILD_MEMBER}; sbatch ensemble.sbatch --lost-after 5 ./member 70 1
+        starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
+        is_safe() {{ holdfast status --dir holdfast-1 | grep -q ^SAFE; }}
+        await starts 3; sleep 3; reboot n3; await starts 4; await is_safe
+        power_off n0; await starts 5; await is_safe
+        holdfast drain --dir holdfast-1 n5; await grep -q requeueing holdfast-1/launch.out
+        power_on n0; release_requeued; await job_has_ended; cat holdfast-1/*.out""",
+        *STAYS_IN_JOB,
+        "SlurmdTimeout=300",
+    ],
     "mpi": [
         f"""export SLURM_MPI_TYPE=pmi2; {SUBMIT.format("--ntasks=12")}
         await grep -q 'rank 11' slurm-1.out; reboot n1""",
@@ -83,15 +130,12 @@ def can_run():
 
 def play(arguments):
     with tempfile.TemporaryDirectory() as scratch:
-        shutil.copy(SOURCE / "examples/slurm/job.sbatch", scratch)
+        shutil.copytree(SOURCE / "examples/slurm", scratch, dirs_exist_ok=True)
         Path(scratch, "program.py").write_text(PROGRAM)
-        srun = Path(scratch, "newer/srun")
-        srun.parent.mkdir()
-        srun.write_text(NEWER_SRUN.format(srun=shutil.which("srun")))
-        srun.chmod(0o755)
+        Path(scratch, "counter.py").write_text(COUNTER)
         cluster = SOURCE / "tests/users/slurm_cluster"
-        env = {"PYTHON": sys.executable}
-        return shell(*PRIVATE, cluster, *arguments, cwd=scratch, env=env, timeout=180)
+        env = {"PYTHON": sys.executable, "PATH": f"{BUILD}/bin:{os.environ['PATH']}"}
+        return shell(*PRIVATE, cluster, *arguments, cwd=scratch, env=env, timeout=300)
 
 
 @unittest.skipUnless(can_run(), "it needs root, and slurmd, slurmctld and slurm-client")
@@ -113,7 +157,6 @@ class Slurm(unittest.TestCase):
                 for rank, node in enumerate([0, 0, 1, 1, 2, 2, 4, 5, 6, 7])
             ],
         )
-        self.assertRegex(output, ABORTED)
         self.assertEqual(output.count("found 10 blocks without [2, 3, 8]"), 7, output)
         self.assertIn("Restarts=0\nExitCode=0:0", output)
 
@@ -130,6 +173,44 @@ class Slurm(unittest.TestCase):
         output = self.played["failing_rank"].result()
         self.assertCountEqual(re.findall(r"^a  \$b c (\d)$", output, re.M), "013", output)
         self.assertIn("ExitCode=7:0", output)
+
+    def test_spares_take_over_from_a_rebooted_node_and_from_a_drained_one(self):
+        output = self.played["spares"].result()
+        self.assertIn("rank 1 on n6 counts 7", output)
+        self.assertIn("rank 4 on n7 counts 8", output)
+        self.assertIn("Restarts=0\nExitCode=0:0", output)
+
+    def test_the_job_ends_after_a_reboot_that_slurm_overlooks(self):
+        output = self.played["clean_reboot"].result()
+        self.assertIn("node n2 is lost with rank 2", output)
+        self.assertIn("Restarts=0\nExitCode=0:0", output)
+
+    def test_a_job_that_ends_with_its_batch_node_is_requeued_and_resumes(self):
+        output = self.played["batch_node_set_down"].result()
+        self.assertIn("counts 10", output)
+        self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def test_a_job_saves_before_its_time_limit_and_resumes(self):
+        output = self.played["time_limit"].result()
+        self.assertIn("saving the job before the time limit", output)
+        self.assertIn("counts 6", output)
+        self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def test_a_cancelled_job_is_not_requeued(self):
+        self.assertIn("Restarts=0", self.played["cancelled"].result())
+
+    def test_an_mpi_ensemble_gives_the_same_bits_through_every_fault(self):
+        def results(output):
+            return sorted(set(re.findall(r"^member \d ends with \w+", output, re.M)))
+
+        calm, output = self.played["calm_ensemble"].result(), self.played["ensemble"].result()
+        self.assertEqual(len({line.split()[-1] for line in results(calm)}), 3, calm)
+        self.assertEqual(results(output), results(calm), output)
+        for event in ("restarting rank 3 on n6", "restarting rank 0 on n7", "no spare is left"):
+            self.assertIn(event, output)
+        resumed = output.split("resuming from")[1].split("ends with")[0]
+        self.assertEqual(len(re.findall(r"starts after cycle [1-9]", resumed)), 3, output)
+        self.assertIn("Restarts=1\nExitCode=0:0", output)
 
     def test_mpi_ranks_share_one_step_and_so_show_what_a_reboot_does_to_it(self):
         output = self.played["mpi"].result()

@@ -39,7 +39,8 @@ class OneInstant(JobTest):
         write(0, 0, 1)
         write(1, 0, 1)
         # So that each file takes long enough for many writes.
-        store.put_many([(f"ballast/{index}", bytes(20_000)) for index in range(1000)])
+        for index in range(1000):
+            eventually(lambda: store.put(f"ballast/{index}", bytes(20_000)))  # noqa: B023
         writers = [threading.Thread(target=write, args=(each, 1, 10**9)) for each in range(2)]
         for thread in writers:
             thread.start()

@@ -26,6 +26,7 @@ void StartWatch::review(const std::filesystem::path& directory) {
   const auto job = files.read_job();
   if (job && (!earlier_ || job->secret != earlier_->secret)) {
     tell_at_ = Clock::time_point::max();
+    has_started_ = true;
     return;
   }
   files.write(core::Meeting{.secret = core::random_secret(), .failure = failure_});

@@ -15,13 +15,15 @@ class StartWatch {
   explicit StartWatch(const std::filesystem::path& directory);
 
   void note(const Exit& exit);
-  void review(const std::filesystem::path& directory);  // Call it often.
+  [[nodiscard]] bool has_started() const { return has_started_; }  // Known once a rank has ended.
+  void review(const std::filesystem::path& directory);             // Call it often.
 
  private:
   using Clock = std::chrono::steady_clock;
 
   std::optional<core::JobRecord> earlier_;
   std::string failure_;
+  bool has_started_ = false;
   Clock::time_point tell_at_ = Clock::time_point::max();
 };
 

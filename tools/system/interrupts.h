@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <initializer_list>
 #include <stdexcept>
 
 namespace holdfast::tools {
@@ -12,9 +13,10 @@ struct Interrupted : std::runtime_error {
 // While one exists, Ctrl-C and its kin wait to be taken, so that a launcher can clean up.
 class Interrupts {
  public:
-  Interrupts() {
+  Interrupts() : Interrupts({SIGINT, SIGTERM, SIGHUP}) {}
+  Interrupts(std::initializer_list<int> numbers) {
     sigemptyset(&signals_);
-    for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, number);
+    for (const int number : numbers) sigaddset(&signals_, number);
     pthread_sigmask(SIG_BLOCK, &signals_, &previous_);
   }
   Interrupts(const Interrupts&) = delete;

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <system_error>
@@ -25,10 +26,13 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   return pointers;
 }
 
-std::vector<std::string> environment_with(const std::map<std::string, std::string>& changes) {
+std::vector<std::string> environment_of(const Launch& launch) {
+  const std::map<std::string, std::string>& changes = launch.environment;
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string text = *entry;
+    const auto hides = [&](const std::string& start) { return text.starts_with(start); };
+    if (std::ranges::any_of(launch.hidden, hides)) continue;
     if (!changes.contains(text.substr(0, text.find('=')))) entries.push_back(text);
   }
   for (const auto& [name, value] : changes) entries.push_back(fmt::format("{}={}", name, value));
@@ -36,26 +40,33 @@ std::vector<std::string> environment_with(const std::map<std::string, std::strin
 }
 
 // Runs in the child. The parent may have died before the request to follow it took effect.
-bool lead_group_under(pid_t parent) {
-  return setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent;
+bool follow_parent(pid_t parent, bool leads_group) {
+  return (!leads_group || setpgid(0, 0) == 0) && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
+         getppid() == parent;
 }
 
 // Runs between fork and exec, so it may not allocate. Returns only on failure.
 void become(const Launch& launch, pid_t parent, char** arguments, char** environment) {
   sigset_t none;
   sigemptyset(&none);
-  if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 || !lead_group_under(parent)) return;
+  if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 ||
+      !follow_parent(parent, launch.leads_group))
+    return;
   if (launch.network >= 0 && setns(launch.network, CLONE_NEWNET) != 0) return;
   const int input = launch.input >= 0 ? launch.input : open("/dev/null", O_RDONLY | O_CLOEXEC);
   if (dup2(input, STDIN_FILENO) < 0) return;
+  if (launch.output >= 0 &&
+      (dup2(launch.output, STDOUT_FILENO) < 0 || dup2(launch.output, STDERR_FILENO) < 0)) {
+    return;
+  }
   execvpe(arguments[0], arguments, environment);
 }
 
 }  // namespace
 
-Process::Process(const Launch& launch) {
+Process::Process(const Launch& launch) : leads_group_(launch.leads_group) {
   std::vector<std::string> command = launch.command;
-  std::vector<std::string> environment = environment_with(launch.environment);
+  std::vector<std::string> environment = environment_of(launch);
   std::vector<char*> arguments = pointers_to(command);
   std::vector<char*> variables = pointers_to(environment);
 
@@ -88,7 +99,7 @@ Process::Process(const std::function<void()>& body) {
     return;
   }
   try {
-    if (lead_group_under(parent)) body();
+    if (follow_parent(parent, /*leads_group=*/true)) body();
     _exit(0);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
@@ -97,7 +108,7 @@ Process::Process(const std::function<void()>& body) {
 }
 
 void Process::signal(int number) const {
-  if (id_ != 0) kill(-id_, number);
+  if (id_ != 0) kill(leads_group_ ? -id_ : id_, number);
 }
 
 int Process::wait() {
@@ -111,6 +122,20 @@ int Process::wait() {
 int Process::finish() {
   signal(SIGKILL);
   return wait();
+}
+
+std::optional<int> Process::exit_code() {
+  siginfo_t ended{};
+  if (id_ != 0 && waitid(P_PID, id_, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+      ended.si_pid != 0) {
+    exit_code_ = shell_code_of(finish());
+  }
+  return exit_code_;
+}
+
+int shell_code_of(int status) {
+  constexpr int kSignalBase = 128;
+  return WIFSIGNALED(status) ? kSignalBase + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
 void run_tool(Launch launch, const std::string& input) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct Launch {
   std::map<std::string, std::string> environment;  // On top of our own.
   int network = -1;                                // A namespace to enter.
   int input = -1;                                  // /dev/null if none.
+  int output = -1;                                 // For errors too. Our own if none.
+  std::vector<std::string> hidden;  // Our variables that start with one of these are not passed on.
+  bool leads_group = true;
 };
 
 // The leader of a new process group, so that a wrapper script's children share its fate. It is
@@ -33,10 +37,16 @@ class Process {
   // These return the status that waitpid gives. `finish` first kills whatever is left of the group.
   int wait();
   int finish();
+  // As a shell gives it, once the process has ended. Does not wait.
+  std::optional<int> exit_code();
 
  private:
   pid_t id_ = 0;  // 0 once it has been waited for.
+  bool leads_group_ = true;
+  std::optional<int> exit_code_;
 };
+
+int shell_code_of(int status);  // 128 + N for a death by signal N.
 
 inline std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 

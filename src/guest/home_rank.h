@@ -1,0 +1,21 @@
+#pragma once
+
+#include "directory/directory.h"
+
+namespace holdfast::core {
+
+// Where a guest runs. It is the value of Op::kHome.
+struct GuestPlace {
+  std::string node;
+  std::vector<Address> addresses;  // Of its host, without loopback.
+  uint64_t draw = 0;               // Chooses among equals.
+  HOLDFAST_FIELDS(node, addresses, draw)
+};
+
+GuestPlace place_of_guest(std::string node);
+
+// The answer to Op::kHome: a rank of the guest's own node, known by its name or else by an address.
+// Failing that, any rank if the job has more than its record lists, so that guests spread evenly.
+std::optional<Contact> home_rank(const View& view, const GuestPlace& place);
+
+}  // namespace holdfast::core

@@ -1,0 +1,134 @@
+#include "tools/batch/dispatch.h"
+
+#include <gmock/gmock.h>
+
+#include "tools/batch/slurm.h"
+
+namespace holdfast::tools {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Four nodes of two ranks, and the spare "s". All answer, and the store runs.
+class Dispatch : public testing::Test {
+ protected:
+  void start(uint32_t members = 0) {
+    roster = first_roster({{"a", 2}, {"b", 2}, {"c", 2}, {"d", 2}, {"s", 2}}, 1, members);
+    for (const char* node : {"a", "b", "c", "d", "s"})
+      evidence.nodes[node] = NodeHealth::kAnswering;
+  }
+  void exit_ranks(std::initializer_list<uint32_t> ranks, uint32_t code = 0, uint32_t moves = 0) {
+    for (const uint32_t rank : ranks) evidence.exit_codes[{false, rank, moves}] = code;
+  }
+  std::vector<std::string> decide() { return dispatch(roster, evidence); }
+
+  Roster roster;
+  Evidence evidence{.store = {.is_running = true}};
+};
+
+TEST_F(Dispatch, ANodeIsReplacedOnlyOnceItIsLongSilentAndTheStoreAgrees) {
+  start();
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  EXPECT_THAT(decide(), IsEmpty()) << "its file system may hang while its ranks run";
+  evidence.nodes["b"] = NodeHealth::kQuiet;
+  evidence.store.down = {2, 3};
+  EXPECT_THAT(decide(), IsEmpty()) << "it may be paused";
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  EXPECT_THAT(decide(), ElementsAre("node b is lost; restarting ranks 2 to 3 on s"));
+  EXPECT_THAT(roster.spares, IsEmpty());
+}
+
+TEST_F(Dispatch, ARescuedRunEndsWithTheCodesOfTheLastProcesses) {
+  start();
+  exit_ranks({2});
+  exit_ranks({3}, 137);
+  evidence.nodes["b"] = NodeHealth::kGone;
+  decide();
+  EXPECT_THAT(roster.slots[1].done, ElementsAre(2));
+  exit_ranks({0, 1, 4, 5, 6, 7});
+  decide();
+  EXPECT_EQ(roster.exit_code, std::nullopt);
+  exit_ranks({3}, 0, 1);
+  decide();
+  EXPECT_EQ(roster.exit_code, 0);
+}
+
+TEST_F(Dispatch, OnlyARestartThatJoinedIsWaitedForOnceTheStoreHasFinished) {
+  start();
+  evidence.nodes["b"] = NodeHealth::kGone;
+  decide();
+  exit_ranks({0, 1, 4, 5, 6, 7});
+  evidence.store = {.has_finished = true, .restarted = {3}};
+  decide();
+  EXPECT_EQ(roster.exit_code, std::nullopt);
+  exit_ranks({3}, 5, 1);
+  decide();
+  EXPECT_EQ(roster.exit_code, 5);
+}
+
+TEST_F(Dispatch, ALostNodeThatNoSpareReplacedMayComeBack) {
+  start();
+  evidence.nodes["s"] = evidence.nodes["c"] = NodeHealth::kSilent;
+  evidence.store.down = {4, 5};
+  EXPECT_THAT(decide(), ElementsAre("node c is lost with ranks 4 to 5, and no spare is ready"));
+  EXPECT_THAT(decide(), IsEmpty());
+  evidence.nodes["c"] = NodeHealth::kAnswering;
+  exit_ranks({0, 1, 2, 3, 6, 7});
+  EXPECT_THAT(decide(), ElementsAre("node c is back"));
+  EXPECT_EQ(roster.exit_code, std::nullopt);
+}
+
+TEST_F(Dispatch, AMemberThatFailsWithItsNodeWaitsForTheSpareAndIsNotBlamed) {
+  start(2);
+  evidence.exit_codes[{true, 1, 0}] = 137;
+  evidence.rounds_since_failure[1] = 100;
+  evidence.nodes["d"] = NodeHealth::kUnsure;
+  EXPECT_THAT(decide(), IsEmpty());
+  evidence.nodes["d"] = NodeHealth::kGone;
+  decide();
+  EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{.attempt = 1}));
+}
+
+TEST_F(Dispatch, AMemberThatKeepsFailingIsGivenUp) {
+  start(2);
+  evidence.rounds_since_failure[0] = 100;
+  for (uint32_t attempt = 0; attempt <= kMostMemberFailures; ++attempt) {
+    ASSERT_EQ(roster.members[0], (MemberRun{attempt, attempt}));
+    evidence.exit_codes[{true, 0, attempt}] = 9;
+    decide();
+  }
+  EXPECT_EQ(roster.members[0].exit_code, 9);
+}
+
+TEST_F(Dispatch, AMemberWithNoSpareLeftWaitsForARequeueOrFails) {
+  start(2);
+  evidence.nodes["a"] = evidence.nodes["c"] = NodeHealth::kGone;
+  evidence.may_requeue = true;
+  decide();
+  EXPECT_TRUE(roster.needs_nodes);
+  EXPECT_EQ(roster.members[1].exit_code, std::nullopt);
+  evidence.may_requeue = false;
+  decide();
+  EXPECT_EQ(roster.members[1].exit_code, 1);
+}
+
+TEST(FirstRoster, RefusesShapesThatCannotWork) {
+  EXPECT_THROW(first_roster({{"a", 1}}, 1, 0), std::invalid_argument);
+  EXPECT_THROW(first_roster({{"a", 1}, {"b", 1}, {"c", 1}}, 0, 2), std::invalid_argument);
+}
+
+TEST(SlurmOutput, GivesTimesNodesAndTheReasonForAnEnd) {
+  const JobStatus running =
+      parse_status("squeue: warning\njob|RUNNING|None|1-02:03:04|UNLIMITED|n[1,3]\n").value();
+  EXPECT_EQ(running.time_left, 26h + 3min + 4s);
+  EXPECT_EQ(running.time_limit, std::nullopt);
+  EXPECT_THAT(running.nodes, ElementsAre("n1", "n3"));
+  EXPECT_TRUE(
+      parse_status("job|COMPLETING|JobLaunchFailure|5:00|6:00|n1").value().has_lost_script());
+  EXPECT_FALSE(parse_status("job|COMPLETING|TimeLimit|INVALID|6:00|n1").value().has_lost_script());
+}
+
+}  // namespace
+}  // namespace holdfast::tools

@@ -1,0 +1,185 @@
+#include "tools/batch/dispatch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+#include <stdexcept>
+
+namespace holdfast::tools {
+namespace {
+
+class Dispatcher {
+ public:
+  Dispatcher(Roster& roster, const Evidence& evidence) : roster_(roster), evidence_(evidence) {}
+
+  std::vector<std::string> run() {
+    roster_.needs_nodes = false;
+    for (size_t index = 0; index < roster_.slots.size(); ++index) review_slot(index);
+    for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
+    roster_.exit_code = exit_code();
+    return std::move(lines_);
+  }
+
+ private:
+  [[nodiscard]] NodeHealth health_of(const std::string& node) const {
+    const auto found = evidence_.nodes.find(node);
+    return found != evidence_.nodes.end() ? found->second : NodeHealth::kUnsure;
+  }
+
+  [[nodiscard]] std::optional<uint32_t> code_of(Ending ending) const {
+    const auto found = evidence_.exit_codes.find(ending);
+    return found != evidence_.exit_codes.end() ? std::optional(found->second) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<uint32_t> code_of(const Slot& slot, uint32_t rank) const {
+    return std::ranges::count(slot.done, rank) > 0 ? 0 : code_of({false, rank, slot.moves});
+  }
+
+  static size_t count_in(const std::set<uint32_t>& ranks, const Slot& slot) {
+    return std::distance(ranks.lower_bound(slot.first_rank),
+                         ranks.lower_bound(slot.first_rank + slot.ranks));
+  }
+  static std::string ranks_of(const Slot& slot) {
+    if (slot.ranks == 1) return fmt::format("rank {}", slot.first_rank);
+    return fmt::format("ranks {} to {}", slot.first_rank, slot.first_rank + slot.ranks - 1);
+  }
+
+  // Silence on the noticeboard may be the file system's fault, so a running store must agree.
+  [[nodiscard]] bool has_lost_node(const Slot& slot) const {
+    const NodeHealth health = health_of(slot.node);
+    const StoreNews& store = evidence_.store;
+    if (health < NodeHealth::kQuiet) return false;
+    if (health == NodeHealth::kGone) return true;
+    if (!store.is_running) return health == NodeHealth::kSilent;
+    return count_in(store.down, slot) == slot.ranks &&
+           (health == NodeHealth::kSilent || (slot.moves == 0 && count_in(store.dead, slot) > 0));
+  }
+
+  void review_slot(size_t index) {
+    Slot& slot = roster_.slots[index];
+    const bool was_lost = std::exchange(slot.is_lost, has_lost_node(slot));
+    if (!slot.is_lost) {
+      if (was_lost) lines_.push_back(fmt::format("node {} is back", slot.node));
+      return;
+    }
+    std::vector<uint32_t> done;
+    for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+      if (roster_.members.empty() && code_of(slot, rank) == 0) done.push_back(rank);
+    }
+    if (done.size() == slot.ranks) return;
+    const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
+      return health_of(node) == NodeHealth::kAnswering;
+    });
+    if (spare == roster_.spares.end() || !evidence_.store.is_running) {
+      if (was_lost) return;
+      lines_.push_back(
+          fmt::format("node {} is lost with {}, and {}", slot.node, ranks_of(slot),
+                      spare == roster_.spares.end() ? "no spare is ready" : "no store is running"));
+      return;
+    }
+    lines_.push_back(
+        fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
+    slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};
+    roster_.spares.erase(spare);
+    if (!roster_.members.empty()) moved_members_.insert(index / roster_.slots_per_member());
+  }
+
+  // MPI fails as soon as a node does. Only once all its nodes have reported since is the failure
+  // the member's own.
+  void review_member(uint32_t member) {
+    MemberRun& run = roster_.members[member];
+    if (run.exit_code) return;
+    const size_t width = roster_.slots_per_member();
+    const auto slots = std::span(roster_.slots).subspan(member * width, width);
+    const std::optional<uint32_t> code = code_of({true, member, run.attempt});
+    const auto since = evidence_.rounds_since_failure.find(member);
+    const bool failed_alone = code && since != evidence_.rounds_since_failure.end() &&
+                              since->second > kRoundsToJudge &&
+                              std::ranges::all_of(slots, [&](const Slot& slot) {
+                                return health_of(slot.node) == NodeHealth::kAnswering;
+                              });
+    if (code == 0) {
+      run.exit_code = 0;
+    } else if (std::ranges::any_of(slots, &Slot::is_lost)) {
+      if (evidence_.store.is_running && has_spare_to_come()) return;
+      if (evidence_.may_requeue) {
+        roster_.needs_nodes = true;
+        return;
+      }
+      lines_.push_back(fmt::format("member {} cannot go on without its node", member));
+      run.exit_code = 1;
+    } else if (moved_members_.contains(member)) {
+      lines_.push_back(fmt::format("restarting member {}", member));
+      ++run.attempt;
+    } else if (failed_alone) {
+      const bool gives_up = run.failures++ == kMostMemberFailures;
+      lines_.push_back(fmt::format("member {} failed with code {}; {}", member, *code,
+                                   gives_up ? "giving it up" : "restarting it"));
+      if (gives_up) run.exit_code = code;
+      if (!gives_up) ++run.attempt;
+    }
+  }
+
+  [[nodiscard]] bool has_spare_to_come() const {
+    return std::ranges::any_of(roster_.spares, [&](const std::string& node) {
+      return health_of(node) < NodeHealth::kSilent;
+    });
+  }
+
+  // The highest of all that ended on nodes that are still there.
+  [[nodiscard]] std::optional<uint32_t> exit_code() const {
+    std::optional<uint32_t> highest;
+    for (const MemberRun& run : roster_.members) {
+      if (!run.exit_code) return std::nullopt;
+      highest = std::max(highest, run.exit_code);
+    }
+    for (const Slot& slot : roster_.slots) {
+      for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+        const std::optional<uint32_t> code = code_of(slot, rank);
+        // A rank that was restarted as the store closed has nothing to join.
+        const bool came_too_late = slot.moves > 0 && evidence_.store.has_finished &&
+                                   !evidence_.store.restarted.contains(rank);
+        if (code != 0 && (slot.is_lost || came_too_late)) continue;
+        if (!code) return std::nullopt;
+        highest = std::max(highest, code);
+      }
+    }
+    return highest.value_or(1);
+  }
+
+  Roster& roster_;
+  const Evidence& evidence_;
+  std::set<size_t> moved_members_;
+  std::vector<std::string> lines_;
+};
+
+}  // namespace
+
+Roster first_roster(const std::vector<std::pair<std::string, uint32_t>>& tasks_by_node,
+                    uint32_t spares, uint32_t members) {
+  const size_t nodes = tasks_by_node.size();
+  if (spares >= nodes) {
+    throw std::invalid_argument(
+        fmt::format("the job has {} nodes, so --spares must be below that", nodes));
+  }
+  if (members > 0 && (nodes - spares) % members != 0) {
+    throw std::invalid_argument(
+        fmt::format("{} nodes, less {} spares, cannot be shared equally among {} members", nodes,
+                    spares, members));
+  }
+  Roster roster{.members = std::vector<MemberRun>(members)};
+  for (const auto& [node, tasks] : tasks_by_node) {
+    if (roster.slots.size() == nodes - spares) {
+      roster.spares.push_back(node);
+    } else {
+      roster.slots.push_back({node, roster.slots.empty() ? 0 : roster.size(), tasks});
+    }
+  }
+  return roster;
+}
+
+std::vector<std::string> dispatch(Roster& roster, const Evidence& evidence) {
+  return Dispatcher(roster, evidence).run();
+}
+
+}  // namespace holdfast::tools

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "tools/batch/roster.h"
+
+// The supervisor's decisions, apart from all files, clocks and processes.
+namespace holdfast::tools {
+
+// What a node's reports and Slurm say of it.
+enum class NodeHealth : uint8_t {
+  kUnsure,     // It has not reported in every recent round.
+  kAnswering,  // It has.
+  kQuiet,      // It has missed a few rounds.
+  kSilent,     // It has missed them for Orders::lost_after.
+  kGone,       // Slurm has taken it out of the job, or it has been drained.
+};
+
+// What the store says of its ranks.
+struct StoreNews {
+  bool is_running = false;
+  bool has_finished = false;
+  std::set<uint32_t> down;
+  std::set<uint32_t> dead;       // Of those that are down.
+  std::set<uint32_t> restarted;  // Those that have rejoined at some time.
+};
+
+struct Evidence {
+  std::map<std::string, NodeHealth> nodes;
+  std::map<Ending, uint32_t> exit_codes;
+  std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
+  StoreNews store;
+  bool may_requeue = false;
+};
+
+// Rounds after which a node that reports is known to have outlived an event, and one that does not
+// is quiet.
+inline constexpr uint32_t kRoundsToJudge = 3;
+inline constexpr uint32_t kMostMemberFailures = 3;
+
+// Numbers the ranks over all but the last `spares` nodes. Throws std::invalid_argument if the nodes
+// are too few, or cannot be shared out among the members.
+Roster first_roster(const std::vector<std::pair<std::string, uint32_t>>& tasks_by_node,
+                    uint32_t spares, uint32_t members);
+
+// Moves lost nodes' slots to spares, restarts members and ends the launch. Returns what it did.
+std::vector<std::string> dispatch(Roster& roster, const Evidence& evidence);
+
+}  // namespace holdfast::tools

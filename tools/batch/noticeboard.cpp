@@ -1,0 +1,89 @@
+#include "tools/batch/noticeboard.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "directory/event_log.h"
+#include "runtime/address.h"
+#include "runtime/handshake.h"
+#include "tools/system/files.h"
+
+namespace holdfast::tools {
+
+namespace fs = std::filesystem;
+
+fs::path output_path(const fs::path& directory, Ending process) {
+  return directory /
+         fmt::format("{}-{}.out", process.is_member ? "member" : "rank", process.number);
+}
+
+void Noticeboard::create(const Orders& orders) const {
+  fs::remove_all(path_);
+  for (const char* folder : {"nodes", "exits"}) fs::create_directories(path_ / folder);
+  // It says what the tasks run, so no other user may write here.
+  fs::permissions(path_, fs::perms::owner_all);
+  replace("orders", core::encode(orders));
+}
+
+std::string Noticeboard::contents_of(const std::string& name) const {
+  // Opening the folder gets past an NFS client's memory of a name that was missing.
+  std::error_code ignored;
+  const fs::directory_iterator afresh((path_ / name).parent_path(), ignored);
+  try {
+    return read_file(path_ / name);
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+void Noticeboard::replace(const std::string& name, std::string_view bytes) const {
+  const fs::path draft = path_ / fmt::format("{}.{:x}", name, core::random_number());
+  write_file(draft, bytes);
+  fs::rename(draft, path_ / name);
+}
+
+// The name says it all, so one listing gives every code.
+void Noticeboard::post(Ending ending, uint32_t exit_code) const {
+  write_file(path_ / fmt::format("exits/{}.{}.{}.{}", ending.is_member ? "member" : "rank",
+                                 ending.number, ending.run, exit_code),
+             "");
+}
+
+std::map<Ending, uint32_t> Noticeboard::exit_codes() const {
+  std::map<Ending, uint32_t> codes;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / "exits")) {
+    const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
+    Ending ending{words[0] == "member"};
+    uint32_t code = 0;
+    if (words.size() == 4 && absl::SimpleAtoi(words[1], &ending.number) &&
+        absl::SimpleAtoi(words[2], &ending.run) && absl::SimpleAtoi(words[3], &code)) {
+      codes[ending] = code;
+    }
+  }
+  return codes;
+}
+
+bool Noticeboard::raise(const std::string& flag) const {
+  try {
+    create_file(path_ / flag);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+bool Noticeboard::is_raised(const std::string& flag) const {
+  std::error_code ignored;
+  return exists(path_ / flag, ignored);
+}
+
+void Noticeboard::announce(std::string_view text) const {
+  const std::string node = core::host_name();
+  const std::string line = core::EventLog(job_directory(), "launch", node).add(text);
+  std::ofstream(job_directory() / "launch.out", std::ios::app) << "holdfast: " + line + '\n';
+}
+
+}  // namespace holdfast::tools

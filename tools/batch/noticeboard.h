@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "tools/batch/roster.h"
+#include "wire/codec.h"
+
+namespace holdfast::tools {
+
+// The file in HOLDFAST_DIR that takes a rank's or a member's output.
+std::filesystem::path output_path(const std::filesystem::path& directory, Ending process);
+
+// The directory through which one step's tasks and their supervisor talk. It outlives any node, as
+// a connection to srun or to the batch script would not. Writes throw std::system_error.
+class Noticeboard {
+ public:
+  explicit Noticeboard(std::filesystem::path path) : path_(std::move(path)) {}
+
+  void create(const Orders& orders) const;  // Replaces whatever is there.
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path job_directory() const { return path_.parent_path(); }
+
+  // A file that cannot be read gives nothing.
+  [[nodiscard]] std::optional<Orders> orders() const { return read<Orders>("orders"); }
+  [[nodiscard]] std::optional<Roster> roster() const { return read<Roster>("roster"); }
+  [[nodiscard]] std::optional<NodeReport> report_of(const std::string& node) const {
+    return read<NodeReport>("nodes/" + node);
+  }
+  [[nodiscard]] std::map<Ending, uint32_t> exit_codes() const;
+
+  void post(const Roster& roster) const { replace("roster", core::encode(roster)); }
+  void post(const std::string& node, const NodeReport& report) const {
+    replace("nodes/" + node, core::encode(report));
+  }
+  void post(Ending ending, uint32_t exit_code) const;
+
+  // True for one caller. The supervisor of an earlier term stands down when it sees that.
+  [[nodiscard]] bool claim_term(uint32_t term) const { return raise(flag_of(term)); }
+  [[nodiscard]] bool is_claimed(uint32_t term) const { return is_raised(flag_of(term)); }
+
+  // Flags that are raised once. `raise` is true for one caller.
+  static constexpr const char* kScriptEnded = "script-ended";
+  static constexpr const char* kRequeued = "requeued";
+  [[nodiscard]] bool raise(const std::string& flag) const;
+  [[nodiscard]] bool is_raised(const std::string& flag) const;
+
+  // Adds a line to the job's events, and to the output that the batch script relays.
+  void announce(std::string_view text) const;
+
+ private:
+  static std::string flag_of(uint32_t term) { return "term." + std::to_string(term); }
+  template <class Item>
+  [[nodiscard]] std::optional<Item> read(const std::string& name) const {
+    return core::decode<Item>(contents_of(name));
+  }
+  [[nodiscard]] std::string contents_of(const std::string& name) const;
+  void replace(const std::string& name, std::string_view bytes) const;
+
+  std::filesystem::path path_;
+};
+
+}  // namespace holdfast::tools

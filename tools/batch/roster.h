@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+// What the processes of `holdfast launch` tell each other, through files.
+namespace holdfast::tools {
+
+// What the user asked for. It does not change.
+struct Orders {
+  std::vector<std::string> command;
+  uint32_t spares = 0;
+  uint32_t members = 0;  // If not 0, the ranks only store, and `command` runs as so many MPI jobs.
+  bool respawns = false;
+  bool requeues = false;  // At the time limit, or when a member finds no spare.
+  core::Duration lost_after = std::chrono::seconds(30);
+  core::Duration save_before = std::chrono::seconds(300);
+
+  std::string job;  // As squeue wants it.
+  uint32_t restart_count = 0;
+  std::string batch_node;
+  std::string snapshots;
+  std::string input;  // The batch script's standard input, if that is a file.
+  uint32_t member_tasks_per_node = 1;
+  std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
+  core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
+  HOLDFAST_FIELDS(command, spares, members, respawns, requeues, lost_after, save_before, job,
+                  restart_count, batch_node, snapshots, input, member_tasks_per_node,
+                  slurm_variables, period)
+};
+
+// The ranks that began on one node, and where they run now.
+struct Slot {
+  std::string node;
+  uint32_t first_rank = 0;
+  uint32_t ranks = 0;
+  uint32_t moves = 0;
+  std::vector<uint32_t> done;  // Ranks that had exited with 0 before the last move.
+  bool is_lost = false;        // Until its node answers again, or it moves.
+  bool operator==(const Slot&) const = default;
+  HOLDFAST_FIELDS(node, first_rank, ranks, moves, done, is_lost)
+};
+
+// One MPI job of an ensemble. The members share out the slots in order.
+struct MemberRun {
+  uint32_t attempt = 0;
+  uint32_t failures = 0;  // Of its own, with all its nodes up.
+  std::optional<uint32_t> exit_code;
+  bool operator==(const MemberRun&) const = default;
+  HOLDFAST_FIELDS(attempt, failures, exit_code)
+};
+
+// Who runs where. Only the supervisor writes it.
+struct Roster {
+  uint32_t term = 0;  // Rises when a node takes over as supervisor.
+  uint64_t round = 0;
+  std::vector<Slot> slots;
+  std::vector<std::string> spares;
+  std::vector<MemberRun> members;
+  std::optional<uint32_t> exit_code;  // Of the whole launch, once it is over.
+  bool needs_nodes = false;           // A member cannot go on until the job is requeued.
+  HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes)
+
+  [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }
+  [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }
+};
+
+struct NodeReport {
+  uint32_t tasks = 0;
+  uint64_t beat = 0;
+  HOLDFAST_FIELDS(tasks, beat)
+};
+
+// A process that has ended: a rank after so many moves, or a member's attempt.
+struct Ending {
+  bool is_member = false;
+  uint32_t number = 0;
+  uint32_t run = 0;
+  auto operator<=>(const Ending&) const = default;
+};
+
+}  // namespace holdfast::tools

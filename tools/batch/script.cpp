@@ -1,0 +1,284 @@
+#include "tools/batch/script.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "config/options.h"
+#include "config/sources.h"
+#include "config/topology/host_lists.h"
+#include "tools/batch/output_relay.h"
+#include "tools/batch/supervisor.h"
+#include "tools/launcher/job_notes.h"
+#include "tools/launcher/start_watch.h"
+#include "tools/system/interrupts.h"
+
+namespace holdfast::tools {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr core::Duration kScriptTick = 100ms;
+constexpr size_t kFilesRelayedPerTick = 100;
+// So the noticeboard is used about 1,000 times a second in a job of any size.
+constexpr core::Duration kPeriodPerNode = 5ms;
+constexpr core::Duration kStepPatience = 300s;
+
+std::string variable(const char* name) { return core::process_environment(name); }
+
+// Each node's share, from a list such as "8(x3),4". One each if the job named no number of tasks.
+std::vector<uint32_t> tasks_per_node(size_t nodes) {
+  std::vector<uint32_t> counts;
+  if (!variable("SLURM_NTASKS").empty() || !variable("SLURM_NTASKS_PER_NODE").empty()) {
+    const std::string list = variable("SLURM_TASKS_PER_NODE");
+    for (size_t start = 0; start < list.size();) {
+      const size_t end = std::min(list.find(',', start), list.size());
+      const size_t times = list.find('x', start);
+      counts.insert(counts.end(), times < end ? std::stoul(list.substr(times + 1)) : 1,
+                    std::stoul(list.substr(start)));
+      start = end + 1;
+    }
+  }
+  counts.resize(nodes, 1);
+  return counts;
+}
+
+class Script {
+ public:
+  explicit Script(Orders orders) : orders_(std::move(orders)) {
+    const std::string id = variable("SLURM_JOB_ID");
+    if (id.empty()) {
+      throw std::invalid_argument(
+          "`holdfast launch` runs inside a Slurm job, and SLURM_JOB_ID is not set; submit it with "
+          "sbatch, or use `holdfast run` on one machine");
+    }
+    read_allocation(id);
+    prepare_directory(id);
+  }
+
+  int run() {
+    relay_.follow(directory_ / "launch.out");
+    std::optional<Roster> roster;
+    for (uint32_t attempt = 0; !roster; ++attempt) roster = start_step(attempt);
+    for (uint32_t rank = 0; rank < roster->size(); ++rank) {
+      relay_.follow(output_path(directory_, {false, rank}));
+    }
+    for (uint32_t member = 0; member < orders_.members; ++member) {
+      relay_.follow(output_path(directory_, {true, member}));
+    }
+    // srun kills its whole step when one node reboots, whatever its options say. The tasks need
+    // nothing more from it, unless they use MPI. It is stopped first, with the process that
+    // would cancel the step on its behalf.
+    if (!uses_mpi_) {
+      srun_->process().signal(SIGSTOP);
+      srun_.reset();
+    }
+    const int code = supervise(std::move(*roster));
+    static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
+    relay_.finish();
+    return code;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void read_allocation(const std::string& id) {
+    // SLURM_JOB_ID may name a whole array. A job inherits the array variables of a task that
+    // submitted it, and then that name must not be used.
+    orders_.job = id;
+    if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
+    orders_.restart_count = std::stoul("0" + variable("SLURM_RESTART_COUNT"));
+    orders_.batch_node = own_slurm_node();
+    const std::vector<std::string> names = core::expand_hosts(variable("SLURM_JOB_NODELIST"));
+    const std::vector<uint32_t> counts = tasks_per_node(names.size());
+    for (size_t index = 0; index < names.size(); ++index) {
+      nodes_.emplace_back(names[index], orders_.members > 0 ? 1 : counts[index]);
+    }
+    first_roster(nodes_, orders_.spares, orders_.members);
+    orders_.member_tasks_per_node = std::ranges::min(counts);
+    orders_.period = std::max<core::Duration>(1s, nodes_.size() * kPeriodPerNode);
+    const std::string mpi = variable("SLURM_MPI_TYPE");
+    uses_mpi_ = orders_.members == 0 && !mpi.empty() && mpi != "none";
+    if (uses_mpi_ && (orders_.spares > 0 || orders_.respawns)) {
+      throw std::invalid_argument(
+          "SLURM_MPI_TYPE is set, and a process cannot rejoin an MPI job; add --members, so that "
+          "the store has ranks of its own and MPI jobs restart whole");
+    }
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      const std::string text = *entry;
+      const size_t equals = text.find('=');
+      if (!text.starts_with("SLURM_")) continue;
+      orders_.slurm_variables.emplace_back(text.substr(0, equals), text.substr(equals + 1));
+    }
+    std::error_code ignored;
+    if (const fs::path input = fs::read_symlink("/proc/self/fd/0", ignored);
+        is_regular_file(input, ignored)) {
+      orders_.input = input;
+    }
+  }
+
+  void prepare_directory(const std::string& id) {
+    const fs::path first =
+        fs::absolute(fs::path(variable("SLURM_SUBMIT_DIR")) / ("holdfast-" + id));
+    const std::string suffix =
+        orders_.restart_count > 0 ? fmt::format(".{}", orders_.restart_count) : "";
+    const std::string named = variable("HOLDFAST_DIR");
+    const fs::path lasting = named.empty() ? first : fs::absolute(named) / ("holdfast-" + id);
+    directory_ = named.empty() ? fs::path(first.native() + suffix) : fs::absolute(named);
+    board_prefix_ = fmt::format("launch-{}{}", id, suffix);
+    fs::create_directories(directory_);
+    fs::create_directories(lasting);
+    JobNotes(directory_).clear();
+    environment_["HOLDFAST_DIR"] = directory_;
+
+    const std::string series = core::series_options(core::process_environment).directory;
+    orders_.snapshots = series.empty() ? lasting / "snapshots" : fs::path(series);
+    // A snapshot that was there before the first run is another job's.
+    const fs::path mark = lasting / "earlier-snapshot";
+    const std::string newest = core::newest_in_series(orders_.snapshots).value_or("");
+    if (orders_.restart_count == 0 || !exists(mark)) write_file(mark, newest);
+    if (!newest.empty() && newest != read_file(mark)) environment_["HOLDFAST_RESTORE"] = newest;
+  }
+
+  [[nodiscard]] Launch step() const {
+    // The site's defaults may end a step when one task ends or runs out of memory.
+    Launch launch{{"srun", "--job-name=ranks", "--no-kill", "--input=none", "--open-mode=append",
+                   "--output=" + (directory_ / "launch.out").native()},
+                  environment_};
+    launch.environment.insert({{"SLURM_KILL_BAD_EXIT", "0"},
+                               {"SLURM_WAIT", "0"},
+                               {"SLURM_OOM_KILL_STEP", "0"},
+                               {"SLURM_EXPORT_ENV", "ALL"}});
+    std::vector<std::string>& words = launch.command;
+    if (!uses_mpi_) words.emplace_back("--mpi=none");
+    if (orders_.members > 0) {
+      words.insert(words.end(), {"--overlap", "--mem=0", "--ntasks-per-node=1", "--cpu-bind=none"});
+    }
+    if (orders_.members > 0 || !left_out_.empty()) {
+      uint32_t tasks = 0;
+      for (const auto& node : nodes_) tasks += node.second;
+      words.push_back(fmt::format("--nodes={}", nodes_.size()));
+      words.push_back(fmt::format("--ntasks={}", tasks));
+      launch.hidden = {"SLURM_GPUS="};  // A total for all nodes.
+    }
+    if (!left_out_.empty()) words.push_back(fmt::format("--exclude={}", fmt::join(left_out_, ",")));
+    words.insert(words.end(), {own_program(), "launch", "--board", board_->path()});
+    return launch;
+  }
+
+  void leave_out(const std::vector<std::string>& failed) {
+    for (const std::string& node : failed) {
+      if (std::erase_if(nodes_, [&](const auto& each) { return each.first == node; }) == 0)
+        continue;
+      fmt::print(stderr, "Starting without {}.\n", node);
+      left_out_.push_back(node);
+      // A spare takes its place, if there is one.
+      if (orders_.spares > 0) {
+        --orders_.spares;
+      } else if (orders_.members > 0) {
+        orders_.spares = nodes_.size() % orders_.members;
+      }
+    }
+    if (nodes_.empty()) throw std::runtime_error("no node of the job can start a task");
+  }
+
+  // The nodes that a step which has ended, or has taken too long, is to be tried again without.
+  std::vector<std::string> culprits(const std::vector<std::string>& unheard) {
+    if (!srun_->exit_code()) return unheard.size() < nodes_.size() ? unheard : decltype(unheard){};
+    std::vector<std::string> failed = nodes_that_failed_launch(srun_->output());
+    const auto status = parse_status(Errand(status_query(orders_.job)).await().value_or(""));
+    for (const std::string& node : unheard) {
+      if (status && !status->nodes.empty() && std::ranges::count(status->nodes, node) == 0) {
+        failed.push_back(node);
+      }
+    }
+    return failed;
+  }
+
+  // Returns once every node has reported, or nothing if the step must be tried on fewer nodes.
+  std::optional<Roster> start_step(uint32_t attempt) {
+    board_.emplace(directory_ / fmt::format("{}-{}", board_prefix_, attempt));
+    board_->create(orders_);
+    srun_.emplace(step());
+    std::vector<std::pair<std::string, uint32_t>> heard = nodes_;
+    size_t count = 0;
+    for (const auto deadline = Clock::now() + kStepPatience;
+         !srun_->exit_code() && Clock::now() < deadline; std::this_thread::sleep_for(kScriptTick)) {
+      for (; count < heard.size(); ++count) {
+        const std::optional<NodeReport> report = board_->report_of(heard[count].first);
+        if (!report) break;
+        heard[count].second = report->tasks;
+      }
+      if (count == heard.size()) return first_roster(heard, orders_.spares, orders_.members);
+    }
+    board_->post(Roster{.exit_code = 1});
+    std::vector<std::string> unheard;
+    for (const auto& node : nodes_) {
+      if (!board_->report_of(node.first)) unheard.push_back(node.first);
+    }
+    const size_t before = nodes_.size();
+    leave_out(culprits(unheard));
+    if (nodes_.size() < before) return std::nullopt;
+    relay_.finish();
+    throw std::runtime_error("srun could not start the job's tasks:\n" + srun_->output());
+  }
+
+  int supervise(Roster roster) {
+    // They are meant for the ranks, or mean that Slurm is about to kill this process anyway.
+    Interrupts interrupts{SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2};
+    StartWatch start(directory_);
+    if (environment_.contains("HOLDFAST_RESTORE")) {
+      board_->announce(fmt::format("resuming from {:?}", environment_["HOLDFAST_RESTORE"]));
+    }
+    board_->post(roster);
+    std::optional<Supervisor> supervisor(std::in_place, *board_, orders_, std::move(roster));
+    for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
+      relay_.copy(kFilesRelayedPerTick);
+      if (const int signal = interrupts.take(); signal == SIGTERM || signal == SIGINT) {
+        return 128 + signal;
+      }
+      if (srun_ && srun_->exit_code()) {
+        fmt::print(stderr, "{}", srun_->output());
+        return *srun_->exit_code();
+      }
+      if (Clock::now() < next_round) continue;
+      next_round = Clock::now() + orders_.period;
+      try {
+        if (supervisor && !supervisor->run_round()) supervisor.reset();
+        const std::optional<Roster> now = board_->roster();
+        if (now && now->exit_code) return static_cast<int>(*now->exit_code);
+        watch_start(start);
+      } catch (const std::exception& error) {
+        fmt::print(stderr, "holdfast: {}\n", error.what());
+      }
+    }
+  }
+
+  void watch_start(StartWatch& start) const {
+    if (start.has_started()) return;
+    for (const auto& [ending, code] : board_->exit_codes()) {
+      if (!ending.is_member) start.note({{ending.number}, static_cast<int>(code)});
+    }
+    start.review(directory_);
+  }
+
+  Orders orders_;
+  std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
+  std::vector<std::string> left_out_;
+  bool uses_mpi_ = false;
+  fs::path directory_;
+  std::string board_prefix_;
+  std::map<std::string, std::string> environment_;
+  std::optional<Noticeboard> board_;
+  std::optional<Errand> srun_;
+  OutputRelay relay_;
+};
+
+}  // namespace
+
+int run_script(Orders orders) { return Script(std::move(orders)).run(); }
+
+}  // namespace holdfast::tools

@@ -1,0 +1,104 @@
+#include "tools/batch/slurm.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <thread>
+
+#include "config/launcher.h"
+#include "config/topology/host_lists.h"
+
+namespace holdfast::tools {
+namespace {
+
+Descriptor memory_file() {
+  Descriptor file(checked(memfd_create("output", MFD_CLOEXEC), "cannot make a memory file"));
+  checked(fcntl(file.get(), F_SETFL, O_APPEND), "cannot make a memory file");
+  return file;
+}
+
+Launch writing_to(const Descriptor& file, Launch launch) {
+  launch.output = file.get();
+  return launch;
+}
+
+// "[DAYS-][HOURS:]MINUTES:SECONDS". Anything else, such as UNLIMITED, is no time.
+std::optional<core::Duration> slurm_time(std::string_view text) {
+  constexpr std::array<int64_t, 4> kUnits{1, 60, 3600, 86'400};
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::ByAnyChar("-:"));
+  if (parts.size() < 2 || parts.size() > kUnits.size()) return std::nullopt;
+  std::chrono::seconds total{};
+  for (size_t index = 0; index < parts.size(); ++index) {
+    uint32_t count = 0;
+    if (!absl::SimpleAtoi(parts[parts.size() - 1 - index], &count)) return std::nullopt;
+    total += std::chrono::seconds(count * kUnits[index]);
+  }
+  return total;
+}
+
+}  // namespace
+
+Errand::Errand(Launch launch)
+    : output_(memory_file()), process_(writing_to(output_, std::move(launch))) {}
+
+std::string Errand::output() const {
+  return read_file(fmt::format("/proc/self/fd/{}", output_.get()));
+}
+
+std::optional<std::string> Errand::await(core::Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!exit_code() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return exit_code() == 0 ? std::optional(output()) : std::nullopt;
+}
+
+bool JobStatus::has_lost_script() const {
+  return state != "RUNNING" && (reason == "JobLaunchFailure" || reason == "NodeDown" ||
+                                reason.starts_with("RaisedSignal"));
+}
+
+std::string own_slurm_node() { return core::process_environment("SLURMD_NODENAME"); }
+
+Launch step_launch(const Orders& orders, const std::vector<std::string>& words) {
+  Launch launch{.command = {"srun", "--overlap", "--mem=0", "--export=ALL"},
+                .environment = {orders.slurm_variables.begin(), orders.slurm_variables.end()},
+                .hidden = {"SLURM_"}};
+  launch.environment.erase("SLURM_GPUS");  // A total for all nodes.
+  launch.command.insert(launch.command.end(), words.begin(), words.end());
+  return launch;
+}
+
+Launch status_query(const std::string& job) {
+  return {{"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%T|%r|%L|%l|%N"}};
+}
+
+std::optional<JobStatus> parse_status(std::string_view output) {
+  for (const auto line : absl::StrSplit(std::string(output), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, '|');
+    if (fields.size() != 6 || fields[0] != "job") continue;
+    JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4])};
+    if (status.state == "RUNNING") status.nodes = core::expand_hosts(fields[5]);
+    return status;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output) {
+  constexpr std::string_view kMark = " failed on node ";
+  std::vector<std::string> nodes;
+  for (const auto piece : absl::StrSplit(std::string(srun_output), '\n')) {
+    const std::string line(piece);
+    const size_t mark = line.find(kMark);
+    if (mark == std::string::npos || !absl::StrContains(line, "Task launch for")) continue;
+    const size_t start = mark + kMark.size();
+    nodes.push_back(line.substr(start, line.find(':', start) - start));
+  }
+  return nodes;
+}
+
+}  // namespace holdfast::tools

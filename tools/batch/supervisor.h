@@ -1,0 +1,63 @@
+#pragma once
+
+#include <chrono>
+#include <list>
+
+#include "tools/batch/dispatch.h"
+#include "tools/batch/noticeboard.h"
+#include "tools/batch/slurm.h"
+
+namespace holdfast::tools {
+
+// Gathers the evidence for dispatch(), and saves the job before its time limit. It runs in the
+// batch script, and on another node if that is lost.
+class Supervisor {
+ public:
+  Supervisor(Noticeboard board, Orders orders, Roster roster);
+
+  // Call it every Orders::period. False once another has taken over.
+  bool run_round();
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  // Counted in rounds, so that a stall of this process accuses nobody.
+  struct Pulse {
+    uint64_t beat = 0;
+    uint32_t heard = 0;
+    uint32_t missed = 0;
+  };
+
+  NodeHealth examine(const std::string& node);
+  Evidence gather();
+  [[nodiscard]] StoreNews ask_store(bool needs_view) const;
+  void follow_slurm(bool suspects);
+  void save(std::string_view occasion, std::string requeue_reason = {});
+  void follow_save();
+  void stand_in_for_script(const Evidence& evidence);
+
+  Noticeboard board_;
+  Orders orders_;
+  Roster roster_;
+  std::map<std::string, Pulse> pulses_;
+  std::map<uint32_t, uint32_t> rounds_since_failure_;
+  std::optional<Errand> query_;
+  Clock::time_point queried_;
+  std::optional<JobStatus> status_;
+  std::optional<Clock::time_point> save_at_;  // Before the time limit.
+  bool is_near_limit_ = false;
+  std::optional<Errand> saving_;
+  std::string requeue_reason_;  // If that is to follow the save.
+  bool was_refused_requeue_ = false;
+  std::optional<Errand> empty_step_;
+  Clock::time_point next_empty_step_;
+  bool has_stopped_store_ = false;
+};
+
+// A job that has been requeued so often is not requeued for a fault again.
+inline constexpr uint32_t kMostRequeues = 100;
+
+// Asks Slurm to run the job again, and says so. Returns whether it agreed.
+bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
+
+}  // namespace holdfast::tools

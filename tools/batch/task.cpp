@@ -1,0 +1,254 @@
+#include "tools/batch/task.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "config/launcher.h"
+#include "tools/batch/supervisor.h"
+#include "tools/launcher/job_notes.h"
+#include "tools/launcher/respawn.h"
+#include "tools/system/interrupts.h"
+
+namespace holdfast::tools {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr core::Duration kTaskTick = 100ms;
+constexpr int kCannotRun = 127;
+// A batch node that reboots needs a stand-in before it is back; see Supervisor.
+constexpr uint32_t kRoundsToTakeOver = 4;
+constexpr uint32_t kRoundsToSucceed = 30;
+
+uint32_t slurm_number(const char* name) {
+  return static_cast<uint32_t>(std::stoul("0" + core::process_environment(name)));
+}
+
+class Task {
+ public:
+  Task(Noticeboard board, Orders orders) : board_(std::move(board)), orders_(std::move(orders)) {}
+
+  int run() {
+    for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
+      try {
+        if (interrupts_.take() == SIGTERM) on_terminated();
+        if (is_lead()) report();
+        if (Clock::now() >= next_round) {
+          // Ranks that start together open the store sooner.
+          next_round = Clock::now() + (roster_ ? orders_.period : orders_.period / 4);
+          run_round();
+        }
+        reap();
+      } catch (const std::exception& error) {
+        // The file system may recover, and the ranks must not die of it.
+        if (std::exchange(last_error_, error.what()) != error.what()) board_.announce(error.what());
+      }
+    }
+    if (supervisor_ && !is_terminated_) end_job();
+    return static_cast<int>(highest_code_);
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Child {
+    Ending ending;
+    std::unique_ptr<Process> process;
+    uint32_t restarts = 0;
+    RespawnBudget budget;
+  };
+
+  [[nodiscard]] bool is_lead() const { return seat_ == 0; }
+  [[nodiscard]] bool is_over() const {
+    if (roster_ && roster_->exit_code) return true;
+    return children_.empty() && (is_terminated_ || (has_slot_ && !is_lead()));
+  }
+
+  void report() {
+    if (Clock::now() < next_report_) return;
+    next_report_ = Clock::now() + orders_.period / 2;
+    board_.post(node_, {tasks_, ++beat_});
+  }
+
+  void run_round() {
+    if (has_slot_ && !is_lead()) return;
+    if (supervisor_ && !is_terminated_ && !supervisor_->run_round()) supervisor_.reset();
+    std::optional<Roster> roster = board_.roster();
+    if (!roster) return;
+    const bool is_stale =
+        roster_ && roster_->round == roster->round && roster_->term == roster->term;
+    stale_rounds_ = is_stale ? stale_rounds_ + 1 : 0;
+    roster_ = std::move(roster);
+    if (roster_->exit_code || is_terminated_) return;
+    if (!has_slot_) take_slot();
+    if (!is_lead()) return;
+    if (!roster_->members.empty()) follow_members();
+    // Each further wait allows for a successor that claimed its term and then failed too.
+    const uint32_t term =
+        roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
+    if (!supervisor_ && term > roster_->term && board_.claim_term(term)) {
+      board_.announce("the supervisor is silent, so this node takes over");
+      Roster own = *roster_;
+      own.term = term;
+      board_.post(own);
+      supervisor_.emplace(board_, orders_, std::move(own));
+    }
+  }
+
+  void take_slot() {
+    const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
+    if (slot == roster_->slots.end()) return;
+    has_slot_ = true;
+    for (uint32_t seat = seat_; seat < slot->ranks; seat += tasks_) {
+      const uint32_t rank = slot->first_rank + seat;
+      if (std::ranges::count(slot->done, rank) > 0) continue;
+      start(children_.emplace_back(Child{{false, rank, slot->moves}, nullptr, slot->moves}));
+    }
+  }
+
+  // A member's srun runs on the first of its nodes, so that it shares their fate and no other's.
+  void follow_members() {
+    for (uint32_t member = 0; member < roster_->members.size(); ++member) {
+      const MemberRun& run = roster_->members[member];
+      const bool is_wanted =
+          !run.exit_code && roster_->slots[member * roster_->slots_per_member()].node == node_;
+      const Ending wanted{true, member, run.attempt};
+      std::erase_if(children_, [&](const Child& child) {
+        return child.ending.is_member && child.ending.number == member &&
+               (!is_wanted || child.ending != wanted);
+      });
+      if (is_wanted && std::exchange(last_member_, wanted) != wanted) {
+        start(children_.emplace_back(Child{wanted}));
+      }
+    }
+  }
+
+  [[nodiscard]] Launch launch_of(const Child& child) const {
+    const std::string number = std::to_string(child.ending.number);
+    if (child.ending.is_member) {
+      return {{own_program(), "launch", "--board", board_.path(), "--member", number}};
+    }
+    const std::string size = std::to_string(roster_->size());
+    return {.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
+                                           : orders_.command,
+            .environment = {{"HOLDFAST_RANK", number},
+                            {"HOLDFAST_SIZE", size},
+                            {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
+                            {"SLURM_PROCID", number},
+                            {"SLURM_NTASKS", size}},
+            .leads_group = false};  // So Slurm's signals reach it, however it tracks processes.
+  }
+
+  // Output goes to a file, as it would block on its way to a batch node that has gone silent.
+  void start(Child& child) {
+    const std::filesystem::path path = output_path(board_.job_directory(), child.ending);
+    const Descriptor output(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    const Descriptor input(open(orders_.input.c_str(), O_RDONLY | O_CLOEXEC));
+    Launch launch = launch_of(child);
+    launch.input = input.get();
+    launch.output = output.get();
+    try {
+      child.process = std::make_unique<Process>(launch);
+    } catch (const std::system_error& error) {
+      child.process.reset();
+      board_.announce(error.what());
+    }
+  }
+
+  void reap() {
+    for (auto child = children_.begin(); child != children_.end();) {
+      const std::optional<int> code = child->process ? child->process->exit_code() : kCannotRun;
+      if (!code) {
+        ++child;
+      } else if (deserves_respawn(*child, *code)) {
+        board_.announce(
+            fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
+        ++child->restarts;
+        start(*child++);
+      } else {
+        // A job that Slurm is ending must not seem to have run its course.
+        if (!is_terminated_) board_.post(child->ending, *code);
+        if (!child->ending.is_member) highest_code_ = std::max<uint32_t>(highest_code_, *code);
+        child = children_.erase(child);
+      }
+    }
+  }
+
+  bool deserves_respawn(Child& child, int code) {
+    if (interrupts_.take() == SIGTERM) on_terminated();
+    return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
+           !is_terminated_ && code != 0 &&
+           JobNotes(board_.job_directory()).may_restart(child.ending.number) &&
+           child.budget.spend(code);
+  }
+
+  // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
+  void on_terminated() {
+    if (is_terminated_ || !is_lead() || !roster_) {
+      is_terminated_ = true;
+      return;
+    }
+    // A few nodes ask, far apart, so that one of them is there.
+    const std::vector<Slot>& slots = roster_->slots;
+    const bool asks = supervisor_ || node_ == slots.back().node ||
+                      node_ == slots[slots.size() / 2].node ||
+                      node_ == slots[slots.size() / 4].node;
+    const auto output = asks ? Errand(status_query(orders_.job)).await(10s) : std::nullopt;
+    const std::optional<JobStatus> status = parse_status(output.value_or(""));
+    is_terminated_ = true;
+    if (status && status->has_lost_script() && orders_.restart_count < kMostRequeues &&
+        board_.raise(Noticeboard::kRequeued)) {
+      requeue(board_, orders_, "Slurm has ended the job with its batch script");
+    }
+  }
+
+  // If the script is alive after all, it sees the end too, and its exit ends this task.
+  void end_job() {
+    const auto deadline = Clock::now() + 2 * kRoundsToJudge * orders_.period;
+    while (Clock::now() < deadline && !board_.is_raised(Noticeboard::kScriptEnded)) {
+      std::this_thread::sleep_for(kTaskTick);
+    }
+    if (board_.is_raised(Noticeboard::kScriptEnded)) return;
+    board_.announce(fmt::format(
+        "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
+        *roster_->exit_code));
+    Errand({{"scancel", orders_.job}}).await();
+  }
+
+  // The ranks get these from Slurm themselves.
+  Interrupts interrupts_{SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGQUIT, SIGALRM, SIGXCPU};
+  const Noticeboard board_;
+  const Orders orders_;
+  const std::string node_ = own_slurm_node();
+  const uint32_t seat_ = slurm_number("SLURM_LOCALID");
+  const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
+  std::optional<Roster> roster_;
+  std::optional<Supervisor> supervisor_;
+  std::list<Child> children_;
+  std::optional<Ending> last_member_;
+  Clock::time_point next_report_;
+  uint64_t beat_ = 0;
+  uint32_t stale_rounds_ = 0;
+  uint32_t highest_code_ = 0;
+  bool has_slot_ = false;
+  bool is_terminated_ = false;
+  std::string last_error_;
+};
+
+}  // namespace
+
+int run_task(const std::filesystem::path& board_path) {
+  const Noticeboard board(board_path);
+  std::optional<Orders> orders = board.orders();
+  if (!orders) {
+    throw std::runtime_error(fmt::format(
+        "node {} cannot read {:?}; submit the job from a directory that all nodes share, or set "
+        "HOLDFAST_DIR to one",
+        own_slurm_node(), board_path.native()));
+  }
+  return Task(board, std::move(*orders)).run();
+}
+
+}  // namespace holdfast::tools
