@@ -1,4 +1,4 @@
-add_executable(overload_stage stage.cpp)
+add_executable(overload_stage stage.cpp delay_line.cpp)
 target_link_libraries(overload_stage PRIVATE holdfast_tools)
 
 # The shared library comes first, so that the C API is taken from it and not from holdfast_tools.

@@ -58,6 +58,43 @@ def run_batches(store: holdfast.Store, keys: list[tuple[str, bytes]], order: Any
             return {"endings": endings, "longest": longest, "ended": ended}
 
 
+def run_once(store: holdfast.Store, order: Any) -> Any:
+    """Each thread makes its batches one after the other. Nothing is repeated."""
+    values = {size: value_of(str(size), size) for size in order["sizes"]}
+    endings: Counter[str] = Counter()
+    times: list[float] = []
+    lock = threading.Lock()
+
+    def work(thread: int) -> None:
+        for batch in range(order["batches"]):
+            prefix = f"{order['keys']}/{thread}/{batch}"
+            named = [(f"{prefix}/{n}", values[size]) for n, size in enumerate(order["sizes"])]
+            calls = [Call.put(*pair) if order["puts"] else Call.get(pair[0]) for pair in named]
+            started = time.monotonic()
+            if len(calls) > 1:
+                results = store.batch(calls)
+            else:
+                try:
+                    results = [store.put(*named[0]) if order["puts"] else store.get(named[0][0])]
+                except holdfast.Error as error:
+                    results = [error]
+            took = time.monotonic() - started
+            with lock:
+                times.append(took)
+                for call, result, (_, value) in zip(calls, results, named):
+                    absent = result is None and not order["puts"]
+                    endings[
+                        "absent" if absent else ending_of(result, call, value, order["puts"])
+                    ] += 1
+
+    threads = [threading.Thread(target=work, args=(n,)) for n in range(order["threads"])]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    return {"endings": endings, "times": times}
+
+
 def watch(store: holdfast.Store, seen_down: list[int]) -> None:
     before: set[int] = set()
     while True:
@@ -86,6 +123,8 @@ def main(path: str, role: str) -> None:
             send(id=order["id"], answer={"endings": {}})
         elif order["do"] == "batches":
             send(id=order["id"], answer=run_batches(store, keys[order["keys"]], order))
+        elif order["do"] == "once":
+            send(id=order["id"], answer=run_once(store, order))
         elif order["do"] == "seen_down":
             send(id=order["id"], answer=seen_down)
         else:

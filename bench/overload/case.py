@@ -26,6 +26,7 @@ class Case:
     store: str = "holdfast"
     link: str = "loopback"
     queue: int = 20
+    round_trip: float = 0.0
     nodes: int = 8
     ranks: int = 1
     copies: int = 0

@@ -11,6 +11,7 @@ from .stage import NoNamespaces, Stage
 FRAME = 1514
 PAYLOAD = 1448  # Of a full frame, after Ethernet, IP and TCP with timestamps.
 BYTES_A_SECOND = {"10m": 10e6 / 8, "100m": 100e6 / 8, "1g": 1e9 / 8, "20kpps": 20_000 * FRAME}
+DELAYED_MTU = 60_000  # The delay line copies each packet, and keeps up only with large ones.
 LARGEST_SEND = 80_000  # The kernel passes up to 64 KiB with their headers as one piece.
 
 
@@ -27,16 +28,31 @@ class Links:
         self._rate = BYTES_A_SECOND.get(case.link, 0)
         self._queue_bytes = self._rate * case.queue / 1000
         self._by_packets = case.link.endswith("pps")
-        wiring = stage.do("wire", nodes=case.nodes if self._rate else 0)
+        is_wired = self._rate or case.round_trip
+        # With a delay there is one more node, for a guest that is far from every rank.
+        wiring = stage.do("wire", nodes=case.nodes + bool(case.round_trip) if is_wired else 0)
         self.private = "refused" not in wiring
-        if self._rate and not self.private:
+        if is_wired and not self.private:
             raise NoNamespaces(wiring["refused"])
         nodes = wiring.get("nodes", [])
         self.addresses: list[str] = [node["address"] for node in nodes]
         self.namespaces: list[str] = [node["namespace"] for node in nodes]
         # A limit on packets must see them one by one.
         segments = " gso_max_segs 1" if self._by_packets else ""
-        self._on_each_device("ip", "link set dev {} mtu 1500" + segments)
+        mtu = 1500 if self._rate else DELAYED_MTU
+        self._on_each_device("ip", f"link set dev {{}} mtu {mtu}" + segments)
+        if case.round_trip:
+            self._delay(case.round_trip)
+
+    def _delay(self, round_trip_ms: float) -> None:
+        """Routes all that the nodes send through the stage's delay line."""
+        self._stage.do("delay", microseconds=round(round_trip_ms * 500))
+        commands = [
+            f"link set dev delay mtu {DELAYED_MTU} txqueuelen 10000 up",
+            "route add default dev delay table 100",
+            *(f"rule add iif port{node} table 100" for node in range(len(self.namespaces))),
+        ]
+        _run(self._stage.namespace, "ip", "-batch", "-", text="\n".join(commands) + "\n")
 
     @property
     def payload_rate(self) -> float:
@@ -45,6 +61,8 @@ class Links:
 
     def shape(self, speed: float = 1) -> None:
         """A slower link keeps its queue's length in bytes, and so delays for longer."""
+        if not self._rate:
+            return
         # Charging every packet as a full frame turns a limit on bytes into one on packets.
         sizes = f"stab mpu {FRAME}" if self._by_packets else ""
         burst = max(self._rate / 500, 0 if self._by_packets else LARGEST_SEND)

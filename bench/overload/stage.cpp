@@ -7,6 +7,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "bench/overload/delay_line.h"
 #include "harness/faults/network.h"
 #include "kademlia/placement.h"
 #include "tools/launcher/job.h"
@@ -30,6 +31,8 @@ class Stage {
       others_.emplace_back(launch);
     } else if (verb == "restart") {
       job_.value().restart({order.at("rank")});
+    } else if (verb == "delay") {
+      delay_.emplace(std::chrono::microseconds(order.at("microseconds")));
     } else if (verb == "silence") {
       network_.value().drop(harness::FaultKind::kPowerLoss, {{core::NodeId{order.at("node")}}});
     } else {
@@ -98,6 +101,7 @@ class Stage {
   }
 
   std::optional<harness::Network> network_;
+  std::optional<DelayLine> delay_;
   uint32_t wired_nodes_ = 0;
   std::optional<core::Layout> layout_;
   std::optional<tools::Job> job_;
