@@ -134,7 +134,9 @@ def main() -> int:
             is_miss |= "wrong" in result.refused
             loads, misses = loads + 1, misses + is_miss
             compared = "".join(str(other[name]) for other in others)
-            print(f"{'!' if is_miss else ' '} {name:18}{result!s:36}{compared}".rstrip(), flush=True)
+            print(
+                f"{'!' if is_miss else ' '} {name:18}{result!s:36}{compared}".rstrip(), flush=True
+            )
     print(f"{misses} of {loads} loads had calls refused that fit")
     return int(misses > 0)
 

@@ -30,6 +30,8 @@ inline constexpr int kSilentBackstops = 4;
 inline constexpr Duration kLongestWaitForLink = seconds(1);
 // Both ends keep a block that ran out of time for so long, for a repeated get to go on from.
 inline constexpr Duration kResumeWithin = kPromisedBound;
+// Once a queue has made something late, what has less time left gives way to what has more.
+inline constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;
 // After a refusal or a lost link, whose cause needs a moment to pass.
 inline constexpr Duration kSetbackPause = milliseconds(50);
 

@@ -11,11 +11,11 @@ namespace holdfast::core {
 // digits, as "block/7" does from "block/8". A wrong guess costs only time.
 class AnswerSizes {
  public:
-  // The first key of a kind goes as a small one. Until it is answered, others count as large.
+  // The first key of a kind goes as a small one. Until it is answered, others count as blocks.
   size_t guess(std::string_view key) {
     uint32_t& size = sizes_[kind_of(key)];
     if (size > 0) return size - 1;
-    size = kLargeValueBytes + 1;
+    size = kUnknownBytes + 1;
     return 0;
   }
   void note(std::string_view key, size_t bytes) {
@@ -24,6 +24,7 @@ class AnswerSizes {
 
  private:
   static constexpr size_t kKinds = 251;
+  static constexpr uint32_t kUnknownBytes = uint32_t{2} << 20;
 
   static size_t kind_of(std::string_view key) {
     size_t kind = 0;

@@ -9,7 +9,12 @@ namespace {
 
 uint64_t large_bytes_of(const GuestCall& request) {
   if (request.value) return request.value->size;
+  if (request.call.value.large()) return request.call.value.size();
   return request.answer_bytes >= kLargeValueBytes ? request.answer_bytes : 0;
+}
+
+uint64_t kept_bytes_of(const GuestCall& request) {
+  return charge_for(false, request.call.key.size(), request.call.value.size());
 }
 
 bool within_limits(const GuestCall& request) {
@@ -55,12 +60,9 @@ void Gateway::close() {
 void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   if (auto* request = std::get_if<GuestCall>(&packet)) {
     on_call(guest, std::move(*request));
-  } else if (const auto* pull = std::get_if<GuestPull>(&packet)) {
-    guest->exchange.on(*pull);
-  } else if (auto* piece = std::get_if<GuestPiece>(&packet)) {
-    const uint64_t number = piece->number;
-    if (auto value = guest->exchange.on(std::move(*piece)))
-      on_value(guest, number, std::move(*value));
+  } else if (auto* envelope = std::get_if<Envelope>(&packet)) {
+    guest->link.on(std::move(*envelope));
+    note_transfers(guest);
   } else if (const auto* done = std::get_if<GuestDone>(&packet)) {
     on_done(*guest, done->number);
   } else if (std::holds_alternative<Echo>(packet)) {
@@ -81,31 +83,104 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
   const Duration longest = std::clamp<Duration>(request.call.retry_for, kPromisedBound, 24h);
   const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, longest);
-  if (large_bytes_of(request) > 0) {
-    waiting_.push_back({guest, {std::move(request), began}});
-  } else {
-    submit(guest, {std::move(request), began}, 0);
+  const uint64_t number = request.number;
+  if (request.call.value.is_refused()) return answer(guest, GuestOutcome{number, {Status::kFull}});
+  const bool is_held = is_down(request.call) && held_bytes_ < machine_.room();
+  if (!is_held && large_bytes_of(request) == 0) {
+    return submit(guest, {std::move(request), began}, 0);
   }
+  if (guest->asked.contains(number)) return;
+  const Time deadline = began + (is_patient(request.call.retry_for) ? longest : kCallDeadline);
+  if (is_held) {
+    held_bytes_ += kept_bytes_of(request);
+    held_.emplace(deadline, Waiting{guest, number});
+  } else {
+    waiting_.push_back({guest, number});
+  }
+  guest->asked[number] = {std::move(request), began, deadline, is_held};
+  if (is_held) answer(guest, GuestHeld{number});
+}
+
+bool Gateway::is_down(const Call& call) const {
+  if (call.op > Op::kAdd || call.op == Op::kWait) return false;
+  const View& view = view_();
+  const RangeId range = view.layout().range_of(call.key);
+  return !view.serves(range) && !view.is_lost(range);
+}
+
+Gateway::Asked Gateway::take(Client& guest, uint64_t number) {
+  Asked asked = std::move(guest.asked.extract(number).mapped());
+  if (asked.is_held) held_bytes_ -= kept_bytes_of(asked.request);
+  if (asked.request.value && !asked.is_fetching) guest.link.decline(*asked.request.value);
+  release(guest, number);
+  return asked;
+}
+
+void Gateway::refuse(const ClientPtr& guest, uint64_t number, Status status) {
+  take(*guest, number);
+  answer(guest, GuestOutcome{number, {status}});
+}
+
+// Returns whether a call was made.
+bool Gateway::review_held() {
+  const bool is_new_view = std::exchange(held_in_, view_().epoch()) != view_().epoch();
+  bool has_work = false;
+  for (auto entry = held_.begin(); entry != held_.end();) {
+    const bool is_late = reactor_.now() >= entry->first;
+    if (!is_late && !is_new_view) break;
+    const ClientPtr guest = entry->second.guest.lock();
+    const uint64_t number = entry->second.number;
+    if (guest && guest->asked.contains(number) && guest->asked[number].is_held) {
+      Asked& asked = guest->asked[number];
+      if (is_late) {
+        refuse(guest, number, Status::kUnavailable);
+      } else if (is_down(asked.request.call)) {
+        ++entry;
+        continue;
+      } else if (large_bytes_of(asked.request) == 0) {
+        submit(guest, take(*guest, number), 0);
+        has_work = true;
+      } else {
+        held_bytes_ -= kept_bytes_of(asked.request);
+        asked.is_held = false;
+        waiting_.push_back({guest, number});
+      }
+    }
+    entry = held_.erase(entry);
+  }
+  return has_work;
+}
+
+void Gateway::note_transfers(const ClientPtr& guest) {
+  if (!std::exchange(guest->has_transfers, true)) transferring_.push_back(guest);
 }
 
 bool Gateway::advance() {
-  bool has_work = false;
-  while (!waiting_.empty()) {
-    const bool is_late =
-        reactor_.now() > waiting_.front().asked.began + kCallDeadline - kLeastTimeLeft &&
-        reactor_.now() >
-            waiting_.front().asked.began + waiting_.front().asked.request.call.retry_for;
-    if (!is_late && !make_room()) break;
-    auto [weak, asked] = std::move(waiting_.front());
-    waiting_.pop_front();
-    const ClientPtr guest = weak.lock();
-    if (!guest) continue;
-    if (is_late) {
-      answer(guest, GuestOutcome{asked.request.number, {Status::kUnavailable}});
-    } else {
-      admit(guest, std::move(asked));
+  bool has_work = !held_.empty() && review_held();
+  due_ = held_.empty() ? kNever : held_.begin()->first;
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    const ClientPtr guest = waiting_.front().guest.lock();
+    const uint64_t number = waiting_.front().number;
+    if (!guest || !guest->asked.contains(number)) continue;
+    const Time deadline = guest->asked[number].deadline;
+    if (guest->asked[number].is_held || guest->asked[number].is_fetching) continue;
+    if (reactor_.now() >= deadline) {
+      refuse(guest, number, Status::kUnavailable);
+    } else if (!make_room()) {
+      due_ = std::min(due_, deadline);
+      break;
+    } else if (guest->asked.contains(number)) {
+      admit(guest, number);
       has_work = true;
     }
+  }
+  for (const auto& weak : std::exchange(transferring_, {})) {
+    const ClientPtr guest = weak.lock();
+    if (!guest) continue;
+    const Time due = guest->link.tick();
+    guest->has_transfers = false;
+    if (due != kNever) note_transfers(guest);
+    due_ = std::min(due_, due);
   }
   for (const CallId id : std::exchange(abandoned_, {})) {
     machine_.cancel(id);
@@ -127,30 +202,47 @@ bool Gateway::make_room() {
   return true;
 }
 
-void Gateway::admit(const ClientPtr& guest, Asked&& asked) {
-  const uint64_t number = asked.request.number;
+void Gateway::admit(const ClientPtr& guest, uint64_t number) {
+  Asked& asked = guest->asked[number];
   const uint64_t bytes = large_bytes_of(asked.request);
-  const std::optional<ValueOffer> offer = asked.request.value;
-  if (!offer) return submit(guest, std::move(asked), bytes);
+  const std::optional<BlockHandle> handle = asked.request.value;
+  if (!handle) return submit(guest, take(*guest, number), bytes);
   hold(*guest, number, bytes);
-  guest->fetching[number] = std::move(asked);
-  guest->exchange.fetch(number, *offer);
+  asked.is_fetching = true;
+  const auto is_wanted = [number, block = handle->block, own = guest.get()] {
+    const auto found = own->asked.find(number);
+    return found != own->asked.end() && found->second.is_fetching &&
+           found->second.request.value->block == block;
+  };
+  const auto on_arrival = [=, this, weak = std::weak_ptr(guest)](const Value& value,
+                                                                 BlockReceiver::Arrival arrival) {
+    if (arrival == BlockReceiver::Arrival::kBegun || !is_wanted()) return;
+    on_value(weak.lock(), number, value, arrival == BlockReceiver::Arrival::kWhole);
+  };
+  note_transfers(guest);
+  if (!guest->link.fetch(
+          *handle,
+          {.deadline = asked.deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
+    refuse(guest, number, Status::kInvalid);
+  }
 }
 
-void Gateway::on_value(const ClientPtr& guest, uint64_t number, Value&& value) {
-  Asked asked = std::move(guest->fetching.extract(number).mapped());
-  release(*guest, number);
-  if (value.is_refused()) return answer(guest, GuestOutcome{number, {Status::kFull}});
-  const uint64_t bytes = value.size();
-  asked.request.call.value = std::move(value);
-  submit(guest, std::move(asked), bytes);
+void Gateway::on_value(const ClientPtr& guest, uint64_t number, const Value& value,
+                       bool has_arrived) {
+  if (value.is_refused()) {
+    return refuse(guest, number, has_arrived ? Status::kFull : Status::kUnavailable);
+  }
+  Asked asked = take(*guest, number);
+  asked.request.call.value = value;
+  submit(guest, std::move(asked), value.size());
 }
 
 void Gateway::on_done(Client& guest, uint64_t number) {
   if (const auto wait = guest.waits.extract(number)) abandoned_.push_back(wait.mapped());
-  guest.exchange.drop(number);
-  guest.fetching.erase(number);
   release(guest, number);
+  if (!guest.asked.contains(number)) return;
+  const std::optional<BlockHandle> handle = take(guest, number).request.value;
+  if (handle) guest.link.review(handle->block);
 }
 
 void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
@@ -181,12 +273,14 @@ void Gateway::pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t 
     return waiting_.empty() && guest->moving_bytes < kGuestAllowance &&
            large_bytes_ < machine_.room();
   };
-  if (!value.large() && guest->unread_bytes < kGuestAllowance) {
+  const bool is_expected = !value.large() || (value.size() <= reserved && !value.is_block());
+  if (is_expected && guest->unread_bytes < kGuestAllowance) {
     guest->unread_bytes += value.size();
     reply.outcome.value = std::move(value);
   } else if (value.large() && (value.size() <= reserved || has_spare_room())) {
     hold(*guest, reply.number, value.size());
-    reply.value = guest->exchange.offer(reply.number, std::move(value));
+    reply.value = guest->link.offer(value);
+    note_transfers(guest);
   } else {
     reply.withheld_bytes = value.size();
   }
@@ -219,6 +313,9 @@ void Gateway::dismiss(ClientPtr guest) {
   if (!guest) return;
   take_grant_from(*guest);
   for (const auto& [number, id] : std::exchange(guest->waits, {})) abandoned_.push_back(id);
+  for (const auto& [number, asked] : std::exchange(guest->asked, {})) {
+    if (asked.is_held) held_bytes_ -= kept_bytes_of(asked.request);
+  }
   guest->moving.clear();
   large_bytes_ -= std::exchange(guest->moving_bytes, 0);
   guests_.remove(guest);

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <list>
+#include <map>
 
+#include "guest/guest_link.h"
 #include "guest/guest_write_ids.h"
-#include "guest/value_exchange.h"
+#include "membership/view/view.h"
 #include "runtime/loop.h"
 
 namespace holdfast::core {
@@ -12,39 +14,48 @@ namespace holdfast::core {
 // A rank's service to its guests: it makes their calls, and hands out names for their writes.
 //
 // A guest keeps its small calls within its allowance. A call with a large value or answer waits
-// here until there is room for that, which all guests share.
+// here until there is room for that, which all guests share. A call for a range that does not serve
+// waits here too, and takes none of that room.
 class Gateway {
  public:
   // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
-          std::function<bool()> replaced, std::function<std::vector<Contact>()> contacts)
+          std::function<bool()> replaced, std::function<std::vector<Contact>()> contacts,
+          std::function<const View&()> view)
       : machine_(machine),
         reactor_(reactor),
         self_(self),
         replaced_(std::move(replaced)),
-        contacts_(std::move(contacts)) {}
+        contacts_(std::move(contacts)),
+        view_(std::move(view)) {}
 
   void adopt(ConnectionPtr connection);
   // Does what must not be done from within the machine. Returns whether that has work again.
   bool advance();
+  // When to advance again at the latest.
+  [[nodiscard]] Time due() const { return due_; }
   void close();
 
  private:
   struct Asked {
     GuestCall request;
     Time began;
+    Time deadline;
+    bool is_held = false;
+    bool is_fetching = false;
   };
   struct Client {
     Client(const Reactor& reactor, ConnectionPtr own)
-        : connection(std::move(own)), exchange(reactor, *connection) {}
+        : connection(std::move(own)), link(reactor, *connection, GuestLink::End::kGateway) {}
 
     ConnectionPtr connection;
-    ValueExchange exchange;
+    GuestLink link;
+    bool has_transfers = false;
     Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
     std::optional<WriteIdGrant> grant;
     // These three are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;
-    absl::flat_hash_map<uint64_t, Asked> fetching;
+    absl::flat_hash_map<uint64_t, Asked> asked;      // And not made yet.
     absl::flat_hash_map<uint64_t, uint64_t> moving;  // The sizes of values in either direction.
     uint64_t moving_bytes = 0;
     uint64_t unread_bytes = 0;  // At most so much of small answers is still to be sent.
@@ -52,16 +63,21 @@ class Gateway {
   using ClientPtr = std::shared_ptr<Client>;
   struct Waiting {
     std::weak_ptr<Client> guest;
-    Asked asked;
+    uint64_t number;
   };
 
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
   void on_call(const ClientPtr& guest, GuestCall&& request);
-  void on_value(const ClientPtr& guest, uint64_t number, Value&& value);
+  void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
+  [[nodiscard]] bool is_down(const Call& call) const;
+  Asked take(Client& guest, uint64_t number);
+  void refuse(const ClientPtr& guest, uint64_t number, Status status);
+  bool review_held();
+  void note_transfers(const ClientPtr& guest);
   void on_done(Client& guest, uint64_t number);
   bool make_room();
-  void admit(const ClientPtr& guest, Asked&& asked);
+  void admit(const ClientPtr& guest, uint64_t number);
   void submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved);
   void pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t reserved);
   void answer(const ClientPtr& guest, const Packet& packet);
@@ -75,9 +91,15 @@ class Gateway {
   const Member& self_;
   std::function<bool()> replaced_;
   std::function<std::vector<Contact>()> contacts_;
+  std::function<const View&()> view_;
   GuestWriteIds write_ids_;
   std::list<ClientPtr> guests_;
   std::deque<Waiting> waiting_;
+  std::multimap<Time, Waiting> held_;  // By deadline.
+  uint64_t held_bytes_ = 0;
+  Epoch held_in_;
+  std::vector<std::weak_ptr<Client>> transferring_;
+  Time due_ = kNever;
   std::vector<CallId> abandoned_;  // Waits.
   uint64_t large_bytes_ = 0;       // Moving, or reserved for a call that has been made.
 };

@@ -110,7 +110,7 @@ void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
 
 void Guest::narrow_to(Rank rank, const GuestConfig& config) {
   review_.cancel();
-  exchange_.reset();
+  link_.reset();
   Channel channel(std::move(gateway_));
   const ViewPtr view =
       view_in(ask_gateway(reactor_, channel, {.op = Op::kView}, config.interrupted));
@@ -159,23 +159,28 @@ void Guest::use(ConnectionPtr gateway) {
   gateway_ = std::move(gateway);
   gateway_->on.ended = [this](Ending) { lose_gateway(); };
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
-  exchange_ = std::make_unique<ValueExchange>(reactor_, *gateway_);
-  credit_ = {};
+  link_ = std::make_unique<GuestLink>(reactor_, *gateway_, GuestLink::End::kGuest);
+  // A small start: the writes that a stopped gateway has been sent end unknown.
+  window_.emplace(/*ranks_per_node=*/4, /*crossings=*/4, lateness_, reactor_.now());
+  echoes_.clear();
   unconfirmed_ = 0;
   echo_sent_.reset();
-  for (const auto& [id, pending] : pending_) lane(pending.call.value.large()).waiting.push_back(id);
+  for (const auto& [id, pending] : pending_) {
+    line(pending.call.value.large()).push(id, pending.call.is_alone);
+  }
 }
 
 void Guest::on_packet(Packet&& packet) {
   if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
     on_answer(std::move(*answer));
-  } else if (const auto* pull = std::get_if<GuestPull>(&packet)) {
-    exchange_->on(*pull);
-  } else if (auto* piece = std::get_if<GuestPiece>(&packet)) {
-    const CallId id = piece->number;
-    if (auto value = exchange_->on(std::move(*piece))) on_value(id, std::move(*value));
+  } else if (auto* envelope = std::get_if<Envelope>(&packet)) {
+    link_->on(std::move(*envelope));
+  } else if (const auto* held = std::get_if<GuestHeld>(&packet)) {
+    on_held(held->number);
   } else if (std::holds_alternative<Echo>(packet)) {
-    credit_.give_back(reactor_.now());
+    if (echoes_.empty()) return;
+    window_->on_answer(echoes_.front(), reactor_.now());
+    echoes_.pop_front();
   } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
     writes_.take(*grant);
     grant_asked_ = false;
@@ -189,7 +194,7 @@ void Guest::lose_gateway() {
   writes_.drop_grant();
   grant_asked_ = false;
   recall_calls();
-  exchange_.reset();
+  link_.reset();
   gateway_.reset();
   if (!pending_.empty()) search();
 }
@@ -214,7 +219,7 @@ std::vector<CallId> Guest::pending_ids() const {
 
 void Guest::stop(std::string_view /*failure*/) {
   search_.reset();
-  exchange_.reset();
+  link_.reset();
   gateway_.reset();
 }
 

@@ -6,15 +6,25 @@
 #include <mutex>
 
 #include "directory/job_search.h"
+#include "flow/block_window.h"
 #include "guest/answer_sizes.h"
 #include "guest/attach.h"
-#include "guest/guest_lane.h"
+#include "guest/guest_line.h"
+#include "guest/guest_link.h"
 #include "guest/guest_writes.h"
-#include "guest/value_exchange.h"
 #include "runtime/background_tasks.h"
 #include "runtime/loop.h"
 
 namespace holdfast::core {
+
+// A guest's call, from when it is sent until it is answered.
+struct GuestFlight {
+  bool is_out = false;  // The gateway has the call.
+  bool is_held = false;
+  uint64_t small_bytes = 0;  // Of the allowance.
+  BlockWindow::Flight large;
+  std::optional<BlockId> block;  // The call's value, or its answer's.
+};
 
 // A process that stores nothing, and has a rank of the job, its gateway, make its calls.
 class Guest final : public Machine {
@@ -33,16 +43,11 @@ class Guest final : public Machine {
  private:
   static constexpr Duration kReviewInterval = kGuestSilence / 3;
 
-  struct Flight {
-    GuestLane* lane;  // Null unless the gateway has the call.
-    uint64_t charge;
-    Time sent;
-  };
   struct Pending {
     Call call;
     Time began;
     Time deadline;
-    Flight flight;
+    GuestFlight flight;
     uint64_t answer_bytes = 0;      // If the gateway has said so.
     std::optional<Outcome> answer;  // While its value is on the way.
     bool is_settling = false;       // A write with retry_for that a lost gateway may have made.
@@ -67,18 +72,20 @@ class Guest final : public Machine {
   [[nodiscard]] std::vector<CallId> pending_ids() const;
 
   // In guest_calls.cpp.
-  GuestLane& lane(bool is_large) { return is_large ? large_ : small_; }
-  void serve(GuestLane& served);
-  bool is_over(CallId id, const GuestLane& served);
-  bool dispatch(CallId id, GuestLane& served);
-  bool forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLane& own);
-  void send_echo();
+  GuestLine& line(bool is_large) { return is_large ? large_ : small_; }
+  void serve(GuestLine& served);
+  [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
+  bool dispatch(CallId id, GuestLine& served);
+  bool has_room(Time room_at);
+  bool forward(CallId id, Pending& pending, uint64_t answer_bytes);
+  void send_echo(Window::Cost cost = {});
+  void on_held(CallId id);
   void on_answer(GuestOutcome&& answer);
-  void on_value(CallId id, Value&& value);
+  void pull_answer(CallId id, const BlockHandle& handle);
   bool tries_again(CallId id, const Outcome& outcome);
   void recall_calls();
   [[nodiscard]] bool may_have_happened(CallId id) const;
-  void land(Pending& pending, bool answered);
+  void land(Pending& pending);
   void give_up(CallId id);
   void finish(CallId id, Outcome&& outcome);
 
@@ -92,12 +99,18 @@ class Guest final : public Machine {
   std::shared_ptr<LatestRecord> latest_ = std::make_shared<LatestRecord>();
   std::optional<JobSearch> search_;
   ConnectionPtr gateway_;
-  std::unique_ptr<ValueExchange> exchange_;  // With the gateway.
+  std::unique_ptr<GuestLink> link_;
   std::optional<Time> echo_sent_;
-  LinkCredit credit_;         // For small calls and their answers.
-  uint64_t unconfirmed_ = 0;  // Their bytes since the last echo.
-  GuestLane small_{false};
-  GuestLane large_{true};
+  Lateness lateness_;
+  // Paces what is sent or answered whole. An echo confirms it, so a slow range does not close it.
+  std::optional<Window> window_;
+  std::deque<Window::Ticket> echoes_;
+  uint64_t unconfirmed_ = 0;  // The bytes of small calls since the last echo.
+  uint64_t small_bytes_ = 0;  // Of those that the gateway has.
+  BlockWindow large_window_{/*sharers=*/1, random_secret().front()};
+  GuestLine small_;
+  GuestLine large_;
+  Time room_at_ = kNever;
   AnswerSizes answer_sizes_;
   size_t waits_ = 0;
   absl::btree_map<CallId, Pending> pending_;

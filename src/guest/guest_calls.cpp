@@ -10,7 +10,7 @@ constexpr size_t kMaxWaits = 16384;
 constexpr Duration kLongestGuestWait = kGuestDeadline - kLeastTimeLeft / 2;
 // What a call and its answer take on the link, beside key and value.
 constexpr uint64_t kHeaderBytes = 64;
-constexpr uint64_t kBytesPerEcho = RateWindow::kLeastBytes / 2;
+constexpr uint64_t kBytesPerEcho = kLargeValueBytes / 4;
 
 bool lasts(const Call& call) { return call.op == Op::kWait || own_timeout(call) > 0s; }
 
@@ -37,10 +37,11 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
   }
   deadlines_.emplace(deadline, id);
   const bool is_large = call.value.large();
+  const bool is_alone = call.is_alone;
   pending_.emplace(id, Pending{std::move(call), began, deadline});
   if (!review_.is_set()) review_.set_after(kReviewInterval);
   if (gateway_) {
-    lane(is_large).waiting.push_back(id);
+    line(is_large).push(id, is_alone);
   } else if (!search_) {
     search();
   }
@@ -56,68 +57,86 @@ Time Guest::flush() {
   while (!deadlines_.empty() && deadlines_.begin()->first <= reactor_.now()) {
     give_up(deadlines_.begin()->second);
   }
+  room_at_ = kNever;
   if (gateway_) {
+    const Time pull_at = link_->tick();
+    window_->review(reactor_.now());
     serve(small_);
-    const size_t left = small_.waiting.size();
+    const size_t left = small_.size();
     serve(large_);
-    if (small_.waiting.size() > left) serve(small_);
+    if (small_.size() > left) serve(small_);
+    room_at_ = std::min(room_at_, pull_at);
+    if (small_.size() + large_.size() > 0) {
+      room_at_ = std::min(room_at_, window_->review(reactor_.now()));
+    }
   }
-  return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+  return std::min(room_at_, deadlines_.empty() ? kNever : deadlines_.begin()->first);
 }
 
-// Once calls have to wait for long, the newest goes first. If the oldest did, every call would
-// leave with barely enough time, and the job would turn many away after their values had been sent.
-void Guest::serve(GuestLane& served) {
-  std::deque<CallId>& waiting = served.waiting;
-  while (!waiting.empty()) {
-    if (is_over(waiting.front(), served)) {
-      waiting.pop_front();
-    } else if (const Pending& oldest = pending_[waiting.front()];
-               lasts(oldest.call) || reactor_.now() < oldest.began + GuestLane::kLongWait) {
-      if (!dispatch(waiting.front(), served)) return;
-      waiting.pop_front();
-    } else {
-      if (!is_over(waiting.back(), served) && !dispatch(waiting.back(), served)) return;
-      waiting.pop_back();
+void Guest::serve(GuestLine& served) {
+  for (; served.size() > 0; served.pop()) {
+    const CallId id = served.next();
+    const auto found = pending_.find(id);
+    if (found == pending_.end()) continue;
+    if (is_late(found->second, served)) {
+      served.is_overloaded = true;
+      give_up(id);
+    } else if (!dispatch(id, served)) {
+      return;
     }
   }
 }
 
-// Ends a call that has too little time left.
-bool Guest::is_over(CallId id, const GuestLane& served) {
-  const auto found = pending_.find(id);
-  if (found == pending_.end()) return true;
-  const Call& call = found->second.call;
-  if (lasts(call)) return false;
-  const Duration left = found->second.began + limit_of(call) - reactor_.now();
-  if (left >= served.time_needed(limit_of(call))) return false;
-  give_up(id);
-  return true;
+// The gateway's rank judges whether a call has time. But under overload the oldest call would
+// always reach it with too little, after its value had crossed the link.
+bool Guest::is_late(const Pending& pending, const GuestLine& served) const {
+  const Time now = reactor_.now();
+  if (lasts(pending.call)) return false;
+  if (now >= pending.began + limit_of(pending.call)) return true;
+  if (!served.is_overloaded) return false;
+  const Duration long_wait = (kCallDeadline - kAmpleTime) / 2;
+  const auto newest = pending_.find(served.last());
+  return now > pending.began + long_wait && newest != pending_.end() &&
+         now <= newest->second.began + long_wait;
 }
 
-// Returns whether the call has left the lane: for the gateway, or for the lane that suits it.
-bool Guest::dispatch(CallId id, GuestLane& served) {
+// Returns whether the call has left the line: for the gateway, or for the line that suits it.
+bool Guest::dispatch(CallId id, GuestLine& served) {
   Pending& pending = pending_[id];
   const Call& call = pending.call;
   const uint64_t answer_bytes = call.op == Op::kGet && pending.answer_bytes == 0
                                     ? answer_sizes_.guess(call.key)
                                     : pending.answer_bytes;
-  GuestLane& own = lane(std::max<uint64_t>(call.value.size(), answer_bytes) >= kLargeValueBytes);
-  if (&own == &served) return forward(id, pending, answer_bytes, served);
-  own.waiting.push_back(id);
+  GuestLine& own = line(std::max<uint64_t>(call.value.size(), answer_bytes) >= kLargeValueBytes);
+  if (&own == &served) return forward(id, pending, answer_bytes);
+  own.push(id, call.is_alone);
   return true;
 }
 
+bool Guest::has_room(Time room_at) {
+  if (room_at > reactor_.now()) room_at_ = std::min(room_at_, room_at);
+  return room_at <= reactor_.now();
+}
+
 // Returns false if the call has to wait.
-bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLane& own) {
+bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   const Time now = reactor_.now();
   Call& call = pending.call;
   const uint64_t value_bytes = std::max<uint64_t>(call.value.size(), answer_bytes);
-  const bool is_held = call.op == Op::kWait && answer_bytes == 0;
-  const uint64_t charge = charge_for(is_held, call.key.size(), value_bytes);
-  if (!is_held && !own.has_room(charge, now)) return false;
-  // Only small calls wait for credit. The lane of large ones lets few through.
-  if (&own == &small_ && credit_.taken() > 0 && credit_.room(now) == 0) return false;
+  const bool is_large = value_bytes >= kLargeValueBytes;
+  const bool goes_whole = value_bytes <= kMostLoggedBytes;
+  const uint64_t link_bytes = kHeaderBytes + call.key.size() + (goes_whole ? value_bytes : 0);
+  const uint64_t charge =
+      charge_for(call.op == Op::kWait && answer_bytes == 0, call.key.size(), value_bytes);
+  if (is_large ? !has_room(large_window_.room_at(charge))
+               : charge > 0 && small_bytes_ + charge > kGuestAllowance && small_bytes_ > 0) {
+    return false;
+  }
+  const Lane lane = is_large ? Lane::kBulk : Lane::kSmall;
+  if (goes_whole && (window_->is_stuck(0) ||
+                     !has_room(window_->room_at(lane, std::max(link_bytes, kBytesPerEcho))))) {
+    return false;
+  }
   if (is_write(call.op) && call.op != Op::kSettle && !pending.is_settling) {
     if (!writes_.has_grant()) {
       if (!std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
@@ -143,27 +162,48 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes, GuestLan
     request.call = std::move(*settlement);
   }
   request.call.retry_for = call.retry_for;
-  if (request.call.value.large())
-    request.value = exchange_->offer(id, std::move(request.call.value));
-  pending.flight = {&own, charge, now};
-  own.on_sent(charge);
-  unconfirmed_ += kHeaderBytes + call.key.size() + (&own == &small_ ? value_bytes : 0);
+  pending.flight = {.is_out = true};
+  if (request.call.value.is_block()) {
+    request.value = link_->offer(std::exchange(request.call.value, {}));
+    pending.flight.block = request.value->block;
+  }
+  if (is_large) {
+    pending.flight.large = large_window_.take(charge, now);
+  } else {
+    small_bytes_ += pending.flight.small_bytes = charge;
+  }
   if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
-  if (unconfirmed_ >= kBytesPerEcho) send_echo();
+  if (is_large && goes_whole) {
+    send_echo({.bulk = link_bytes});
+  } else if ((unconfirmed_ += link_bytes) >= kBytesPerEcho) {
+    send_echo({std::exchange(unconfirmed_, 0)});
+  }
   return true;
 }
 
 // An echo queues behind the calls on its way out, and behind their answers on its way back.
-void Guest::send_echo() {
-  credit_.take(std::exchange(unconfirmed_, 0), reactor_.now());
+void Guest::send_echo(Window::Cost cost) {
+  echoes_.push_back(cost.small + cost.bulk > 0 ? window_->take(cost, 0, reactor_.now())
+                                               : Window::kNoTicket);
   gateway_->send(Echo{});
+}
+
+void Guest::on_held(CallId id) {
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return;
+  GuestFlight& flight = found->second.flight;
+  flight.is_held = true;
+  small_bytes_ -= std::exchange(flight.small_bytes, 0);
+  large_window_.abandon(flight.large);
 }
 
 void Guest::on_answer(GuestOutcome&& answer) {
   const CallId id = answer.number;
   const auto found = pending_.find(id);
   if (found == pending_.end()) {
-    if (answer.value) gateway_->send(GuestDone{id});
+    if (!answer.value) return;
+    link_->decline(*answer.value);
+    gateway_->send(GuestDone{id});
     return;
   }
   Pending& pending = found->second;
@@ -172,19 +212,20 @@ void Guest::on_answer(GuestOutcome&& answer) {
   if (op == Op::kGet && (status == Status::kOk || status == Status::kNotFound)) {
     answer_sizes_.note(pending.call.key,
                        std::max<uint64_t>({answer.outcome.value.size(), answer.withheld_bytes,
-                                           answer.value.value_or(ValueOffer{}).size}));
+                                           answer.value.value_or(BlockHandle{}).size}));
   }
+  pending.flight.is_out = answer.value.has_value();
   // From a settle, "unavailable" would be taken to mean that the write never happened.
   const bool untold = op == Op::kSettle && status == Status::kUnavailable;
   if (tries_again(id, answer.outcome)) return;
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
-    exchange_->fetch(id, *answer.value);
+    pull_answer(id, *answer.value);
   } else if (answer.withheld_bytes > 0 ||
              (status == Status::kTimeout && pending.answer_bytes > 0)) {
-    land(pending, false);
+    land(pending);
     pending.answer_bytes = answer.withheld_bytes;
-    lane(answer.withheld_bytes >= kLargeValueBytes).waiting.push_back(id);
+    line(answer.withheld_bytes >= kLargeValueBytes).push(id, pending.call.is_alone);
   } else if (untold || (status == Status::kUnknown && is_write(op))) {
     give_up(id);
   } else {
@@ -207,36 +248,47 @@ bool Guest::tries_again(CallId id, const Outcome& outcome) {
   } else if (reactor_.now() + kCallDeadline / 2 >= pending.deadline) {
     finish(id, {Status::kUnavailable});
   } else {
-    land(pending, false);
+    land(pending);
     if (const auto author = std::exchange(call.author, {})) writes_.release(author->id);
     pending.is_settling = false;
-    lane(call.value.large()).waiting.push_front(id);
+    line(call.value.large()).push_front(id, call.is_alone);
   }
   return true;
 }
 
-void Guest::on_value(CallId id, Value&& value) {
-  // The caller may keep its values for ever, so they must not use up the reserve.
-  if (value.is_refused() || reserve::is_critical()) return give_up(id);
-  Outcome outcome = pending_[id].answer.value_or(Outcome{});
-  outcome.value = std::move(value);
-  finish(id, std::move(outcome));
+void Guest::pull_answer(CallId id, const BlockHandle& handle) {
+  Pending& pending = pending_[id];
+  pending.flight.block = handle.block;
+  const auto is_wanted = [this, id] { return pending_.contains(id); };
+  const auto on_arrival = [=, this](const Value& value, BlockReceiver::Arrival arrival) {
+    if (arrival == BlockReceiver::Arrival::kBegun || !is_wanted()) return;
+    // The caller may keep its values for ever, so they must not use up the reserve.
+    if (value.is_refused() || reserve::is_critical()) return give_up(id);
+    Outcome outcome = pending_[id].answer.value_or(Outcome{});
+    outcome.value = value;
+    finish(id, std::move(outcome));
+  };
+  if (!link_->fetch(
+          handle,
+          {.deadline = pending.deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
+    give_up(id);
+  }
 }
 
 // Reads and settles are sent again through the next gateway, and so are writes whose values had not
 // left. Any other write may already have happened. With retry_for the next gateway settles it.
 void Guest::recall_calls() {
-  small_.waiting.clear();
-  large_.waiting.clear();
+  small_.clear();
+  large_.clear();
   for (const CallId id : pending_ids()) {
     Pending& pending = pending_[id];
     if (may_have_happened(id) && is_patient(pending.call.retry_for)) {
-      land(pending, false);
+      land(pending);
       pending.is_settling = true;
     } else if (may_have_happened(id)) {
       give_up(id);
     } else {
-      land(pending, false);
+      land(pending);
       pending.call.author.reset();
       pending.answer.reset();
     }
@@ -245,7 +297,8 @@ void Guest::recall_calls() {
 
 bool Guest::may_have_happened(CallId id) const {
   const Pending& pending = pending_.at(id);
-  return pending.is_settling || (pending.call.author && !exchange_->is_offering(id));
+  const std::optional<BlockId>& block = pending.flight.block;
+  return pending.is_settling || (pending.call.author && (!block || link_->has_left(*block)));
 }
 
 void Guest::give_up(CallId id) {
@@ -259,24 +312,29 @@ void Guest::give_up(CallId id) {
   }
 }
 
-void Guest::land(Pending& pending, bool answered) {
-  const auto [own, charge, sent] = std::exchange(pending.flight, {});
-  if (own != nullptr && charge > 0) own->on_ended(charge, sent, reactor_.now(), answered);
+void Guest::land(Pending& pending) {
+  GuestFlight flight = std::exchange(pending.flight, {});
+  small_bytes_ -= flight.small_bytes;
+  large_window_.abandon(flight.large);
 }
 
 void Guest::finish(CallId id, Outcome&& outcome) {
   const auto found = pending_.find(id);
   Pending& pending = found->second;
+  GuestFlight& flight = pending.flight;
   const Status status = outcome.status;
   const bool answered = status != Status::kUnavailable && status != Status::kUnknown;
   const bool is_wait = pending.call.op == Op::kWait;
-  const bool is_dropped = is_wait && (!answered || status == Status::kCancelled);
-  if (pending.flight.lane != nullptr &&
-      (is_dropped || pending.answer || pending.call.value.large())) {
-    exchange_->drop(id);
+  // For a write whose value has not left, this is what makes sure that it never happens.
+  if (flight.is_out && (!answered || status == Status::kCancelled || pending.answer)) {
     gateway_->send(GuestDone{id});
   }
-  land(pending, answered);
+  if (!answered && !outcome.is_lost && !flight.is_held) {
+    GuestLine& own = line(flight.large.charge > 0 || pending.call.value.large());
+    if (own.size() > 0) own.is_overloaded = true;
+  }
+  if (!outcome.is_lost) large_window_.on_done(flight.large, reactor_.now());
+  land(pending);
   waits_ -= is_wait ? 1 : 0;
   if (pending.call.author) writes_.release(pending.call.author->id);
   deadlines_.erase({pending.deadline, id});

@@ -101,6 +101,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     gateway_.advance();
     Time due = peer_->flush();
     while (gateway_.advance()) due = peer_->flush();
+    due = std::min(due, gateway_.due());
     if (peer_->replaced()) gateway_.close();
     review_view();
     if (reactor().now() >= next_tidy_) {
@@ -193,8 +194,12 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Networking net_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
-  Gateway gateway_{*this, net_.reactor, net_.identity.self, [this] { return peer_->replaced(); },
-                   [this] { return record_of(net_.identity.secret, peer_->view()).contacts; }};
+  Gateway gateway_{*this,
+                   net_.reactor,
+                   net_.identity.self,
+                   [this] { return peer_->replaced(); },
+                   [this] { return record_of(net_.identity.secret, peer_->view()).contacts; },
+                   [this]() -> const View& { return peer_->view(); }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
   std::optional<Epoch> reviewed_;

@@ -14,8 +14,6 @@ constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 constexpr size_t kMostUnfinished = 2;
 // A reader that was referred has another source to turn to, so it asks and gives up sooner.
 constexpr Duration kReferralSilence = kResendBackstop / 6;
-// Under overload, a block with less time left than this gives way to one with more.
-constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;
 
 bool is_any_wanted(const std::vector<BlockReceiver::Claim>& claims) {
   return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });

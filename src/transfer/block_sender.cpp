@@ -62,12 +62,9 @@ bool BlockSender::send(Member to, Carrier&& carrier, size_t credit, Time deadlin
   return true;
 }
 
-bool BlockSender::withdraw(Member to, BlockId id) {
+bool BlockSender::has_left(BlockId id) const {
   const auto block = blocks_.find(id);
-  if (block == blocks_.end()) return false;
-  const bool is_in_time = block->second.sent < block->second.value.size();
-  on(to, Release{id, 1});
-  return is_in_time;
+  return block == blocks_.end() || block->second.sent == block->second.value.size();
 }
 
 Value BlockSender::find_whole(BlockId id) const {

@@ -22,8 +22,8 @@ class BlockSender {
   // Sends the message, with an offer in place of a value that is larger than `credit`. Returns
   // whether the value was only offered.
   bool send(Member to, Carrier&& carrier, size_t credit, Time deadline);
-  // Takes an offer back. Returns whether that is in time: some of its bytes have never left.
-  bool withdraw(Member to, BlockId id);
+  // False only if some of the bytes have certainly never been sent.
+  [[nodiscard]] bool has_left(BlockId id) const;
 
   // A value that this process is pulling can be sent on already, as far as it has arrived.
   void on_expected(BlockId id);

@@ -18,44 +18,30 @@ struct Goodbye {
 // much of small answers for it.
 inline constexpr uint64_t kGuestAllowance = uint64_t{1} << 20;
 
-// Stands for a large value, which its receiver pulls.
-struct ValueOffer {
-  uint64_t size = 0;
-  uint32_t checksum = 0;
-  HOLDFAST_FIELDS(size, checksum)
-};
-
 struct GuestCall {
   uint64_t number = 0;
   Call call;
-  Duration waited{};          // Of its time, at the guest.
-  uint64_t answer_bytes = 0;  // As far as the guest can tell.
-  std::optional<ValueOffer> value;
+  Duration waited{};                 // Of its time, at the guest.
+  uint64_t answer_bytes = 0;         // As far as the guest can tell.
+  std::optional<BlockHandle> value;  // In place of a block.
   HOLDFAST_FIELDS(number, call, waited, answer_bytes, value)
 };
 
 struct GuestOutcome {
   uint64_t number = 0;
   Outcome outcome;
-  std::optional<ValueOffer> value;
-  uint64_t withheld_bytes = 0;  // The gateway had no room for a value of this size. Ask again.
+  std::optional<BlockHandle> value;  // In place of a large one.
+  uint64_t withheld_bytes = 0;       // The gateway had no room for a value of this size. Ask again.
   HOLDFAST_FIELDS(number, outcome, value, withheld_bytes)
 };
 
-// Asks for the next bytes of the value that was offered for a call.
-struct GuestPull {
+// The call waits for a range that does not serve, so it says nothing of the load.
+struct GuestHeld {
   uint64_t number = 0;
-  uint64_t bytes = 0;
-  HOLDFAST_FIELDS(number, bytes)
+  HOLDFAST_FIELDS(number)
 };
 
-struct GuestPiece {
-  uint64_t number = 0;
-  Value bytes;  // None if the offer was withdrawn.
-  HOLDFAST_FIELDS(number, bytes)
-};
-
-// The guest has no more use for a wait, or for a call's large value.
+// The guest has no more use for a call that has not been made yet, a wait, or a large answer.
 struct GuestDone {
   uint64_t number = 0;
   HOLDFAST_FIELDS(number)
@@ -74,8 +60,7 @@ struct WriteIdGrant {
   HOLDFAST_FIELDS(first)
 };
 
-using Packet =
-    std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration, Progress,
-                 EncodedRoster, WriteIdGrant, GuestPull, GuestPiece, GuestDone>;
+using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
+                            Progress, EncodedRoster, WriteIdGrant, GuestHeld, GuestDone>;
 
 }  // namespace holdfast::core

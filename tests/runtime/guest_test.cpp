@@ -4,7 +4,6 @@
 
 #include "directory/directory.h"
 #include "guest/guest_write_ids.h"
-#include "guest/link_credit.h"
 #include "replication/decide.h"
 #include "tests/support/test_job.h"
 
@@ -169,7 +168,7 @@ TEST_F(GuestOfRankZero, EveryAddIsAccountedForAfterItsGatewayHasDiedAndRestarted
 TEST_F(GuestOfRankZero, WritesWaitAtTheGuestSoThatFewEndUnknown) {
   guest = attach({job.dir(), Rank{0}});
   ASSERT_TRUE(stores(*guest, "key", "first"));
-  std::this_thread::sleep_for(10 * LinkCredit::kQueueDelay);
+  std::this_thread::sleep_for(200ms);
   zero.pause();
   std::vector<Outcome> outcomes;
   const auto put_of = [](size_t size) {
