@@ -18,6 +18,9 @@ inline constexpr Duration kHeartbeatPeriod = milliseconds(100);
 inline constexpr Duration kOverdue = milliseconds(70);
 inline constexpr Duration kWitnessWait = milliseconds(140);
 
+// A follower that keeps a write waiting for this long is looked into.
+inline constexpr Duration kHoldUp = milliseconds(400);
+
 // A silent rank is expected back for this long: it keeps its seat, and close waits for it.
 inline constexpr Duration kExpectedBack = seconds(30);
 

@@ -6,6 +6,7 @@
 #include "membership/council/view_broadcast.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/lasting_links.h"
+#include "membership/detector/path_tests.h"
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
@@ -109,17 +110,40 @@ class Membership::Roles {
     if (!lasting_links_.on_probe_answer(from)) congestion_.note(context_.now - sent, context_.now);
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
+    path_tests_.on_probe_answer(from, sent);
+    if (Proof* proof = readmission_.proof()) proof->on_probe_answer(from, sent);
     upkeep_.on_probe_answer(from, sent, answer.finished);
     recoveries_.on_probe_answer(from, sent);
   }
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
-    if (!active() || !context_.view->is_up(from)) return broadcast_.inform(from, epoch);
+    // A rank that knows of its suspension asks for its proof. One that does not must learn of it.
+    const bool is_unaware =
+        !context_.view->is_up(from) && epoch < context_.view->state(from.rank).since;
+    if (!active() || is_unaware) return broadcast_.inform(from, epoch);
     if (!isolation_.is_cut_off()) witness_.on_ask(from, ask);
   }
 
   void handle(Member from, Epoch /*epoch*/, Testimony&& testimony) {
     suspicions_.on_testimony(from, testimony);
+    if (testimony.finding == Finding::kAnswers) path_tests_.on_vouched(from, testimony.suspect);
+    if (Proof* proof = readmission_.proof()) proof->on_testimony(testimony);
+  }
+
+  void handle(Member from, Epoch /*epoch*/, FullProbe&& probe) {
+    if (!probe.is_answer) {
+      if (probe.padding.is_refused()) probe.padding = {};
+      return context_.send(from, FullProbe{probe.stamp, true, std::move(probe.padding)});
+    }
+    path_tests_.on_full_answer(from, time_of(probe.stamp));
+  }
+
+  void handle(Member from, Epoch /*epoch*/, AskPathTest&& ask) {
+    if (active()) path_tests_.on_ask(from, ask.suspect);
+  }
+
+  void handle(Member /*from*/, Epoch /*epoch*/, PathWorks&& /*works*/) {
+    if (Proof* proof = readmission_.proof()) proof->on_path_works();
   }
 
   void handle(Member from, Epoch epoch, Petition&& petition) {
@@ -220,6 +244,7 @@ class Membership::Roles {
     suspicions_.on_own_pause();
     isolation_.on_own_pause();
     witness_.on_own_pause();
+    path_tests_.on_own_pause();
     council_.on_own_pause();
     recoveries_.on_own_pause();
   }
@@ -258,8 +283,9 @@ class Membership::Roles {
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
     const Time next =
-        std::min({tick_detector(), lasting_links_.delays_return() ? kNever : readmission_.tick(),
-                  joins_.tick(), council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
+        std::min({tick_detector(), path_tests_.tick(),
+                  lasting_links_.delays_return() ? kNever : readmission_.tick(), joins_.tick(),
+                  council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
     return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
                      canvasser_.tick()});
   }
@@ -284,6 +310,7 @@ class Membership::Roles {
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
+  PathTests path_tests_{context_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, council_client_, recoveries_};
@@ -334,10 +361,12 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
     roles.note_reachable(peer);
     roles.suspicions_.on_refused(peer);
     roles.witness_.on_refused(peer);
+    if (Proof* proof = roles.readmission_.proof()) proof->on_refused(peer);
     roles.recoveries_.on_refused(peer);
   } else {
     roles.suspicions_.on_broken(peer);
     roles.witness_.on_broken(peer);
+    roles.path_tests_.on_broken(peer);
   }
 }
 
@@ -360,6 +389,12 @@ void Membership::promote(Promotion promotion) {
 void Membership::complain(Member follower) {
   roles_->changed_ = true;
   roles_->suspicions_.open(follower, Doubt::kBlocks);
+  roles_->path_tests_.on_silent(follower);
+}
+
+void Membership::doubt_path(Member follower) {
+  roles_->changed_ = true;
+  roles_->path_tests_.doubt(follower);
 }
 
 void Membership::inform(Member peer, Epoch its_epoch) {
@@ -370,6 +405,7 @@ void Membership::inform(Member peer, Epoch its_epoch) {
 void Membership::on_wake(Time due) {
   const Time now = roles_->context_.now;
   roles_->notice_own_pause();
+  if (now >= due) roles_->readmission_.on_wake(now - due);
   if (now >= due) roles_->lateness_.note(now - due, now);
 }
 

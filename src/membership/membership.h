@@ -29,6 +29,8 @@ class Membership {
   void promote(Promotion promotion);
   // `follower` has blocked one of this primary's ranges for a while. Repeated while that lasts.
   void complain(Member follower);
+  // `follower` has held up a write for kHoldUp, though it may answer small messages.
+  void doubt_path(Member follower);
   // `peer` has shown that it acts on an old view.
   void inform(Member peer, Epoch its_epoch);
 

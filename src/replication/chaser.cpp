@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kChaseInterval = std::chrono::milliseconds(100);
 constexpr Duration kChaseAfterLinkLoss = std::chrono::milliseconds(10);
-constexpr Duration kComplainAfter = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -19,12 +18,13 @@ void Chaser::on_link_lost() {
 
 Time Chaser::poll(Pipeline& pipeline) {
   const Time now = services_.context.now;
-  if (std::ranges::none_of(pipeline.links(),
-                           [&](const auto& link) { return pipeline.owes(link); })) {
-    waiting_since_ = chase_at_ = kNever;
+  const auto owes = [&](const Pipeline::Link& link) { return pipeline.owes(link); };
+  if (std::ranges::none_of(pipeline.links(), owes)) {
+    on_progress();
     return kNever;
   }
   waiting_since_ = std::min(waiting_since_, now);
+  if (one_finished_ == kNever && !std::ranges::all_of(pipeline.links(), owes)) one_finished_ = now;
   if (now >= chase_at_) chase(pipeline);
   chase_at_ = std::min(chase_at_, now + kChaseInterval + services_.context.slack());
   return chase_at_;
@@ -36,12 +36,17 @@ void Chaser::chase(Pipeline& pipeline) {
   // A rank that was itself held up has no grounds to blame others.
   if (now - chase_at_ > kChaseInterval) waiting_since_ = now;
   chase_at_ = kNever;
+  const Duration waited = now - waiting_since_;
+  // Where every follower is slow, the fault is not with one of them.
+  const bool others_were_prompt = one_finished_ <= waiting_since_ + waited / 4;
   for (const Pipeline::Link& link : pipeline.links()) {
     if (!pipeline.owes(link)) continue;
     if (link.round < pipeline.round() && !pipeline.can_drop(link) &&
-        now - waiting_since_ >= kComplainAfter + services_.context.slack()) {
+        waited >= kHoldUp + services_.context.slack()) {
       services_.membership.complain(link.member);
     }
+    if (others_were_prompt && !pipeline.can_drop(link) && waited >= kHoldUp)
+      services_.membership.doubt_path(link.member);
     pipeline.repeat_to(link.member);
   }
 }

@@ -8,6 +8,7 @@ void Staging::add(Request&& request, bool is_whole) {
   const auto [entry, is_new] = pending_.try_emplace(request.write_id());
   Pending& pending = entry->second;
   if (!is_new && (pending.has_failed || (pending.is_whole && !is_whole))) return;
+  if (is_whole && !pending.is_whole) pending.doubt_at = services_.context.now + kHoldUp;
   pending.request = std::move(request);
   pending.is_whole = is_whole;
 }
@@ -91,6 +92,13 @@ void Staging::send(Pending& pending) {
   pass_on(services_, std::move(stage));
 }
 
+void Staging::doubt_followers(Pending& pending) {
+  pending.doubt_at = kNever;
+  for (const Pipeline::Link& link : pipeline_.links()) {
+    if (!contains(pending.kept_by, link.member)) services_.membership.doubt_path(link.member);
+  }
+}
+
 // Sending again only repeats the offer, which costs nothing where the value is arriving already.
 Time Staging::tick() {
   Time next = kNever;
@@ -99,8 +107,9 @@ Time Staging::tick() {
       pending.sent_to = pending.kept_by;
       pending.send_again_at = kNever;
     }
+    if (services_.context.now >= pending.doubt_at) doubt_followers(pending);
     send(pending);
-    next = std::min({next, pending.send_again_at, pending.request.expires});
+    next = std::min({next, pending.doubt_at, pending.send_again_at, pending.request.expires});
   }
   return next;
 }

@@ -37,9 +37,11 @@ class Staging {
     Members sent_to;  // Since send_again_at last came.
     Members kept_by;
     Time send_again_at = kNever;
+    Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.
   };
 
   void send(Pending& pending);
+  void doubt_followers(Pending& pending);
   void erase(absl::btree_map<WriteId, Pending>::iterator& entry);
 
   const Services& services_;

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/value.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -48,6 +49,25 @@ struct Testimony {
   HOLDFAST_FIELDS(suspect, stamp, finding)
 };
 
+// A probe that fills whole packets, and travels with large values. Its answer is as large.
+struct FullProbe {
+  uint64_t stamp = 0;
+  bool is_answer = false;
+  Value padding;
+  HOLDFAST_FIELDS(stamp, is_answer, padding)
+};
+
+// Asks for a test of the path to `suspect`: as a second opinion, or, from a suspended rank about
+// itself, for a PathWorks.
+struct AskPathTest {
+  Member suspect;
+  HOLDFAST_FIELDS(suspect)
+};
+
+struct PathWorks {
+  HOLDFAST_FIELDS()
+};
+
 // Requests to the council. An `epoch` is the view in which the request arose.
 
 struct Accusation {
@@ -57,6 +77,15 @@ struct Accusation {
   Epoch epoch;
   bool whole_node = false;  // The other ranks of the suspect's node are silent too.
   HOLDFAST_FIELDS(suspect, dead, accuser, epoch, whole_node)
+};
+
+// The path to a rank that runs has held up the accuser's writes. The fault may lie at either end.
+struct Complaint {
+  Member suspect;
+  PathFault fault = PathFault::kCut;
+  Member accuser;
+  Epoch epoch;
+  HOLDFAST_FIELDS(suspect, fault, accuser, epoch)
 };
 
 // A suspended rank asks to be counted as up again.
@@ -75,7 +104,8 @@ struct Requests {
   std::vector<Promotion> promotions;
   std::vector<LoadReport> loads;
   std::vector<Leave> leaves;
-  HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves)
+  std::vector<Complaint> complaints;
+  HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.
@@ -202,8 +232,8 @@ struct Roll {
 };
 
 using MembershipMessage =
-    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, Petition, Referral, Receipt,
-                 Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge,
-                 FetchView, ViewUpdate, Farewell, Roll>;
+    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
+                 PathWorks, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
+                 Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate, Farewell, Roll>;
 
 }  // namespace holdfast::core

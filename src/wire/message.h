@@ -53,6 +53,9 @@ inline Lane lane_of(const Message& message) {
   if (const auto* reply = std::get_if<Reply>(&message)) {
     return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
   }
+  if (const auto* control = std::get_if<MembershipMessage>(&message)) {
+    return std::holds_alternative<FullProbe>(*control) ? Lane::kBulk : Lane::kSmall;
+  }
   if (const auto* page = std::get_if<CopyPage>(&message)) {
     return is_short(*page) ? Lane::kSmall : Lane::kBulk;
   }

@@ -56,6 +56,21 @@ enum class Departure : uint8_t {
   kLast = kReleased,
 };
 
+// What is wrong with the path between two nodes that both run.
+enum class PathFault : uint8_t {
+  kCut,   // Nothing passes.
+  kSlow,  // Small messages pass. Large ones are lost, or take far longer than on other paths.
+  kLast = kSlow,
+};
+
+// Why a rank was suspended though it was not silent.
+struct BadPath {
+  Rank peer;  // At the other end.
+  PathFault fault = PathFault::kCut;
+  bool operator==(const BadPath&) const = default;
+  HOLDFAST_FIELDS(peer, fault)
+};
+
 struct RankState {
   Incarnation incarnation;
   Address address;
@@ -67,6 +82,7 @@ struct RankState {
   uint32_t claimant = 0;
   Departure departure = Departure::kNone;
   Kernel kernel;
+  std::optional<BadPath> bad_path;  // It must prove this path before it returns.
 
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {
@@ -74,7 +90,7 @@ struct RankState {
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel)
+                  kernel, bad_path)
 };
 
 struct RangeState {
@@ -191,9 +207,10 @@ struct Change {
   Member author;  // The seat that drafted it. That one logs it, whoever gets it decided.
   std::vector<Leave> leaves;
   std::optional<Fork> fork;
+  std::vector<std::pair<Member, BadPath>> bad_paths;  // For some of `silent`.
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author, leaves, fork)
+                  loads, author, leaves, fork, bad_paths)
 };
 
 // A whole view, for a process that has no earlier one to advance.

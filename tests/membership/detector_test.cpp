@@ -199,7 +199,11 @@ TEST_F(Detector, ACutLinkCostsOneEndOnlyIfItBlocksARange) {
     job.actor(primary).membership.complain({follower});
     job.run(100ms);
   }
-  EXPECT_THAT(job.ever_suspended, ElementsAre(follower));
+  job.run(10s);
+  EXPECT_THAT(job.ever_suspended, testing::ElementsAreArray(job.node_of(follower)));
+  EXPECT_FALSE(job.view().is_up(follower));
+  job.fate = nullptr;
+  EXPECT_LT(settle({}), 1s);
 }
 
 TEST_F(Detector, AComplaintAboutARankThatAnswersCostsNothing) {

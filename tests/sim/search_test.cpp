@@ -19,7 +19,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "copy_overtaken_by_log",
                            "copy_stopped",
                            "copy_while_too_few",
-                           "cut_link_settled",
+                           "dispute_settled",
                            "handed_over",
                            "join_superseded",
                            "answer_oversize",

@@ -1,6 +1,7 @@
 #include "membership/council/council.h"
 
 #include "flow/timing.h"
+#include "membership/council/disputes.h"
 #include "membership/council/requests.h"
 #include "membership/view/announcements.h"
 
@@ -26,6 +27,8 @@ constexpr Duration kPacePerRank = std::chrono::microseconds(20);
 constexpr Duration kSlowestPace = milliseconds(300);
 constexpr int kViewsAtOnce = 2;
 constexpr int kSuspensionsAtOnce = 6;
+// Which end of a bad path is at fault shows only among several complaints, so the first waits.
+constexpr Duration kGatherComplaints = milliseconds(200);
 constexpr Duration kQuorumWait = milliseconds(500);
 constexpr Duration kDeadlock = seconds(5);
 
@@ -37,6 +40,10 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   if (is_empty(requests)) return;
   for (const Accusation& accusation : requests.accusations) {
     accused_at_[accusation.suspect] = context_.now;
+  }
+  for (const Complaint& complaint : requests.complaints) {
+    accused_at_[complaint.suspect] = context_.now;
+    complaints_due_ = std::min(complaints_due_, context_.now + kGatherComplaints);
   }
   new_accusations_ = new_accusations_ || !requests.accusations.empty();
   due_ = std::min(due_, due_for(requests));
@@ -66,7 +73,8 @@ Time Council::due_for(const Requests& requests) const {
     const Duration wait = kLazyWait + kLazyWaitPerRank * view.layout().size();
     return std::max(now + std::min(wait, kLongestLazyWait), spaced);
   }
-  if (!requests.accusations.empty() && requests.joins.empty() && requests.promotions.empty() &&
+  const bool suspends = !requests.accusations.empty() || !requests.complaints.empty();
+  if (suspends && requests.joins.empty() && requests.promotions.empty() &&
       requests.resumes.empty()) {
     return kNever;
   }
@@ -136,8 +144,11 @@ Time Council::tick() {
     return kNever;
   }
   if (std::exchange(new_accusations_, false)) due_ = std::min(due_, accusations_due());
+  if (agenda_.complaints.empty()) complaints_due_ = kNever;
+  due_ = std::min(due_, complaints_due_);
   if (context_.now < due_ && !upkeep_.has_changes()) return due_;
-  const int at_once = agenda_.accusations.empty() ? kViewsAtOnce : kSuspensionsAtOnce;
+  const int at_once =
+      agenda_.accusations.empty() && agenda_.complaints.empty() ? kViewsAtOnce : kSuspensionsAtOnce;
   const Time allowed = paced_until_ - (at_once - 1) * pace();
   if (context_.now < allowed) return allowed;
   due_ = kNever;
@@ -166,6 +177,8 @@ void Council::drop_withdrawn() {
     return !accused_at_.contains(each.suspect);
   });
   if (dropped > 0) context_.count("accusations_expired");
+  std::erase_if(agenda_.complaints,
+                [&](const Complaint& each) { return !accused_at_.contains(each.suspect); });
 }
 
 // Opens the council's links now, so that no failure waits for their handshakes.
@@ -184,9 +197,22 @@ std::optional<Change> Council::draft() {
   agenda_epoch_ = view.epoch();
   prune(agenda_, view);
   Change change = change_for(agenda_, view);
+  if (context_.now >= complaints_due_) weigh_complaints(change);
   upkeep_.add_changes(change);
   if (change == Change{}) return std::nullopt;
   return change;
+}
+
+void Council::weigh_complaints(Change& change) {
+  const View& view = *context_.view;
+  complaints_due_ = kNever;
+  for (const Complaint& borne : settle_disputes(agenda_.complaints, view, change)) {
+    const Rank first = view.layout().ranks_of(view.layout().node_of(borne.suspect.rank)).front();
+    if (!reported_kept_.insert(view.member(first)).second) continue;
+    context_.count("bad_path_borne");
+    context_.host.log(describe_kept(view, first, {borne.accuser.rank, borne.fault}));
+  }
+  if (!change.bad_paths.empty()) context_.count("dispute_settled");
 }
 
 // A chair without a quorum is passed over, so each seat finds the deadlock. Of those that can hear

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "membership/council/chair.h"
 #include "membership/council/council_upkeep.h"
@@ -22,7 +23,10 @@ class Council {
   // seat, which may reach more of the council, takes over.
   [[nodiscard]] bool can_decide() const;
   void on_view(bool standings_changed);
-  void on_own_pause() { agenda_.accusations.clear(); }
+  void on_own_pause() {
+    agenda_.accusations.clear();
+    agenda_.complaints.clear();
+  }
   // Must not run while a recovery has the proposer.
   Time tick();
 
@@ -33,6 +37,7 @@ class Council {
   Time refer_to(Member chair);
   void drop_withdrawn();
   std::optional<Change> draft();
+  void weigh_complaints(Change& change);
   void report_deadlock();
   void greet_other_seats();
 
@@ -47,6 +52,8 @@ class Council {
   std::map<Member, Time> accused_at_;  // When each suspect was last accused.
   Epoch agenda_epoch_;
   Time due_ = kNever;
+  Time complaints_due_ = kNever;
+  std::set<Member> reported_kept_;  // Suspects whose bad paths are borne, and logged.
   Time last_view_ = Time::min();
   // When, and in which view, a rank last went up or down or began to leave.
   Time standings_changed_ = Time::min();

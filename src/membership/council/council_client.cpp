@@ -21,6 +21,11 @@ Risk risk_of(Rank rank, const Requests& requests, const View& view) {
   if (!view.is_up(rank)) return Risk::kSuspended;
   const Layout& layout = view.layout();
   Risk risk = Risk::kNone;
+  // Only the petitioner's own way into the suspect's domain is in doubt, but any other will do.
+  for (const Complaint& complaint : requests.complaints) {
+    if (layout.domain_of(complaint.suspect.rank) == layout.domain_of(rank))
+      risk = Risk::kSameDomain;
+  }
   for (const Accusation& accusation : requests.accusations) {
     const Rank suspect = accusation.suspect.rank;
     if (suspect == rank) return Risk::kAccused;
@@ -48,6 +53,16 @@ void CouncilClient::request(Requests&& requests) {
 
 void CouncilClient::accuse(Member suspect, bool dead, bool whole_node) {
   request({.accusations = {{suspect, dead, context_.self, context_.view->epoch(), whole_node}}});
+}
+
+void CouncilClient::complain(Member suspect, PathFault fault) {
+  request({.complaints = {{suspect, fault, context_.self, context_.view->epoch()}}});
+}
+
+void CouncilClient::withdraw(Member suspect, PathFault fault) {
+  std::erase_if(own_.complaints, [&](const Complaint& each) {
+    return each.suspect == suspect && each.fault == fault;
+  });
 }
 
 void CouncilClient::withdraw(Member suspect) {

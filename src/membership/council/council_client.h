@@ -18,7 +18,9 @@ class CouncilClient {
 
   void request(Requests&& requests);
   void accuse(Member suspect, bool dead, bool whole_node = false);
+  void complain(Member suspect, PathFault fault);
   void withdraw(Member suspect);
+  void withdraw(Member suspect, PathFault fault);
   void withdraw(const Join& join);
 
   void on_petition(Petition&& petition);

@@ -87,6 +87,8 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   const auto exists = [&](Member who) { return who.rank.value < layout.size(); };
   append(into.accusations, from.accusations, bound,
          [&](const Accusation& each) { return exists(each.suspect) && exists(each.accuser); });
+  append(into.complaints, from.complaints, bound,
+         [&](const Complaint& each) { return exists(each.suspect) && exists(each.accuser); });
   append(into.resumes, from.resumes, bound,
          [&](const ResumeRequest& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
@@ -103,6 +105,13 @@ void prune(Requests& requests, const View& view) {
       requests.accusations,
       [](const Accusation& each) { return std::tuple(each.suspect, each.dead, each.accuser); },
       [&](const Accusation& each) { return is_stale(each, view); });
+  prune_list(
+      requests.complaints,
+      [](const Complaint& each) { return std::tuple(each.suspect, each.fault, each.accuser); },
+      [&](const Complaint& each) {
+        return is_stale({.suspect = each.suspect, .accuser = each.accuser, .epoch = each.epoch},
+                        view);
+      });
   prune_list(requests.resumes, &ResumeRequest::member, [&](const ResumeRequest& each) {
     const Rank rank = each.member.rank;
     return !view.is_current(each.member) || view.is_up(rank) || view.state(rank).since > each.epoch;
@@ -133,14 +142,16 @@ bool is_urgent(const Promotion& promotion, const View& view) {
 }
 
 bool is_urgent(const Requests& requests, const View& view) {
-  return !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
+  return !requests.accusations.empty() || !requests.complaints.empty() ||
+         !requests.resumes.empty() || !requests.joins.empty() ||
          std::ranges::any_of(requests.promotions,
                              [&](const Promotion& each) { return is_urgent(each, view); });
 }
 
 Duration view_spacing(const Requests& requests, const View& view) {
   const auto stalls = [&](const Promotion& each) { return is_urgent(each, view); };
-  if (!requests.accusations.empty() || std::ranges::any_of(requests.promotions, stalls) ||
+  if (!requests.accusations.empty() || !requests.complaints.empty() ||
+      std::ranges::any_of(requests.promotions, stalls) ||
       std::ranges::any_of(requests.resumes, &ResumeRequest::needed)) {
     return {};
   }

@@ -17,9 +17,7 @@ constexpr Duration kRunningRankWait = seconds(2);
 constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
-// A link that only this rank cannot use gets this long to heal before one end is suspended.
-constexpr Duration kCutLinkWait = milliseconds(600);
-constexpr Duration kCutLinkMemory = seconds(5);
+constexpr Duration kFollowerWait = milliseconds(600);
 
 }  // namespace
 
@@ -49,8 +47,7 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   Suspicion* suspicion = start(suspect, 0);
   if (suspicion == nullptr) return;
   suspicion->missed = suspicion->missed || doubt != Doubt::kBlocks;
-  suspicion->blocks = suspicion->blocks || doubt == Doubt::kBlocks;
-  suspicion->needs_answer = suspicion->needs_answer || suspicion->blocks || doubt == Doubt::kDeaf;
+  suspicion->needs_answer = suspicion->needs_answer || doubt != Doubt::kOverdue;
   if (doubt == Doubt::kOverdue && suspicion->rounds == 0) suspicion->ask_at = context_.now;
 }
 
@@ -97,13 +94,11 @@ void Suspicions::on_testimony(Member from, const Testimony& testimony) {
     if (testimony.finding == Finding::kAnswers) return context_.count("suspect_seen_running");
     suspicion->may_run = false;
   }
-  if (testimony.finding == Finding::kAnswers && !suspicion->blocks) {
+  if (testimony.finding == Finding::kAnswers) {
     context_.count("suspect_vouched_for");
     close_if([&](const Suspicion& each) { return each.suspect == testimony.suspect; });
-  } else if (testimony.stamp > suspicion->finding_stamp || testimony.finding != Finding::kSilent) {
-    // One witness that reaches the suspect outweighs another of the same round that does not.
+  } else {
     suspicion->finding = testimony.finding;
-    suspicion->finding_stamp = std::max(suspicion->finding_stamp, testimony.stamp);
   }
 }
 
@@ -266,20 +261,18 @@ Time Suspicions::judge(Suspicion& suspicion) {
   if (!suspicion.finding) return kNever;
   if (suspicion.refused && suspicion.finding == Finding::kRefuses) return judge_death(suspicion);
   if (suspicion.accused) return kNever;
-  const bool cut = suspicion.finding == Finding::kAnswers;
   const std::optional<NodeCheck>& node = suspicion.node;
   Duration wait = kWitnessWait;
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
-  if (cut || suspicion.only_blocks()) wait = kCutLinkWait;
-  if (!cut && suspicion.may_run) wait = kRunningRankWait;
+  if (suspicion.only_blocks()) wait = kFollowerWait;
+  if (suspicion.may_run) wait = kRunningRankWait;
   // On a network that is slow, a few connections may all be waiting for TCP to resend a packet.
   // Those to a whole node of ranks are not.
   const int slacks = node && node->is_silent() && node->is_broad() ? 1 : kSlacksForFewProbes;
   const Time began = node ? node->began() : suspicion.first_asked;
   const Time due = began + wait + slacks * slack_for(suspicion.suspect);
   if (context_.now < due) return due;
-  accuse(suspicion, cut ? end_to_suspend(suspicion.suspect) : suspicion.suspect, false,
-         !cut && node && node->is_silent());
+  accuse(suspicion, suspicion.suspect, false, node && node->is_silent());
   return kNever;
 }
 
@@ -291,19 +284,6 @@ void Suspicions::accuse(Suspicion& suspicion, Member who, bool dead, bool whole_
   context_.count(dead ? "accused_dead" : "accused_silent");
   if (whole_node) context_.count("accused_with_its_node");
   council_client_.accuse(who, dead, whole_node);
-}
-
-// A rank that is cut off from two nodes which others can reach is itself the likelier fault.
-Member Suspicions::end_to_suspend(Member suspect) {
-  const NodeId node = context_.layout().node_of(suspect.rank);
-  if (context_.now < last_cut_counts_until_ && node != last_cut_node_) {
-    context_.count("cut_link_settled_against_self");
-    return context_.self;
-  }
-  last_cut_node_ = node;
-  last_cut_counts_until_ = context_.now + kCutLinkMemory;
-  context_.count("cut_link_settled");
-  return suspect;
 }
 
 }  // namespace holdfast::core

@@ -60,17 +60,15 @@ class Suspicions {
     uint32_t breaks = 0;
     uint32_t depth = 0;  // How many suspected watchers lie between this rank and the suspect.
     bool needs_answer = false;
-    bool blocks = false;
     bool missed = false;  // Its heartbeat is overdue, or it is deaf.
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
-    uint64_t finding_stamp = 0;
     std::optional<NodeCheck> node;
     bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
     std::optional<Member> accused;
     bool accused_dead = false;
 
-    [[nodiscard]] bool only_blocks() const { return blocks && !missed && !refused; }
+    [[nodiscard]] bool only_blocks() const { return needs_answer && !missed && !refused; }
   };
 
   Suspicion* find(Member suspect);
@@ -84,7 +82,6 @@ class Suspicions {
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
   void accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node);
-  [[nodiscard]] Member end_to_suspend(Member suspect);
 
   const Context& context_;
   const DetectorTimeouts& timeouts_;
@@ -93,8 +90,6 @@ class Suspicions {
   const Isolation& isolation_;
   CouncilClient& council_client_;
   std::vector<Suspicion> suspicions_;
-  NodeId last_cut_node_;
-  Time last_cut_counts_until_ = Time::min();
 };
 
 }  // namespace holdfast::core

@@ -5,13 +5,14 @@ namespace {
 
 constexpr size_t kMaxChecks = 128;
 constexpr uint32_t kWitnessSearch = 256;
-constexpr int kFullIndependence = 7;
+constexpr int kFullIndependence = 15;
 constexpr int kRoundTripsWithDial = 3;
 
 int independence_of(const Layout& layout, Rank witness, Rank asker, Rank suspect) {
-  return (layout.node_of(witness) != layout.node_of(suspect) ? 4 : 0) +
-         (layout.node_of(witness) != layout.node_of(asker) ? 2 : 0) +
-         (layout.domain_of(witness) != layout.domain_of(suspect) ? 1 : 0);
+  return (layout.node_of(witness) != layout.node_of(suspect) ? 8 : 0) +
+         (layout.node_of(witness) != layout.node_of(asker) ? 4 : 0) +
+         (layout.domain_of(witness) != layout.domain_of(suspect) ? 2 : 0) +
+         (layout.domain_of(witness) != layout.domain_of(asker) ? 1 : 0);
 }
 
 Members choose_witnesses(const View& view, Rank asker, Rank suspect, size_t count,

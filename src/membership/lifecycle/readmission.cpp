@@ -1,14 +1,16 @@
 #include "membership/lifecycle/readmission.h"
 
 #include "flow/timing.h"
+#include "kademlia/placement.h"
 #include "membership/council/council_client.h"
+#include "membership/view/announcements.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kFirstHoldOff = milliseconds(500);
-constexpr Duration kLongestHoldOff = seconds(8);
-constexpr Duration kStrikeMemory = seconds(20);
+constexpr Duration kRelapseWithin = seconds(20);
+constexpr Duration kFirstProbation = milliseconds(500);
+constexpr Duration kLongestProbation = seconds(8);
 
 }  // namespace
 
@@ -17,36 +19,82 @@ void Readmission::on_view() {
   const Time now = context_.now;
   if (view.is_up(context_.self) ||
       (view.is_dead(context_.self) && view.has_handed_over(context_.self))) {
-    ask_at_ = kNever;
+    waiting_ = false;
+    proof_.reset();
     return;
   }
   const Epoch since = view.state(context_.self.rank).since;
   if (std::exchange(suspension_, since) != since) {
     context_.count("self_suspended");
-    if (now >= strikes_lapse_) strikes_ = 0;
-    ask_at_ = now;
-    if (strikes_ > 0) ask_at_ += doubled(kFirstHoldOff, strikes_ - 1, kLongestHoldOff);
-    ++strikes_;
-    strikes_lapse_ = ask_at_ + kStrikeMemory;
+    waiting_ = true;
+    reported_.clear();
+    proof_.reset();
+    probation_ = now < relapse_until_
+                     ? std::clamp(2 * probation_, kFirstProbation, kLongestProbation)
+                     : Duration::zero();
+    probation_ends_ = now + probation_;
   }
-  if (ask_at_ != kNever && ask_at_ > now && must_hurry()) {
-    context_.count("hold_off_waived");
-    ask_at_ = now;
-  }
+  if (waiting_) need_ = need();
 }
 
-bool Readmission::must_hurry() const {
+void Readmission::on_wake(Duration late) {
+  if (waiting_ && !proof_ && late > kOverdue) probation_ends_ = context_.now + probation_;
+}
+
+Readmission::Need Readmission::need() const {
   const View& view = *context_.view;
-  // Nothing waits for a rank that is taken for dead: not repair, and not close.
-  if (view.is_dead(context_.self)) return true;
-  // A range keeps a suspended holder on its list only if it cannot serve without it.
-  return !view.ranges_of(context_.self).empty();
+  Members up;
+  for (const Rank rank : view.placement({0}, [&](Rank each) { return view.takes_roles(each); })) {
+    up.push_back(view.member(rank));
+  }
+  const std::vector<RangeId> ranges = view.ranges_of(context_.self);
+  if (!view.meets_floor(up) ||
+      std::ranges::any_of(ranges, [&](RangeId range) { return !view.primary(range); })) {
+    return Need::kIrreplaceable;
+  }
+  // A range keeps a suspended holder on its list only if it cannot serve without it. And nothing
+  // waits for a rank that is taken for dead: not repair, and not close.
+  return !ranges.empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
 }
 
 Time Readmission::tick() {
-  if (context_.now < ask_at_) return ask_at_;
-  council_client_.request({.resumes = {{context_.self, context_.view->epoch(), must_hurry()}}});
-  return ask_at_ = kNever;
+  if (!waiting_) return kNever;
+  if (need_ == Need::kNone && context_.now < probation_ends_) return probation_ends_;
+  if (need_ != Need::kIrreplaceable) {
+    if (!proof_) proof_.emplace(context_);
+    const bool hurries =
+        need_ == Need::kListed && !context_.view->state(context_.self.rank).bad_path;
+    if (!(hurries ? proof_->reaches_partners() : proof_->is_complete())) {
+      const Time next = proof_->tick();
+      report_obstacle();
+      return next;
+    }
+  }
+  ask();
+  return kNever;
+}
+
+void Readmission::ask() {
+  waiting_ = false;
+  proof_.reset();
+  relapse_until_ = context_.now + kRelapseWithin;
+  council_client_.request(
+      {.resumes = {{context_.self, context_.view->epoch(), need_ != Need::kNone}}});
+}
+
+// The view's own line has said it already if the suspension was for that kind of fault.
+void Readmission::report_obstacle() {
+  const View& view = *context_.view;
+  const Rank self = context_.self.rank;
+  const std::optional<BadPath> path = proof_->obstacle();
+  if (!path || !reported_.insert(path->fault).second) return;
+  context_.count("proof_failed");
+  const std::optional<BadPath>& known = view.state(self).bad_path;
+  if ((known && known->fault == path->fault) ||
+      view.layout().ranks_of(view.layout().node_of(self)).front() != self) {
+    return;
+  }
+  context_.host.log(describe_failed_proof(view, self, *path));
 }
 
 }  // namespace holdfast::core

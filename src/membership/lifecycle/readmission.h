@@ -1,31 +1,51 @@
 #pragma once
 
-#include "membership/context.h"
+#include <optional>
+#include <set>
+
+#include "membership/lifecycle/proof.h"
 
 namespace holdfast::core {
 
 class CouncilClient;
 
-// Asks for a suspended rank to be taken back. One that keeps being suspended stays out longer each
-// time, since every return costs its ranges another stall; but not if a range needs it to serve.
+// Asks for a suspended rank to be taken back, once it has proof that it can do its work.
+//
+// No probe shows a fault that comes and goes. So a rank that is suspended again soon after its
+// return first has to run for a while without a stall, and twice as long each time.
+//
+// A silent rank that a range needs only has to reach its partners. One that nothing could replace
+// returns at once.
 class Readmission {
  public:
   Readmission(const Context& context, CouncilClient& council_client)
       : context_(context), council_client_(council_client) {}
 
   void on_view();
+  // This rank's timers ran `late`.
+  void on_wake(Duration late);
   Time tick();
 
+  // The proof that is being gathered, if any.
+  [[nodiscard]] Proof* proof() { return proof_ ? &*proof_ : nullptr; }
+
  private:
-  [[nodiscard]] bool must_hurry() const;
+  enum class Need : uint8_t { kNone, kListed, kIrreplaceable };
+
+  [[nodiscard]] Need need() const;
+  void ask();
+  void report_obstacle();
 
   const Context& context_;
   CouncilClient& council_client_;
   Epoch suspension_;  // The view that began the latest one.
-  // Suspensions in close succession, and when they are forgotten.
-  uint32_t strikes_ = 0;
-  Time strikes_lapse_;
-  Time ask_at_ = kNever;
+  bool waiting_ = false;
+  std::set<PathFault> reported_;
+  Need need_ = Need::kNone;
+  Duration probation_{};
+  Time probation_ends_;
+  Time relapse_until_ = Time::min();
+  std::optional<Proof> proof_;
 };
 
 }  // namespace holdfast::core

@@ -49,6 +49,15 @@ std::vector<Rank> with_earlier_part(std::span<const Member> members, const View&
   return ranks;
 }
 
+std::string_view describe_fault(PathFault fault) {
+  return fault == PathFault::kCut ? "messages do not get through to or from"
+                                  : "large packets are lost or slow to or from";
+}
+
+std::string describe_node(const Layout& layout, Rank rank) {
+  return describe_ranks(layout, layout.ranks_of(layout.node_of(rank)));
+}
+
 std::string describe_outage(const View& view, Outage outage) {
   const uint32_t ranges = view.layout().size();
   if (outage.lost > 0) {
@@ -122,7 +131,23 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  add("now suspended for silence", with_earlier_part(change.silent, view));
+  std::vector<Member> silent = change.silent;
+  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow}) {
+    std::vector<Rank> ranks;
+    std::set<Rank> peers;
+    for (const auto& [who, path] : change.bad_paths) {
+      if (path.fault != fault) continue;
+      std::erase(silent, who);
+      ranks.push_back(who.rank);
+      std::ranges::copy(view.layout().ranks_of(view.layout().node_of(path.peer)),
+                        std::inserter(peers, peers.end()));
+    }
+    if (ranks.empty()) continue;
+    add(fmt::format("now suspended, as {} {}", describe_fault(fault),
+                    describe_ranks(view.layout(), std::vector(peers.begin(), peers.end()))),
+        ranks);
+  }
+  add("now suspended for silence", with_earlier_part(silent, view));
   std::vector<Member> dead;
   std::vector<Member> left;
   std::ranges::partition_copy(change.dead, std::back_inserter(left), std::back_inserter(dead),
@@ -152,6 +177,20 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   }
   if (parts.empty()) return {};
   return fmt::format("view {}: {}", view.epoch().value, fmt::join(parts, "; "));
+}
+
+std::string describe_kept(const View& view, Rank rank, BadPath path) {
+  return fmt::format(
+      "view {}: {} is not suspended, as ranges could not serve without it, though {} {}; check its "
+      "link and MTU",
+      view.epoch().value, describe_node(view.layout(), rank), describe_fault(path.fault),
+      describe_node(view.layout(), path.peer));
+}
+
+std::string describe_failed_proof(const View& view, Rank rank, BadPath path) {
+  return fmt::format("view {}: {} stays suspended while {} {}; check its link and MTU",
+                     view.epoch().value, describe_node(view.layout(), rank),
+                     describe_fault(path.fault), describe_node(view.layout(), path.peer));
 }
 
 std::string describe_deadlock(const View& view, std::span<const Member> unanswered) {

@@ -20,6 +20,10 @@ Outage outage_of(const View& view);
 
 // The line for `change`, which made `view`. Empty if users have no reason to care.
 std::string describe_change(const Change& change, Outage before, const View& view);
+// `rank`'s node has a bad path, but is needed.
+std::string describe_kept(const View& view, Rank rank, BadPath path);
+// `rank`'s node runs, but has a bad path.
+std::string describe_failed_proof(const View& view, Rank rank, BadPath path);
 std::string describe_deadlock(const View& view, std::span<const Member> unanswered);
 
 }  // namespace holdfast::core

@@ -65,11 +65,15 @@ std::vector<Member> View::apply_standings(const Change& change) {
     was_up.try_emplace(who, is_up(who));
     ranks_[who.rank.value].standing = standing;
     ranks_[who.rank.value].since = epoch_;
+    ranks_[who.rank.value].bad_path.reset();
     if (standing == Standing::kUp) ranks_[who.rank.value].claimant = 0;
   };
   for (const Member who : change.resumed) set(who, Standing::kUp);
   for (const Member who : change.silent) {
     if (is_up(who)) set(who, Standing::kSilent);
+  }
+  for (const auto& [who, path] : change.bad_paths) {
+    if (is_current(who) && !is_up(who)) ranks_[who.rank.value].bad_path = path;
   }
   for (const Member who : change.dead) set(who, Standing::kDead);
   for (const Recovery& recovery : change.recoveries) {

@@ -1,0 +1,215 @@
+#include "membership/council/disputes.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace holdfast::core {
+namespace {
+
+// One node's word is not enough: its own port may be what is slow.
+constexpr size_t kNodesToCallSlow = 2;
+// So many nodes on each side make a cut one between two domains.
+constexpr size_t kNodesToCallDomainsCut = 3;
+
+using Nodes = std::set<NodeId>;
+
+// What suspending some nodes would do to the ranges.
+enum class Harm : uint8_t {
+  kNone,
+  kStall,   // Some would be unavailable until they are copied.
+  kOutage,  // Some could not be copied.
+};
+
+class Disputes {
+ public:
+  Disputes(const std::vector<Complaint>& complaints, const View& view, Change& change)
+      : view_(view),
+        layout_(view.layout()),
+        change_(change),
+        open_(complaints),
+        up_(layout_.size()) {
+    for (Rank rank; rank.value < layout_.size(); rank = rank.next())
+      up_[rank.value] = view.is_up(rank);
+    for (const auto* members : {&change.silent, &change.dead}) {
+      for (const Member who : *members) up_[who.rank.value] = false;
+    }
+    for (RangeId range; range.value < layout_.size(); range = range.next()) {
+      for (const Member holder : view.range(range).holders)
+        ranges_on_[node_of(holder)].push_back(range);
+    }
+    drop_settled();
+  }
+
+  std::vector<Complaint> settle() {
+    settle_cut_domains();
+    settle_slow_nodes();
+    while (settle_a_cut_node()) {
+    }
+    std::ranges::copy_if(open_, std::back_inserter(borne_), is_cut);
+    return borne_;
+  }
+
+ private:
+  static bool is_cut(const Complaint& complaint) { return complaint.fault == PathFault::kCut; }
+  [[nodiscard]] NodeId node_of(Member who) const { return layout_.node_of(who.rank); }
+  [[nodiscard]] DomainId domain_of(NodeId node) const {
+    return layout_.domain_of(layout_.ranks_of(node).front());
+  }
+
+  [[nodiscard]] size_t ranks_down_in(DomainId domain) const {
+    const auto is_in = [&](Rank rank) { return layout_.domain_of(rank) == domain; };
+    return std::ranges::count_if(view_.suspended(), is_in) +
+           std::ranges::count_if(change_.silent, is_in, &Member::rank);
+  }
+
+  [[nodiscard]] Harm harm_of(const Nodes& nodes) const {
+    const auto stays = [&](Rank rank) {
+      return up_[rank.value] && !nodes.contains(layout_.node_of(rank));
+    };
+    Harm harm = Harm::kNone;
+    for (const NodeId node : nodes) {
+      const auto ranges = ranges_on_.find(node);
+      if (ranges == ranges_on_.end()) continue;
+      for (const RangeId range : ranges->second) {
+        Members left;
+        for (const Member holder : view_.range(range).holders) {
+          if (view_.is_current(holder) && stays(holder.rank)) left.push_back(holder);
+        }
+        if (left.empty()) return Harm::kOutage;
+        if (view_.meets_floor(left)) continue;
+        harm = Harm::kStall;
+        Members next;
+        for (const Rank rank : view_.placement(range, stays)) next.push_back(view_.member(rank));
+        if (!view_.meets_floor(next)) return Harm::kOutage;
+      }
+    }
+    return harm;
+  }
+
+  void suspend(NodeId node, BadPath path) {
+    for (const Rank rank : layout_.ranks_of(node)) {
+      if (!up_[rank.value]) continue;
+      up_[rank.value] = false;
+      change_.silent.push_back(view_.member(rank));
+      change_.bad_paths.emplace_back(view_.member(rank), path);
+    }
+  }
+
+  void drop_settled() {
+    std::erase_if(open_, [&](const Complaint& each) {
+      return !up_[each.suspect.rank.value] || !up_[each.accuser.rank.value];
+    });
+  }
+
+  // For each node that is at one end of a cut, a rank on each node at the other ends.
+  [[nodiscard]] std::map<NodeId, std::map<NodeId, Rank>> cuts() const {
+    std::map<NodeId, std::map<NodeId, Rank>> found;
+    for (const Complaint& each : open_) {
+      if (!is_cut(each)) continue;
+      found[node_of(each.suspect)][node_of(each.accuser)] = each.accuser.rank;
+      found[node_of(each.accuser)][node_of(each.suspect)] = each.suspect.rank;
+    }
+    return found;
+  }
+
+  // If most cuts lie between two domains, one of them goes whole. Ranges survive that, but not the
+  // loss of nodes on both sides; and its other nodes are cut too, though no write has shown it yet.
+  void settle_cut_domains() {
+    struct Side {
+      Nodes nodes;
+      size_t cuts = 0;
+      Rank peer;
+    };
+    std::map<std::pair<DomainId, DomainId>, Side> sides;
+    size_t ends = 0;
+    for (const auto& [node, peers] : cuts()) {
+      for (const auto& [peer_node, peer] : peers) {
+        Side& side = sides[{domain_of(node), domain_of(peer_node)}];
+        side.nodes.insert(node);
+        side.peer = peer;
+        ++side.cuts;
+        ++ends;
+      }
+    }
+    const auto is_wide = [&](DomainId domain, DomainId other) {
+      const size_t least = std::clamp<size_t>(layout_.nodes_in(domain), 2, kNodesToCallDomainsCut);
+      return sides.at({domain, other}).nodes.size() >= least;
+    };
+    std::optional<std::tuple<Harm, int64_t, Nodes, Rank>> best;
+    for (const auto& [domains, side] : sides) {
+      const auto [domain, other] = domains;
+      if (domain == other || 4 * side.cuts <= ends) continue;
+      if (!is_wide(domain, other) || !is_wide(other, domain)) continue;
+      Nodes nodes;
+      int64_t ranks_up = 0;
+      for (Rank rank; rank.value < layout_.size(); rank = rank.next()) {
+        if (layout_.domain_of(rank) != domain || !up_[rank.value]) continue;
+        nodes.insert(layout_.node_of(rank));
+        ++ranks_up;
+      }
+      std::tuple choice(harm_of(nodes), ranks_up, nodes, side.peer);
+      if (!best || choice < *best) best = std::move(choice);
+    }
+    if (!best || std::get<Harm>(*best) == Harm::kOutage) return;
+    for (const NodeId node : std::get<Nodes>(*best))
+      suspend(node, {std::get<Rank>(*best), PathFault::kCut});
+    drop_settled();
+  }
+
+  // A slow node still serves small calls, so it is never worth a range's availability.
+  void settle_slow_nodes() {
+    std::map<NodeId, std::map<NodeId, Complaint>> reports;
+    for (const Complaint& each : open_) {
+      if (!is_cut(each)) reports[node_of(each.suspect)][node_of(each.accuser)] = each;
+    }
+    for (const auto& [node, accusers] : reports) {
+      if (accusers.size() < kNodesToCallSlow) continue;
+      const Complaint& first = accusers.begin()->second;
+      if (harm_of({node}) == Harm::kNone) {
+        suspend(node, {first.accuser.rank, PathFault::kSlow});
+      } else {
+        borne_.push_back(first);
+      }
+    }
+    drop_settled();
+  }
+
+  // Takes the node that ends the most cuts, where a stall counts as one and a half against it. In a
+  // tie it keeps to a domain that has lost ranks already, and then believes the accuser.
+  bool settle_a_cut_node() {
+    std::optional<std::tuple<int64_t, size_t, bool, NodeId, Rank>> best;
+    for (const auto& [node, peers] : cuts()) {
+      const Harm harm = harm_of({node});
+      if (harm == Harm::kOutage) continue;
+      const bool is_suspect = std::ranges::any_of(
+          open_, [&, node = node](const Complaint& each) { return node_of(each.suspect) == node; });
+      const std::tuple choice(2 * std::ssize(peers) - (harm == Harm::kStall ? 3 : 0),
+                              ranks_down_in(domain_of(node)), is_suspect, node,
+                              peers.begin()->second);
+      if (!best || choice > *best) best = choice;
+    }
+    if (!best) return false;
+    suspend(std::get<NodeId>(*best), {std::get<Rank>(*best), PathFault::kCut});
+    drop_settled();
+    return true;
+  }
+
+  const View& view_;
+  const Layout& layout_;
+  Change& change_;
+  std::vector<Complaint> open_;
+  std::vector<Complaint> borne_;
+  std::vector<bool> up_;  // By rank, once `change_` is applied.
+  std::map<NodeId, std::vector<RangeId>> ranges_on_;
+};
+
+}  // namespace
+
+std::vector<Complaint> settle_disputes(const std::vector<Complaint>& complaints, const View& view,
+                                       Change& change) {
+  if (complaints.empty()) return {};
+  return Disputes(complaints, view, change).settle();
+}
+
+}  // namespace holdfast::core

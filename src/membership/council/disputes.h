@@ -1,0 +1,15 @@
+#pragma once
+
+#include "membership/view/view.h"
+#include "wire/membership_messages.h"
+
+namespace holdfast::core {
+
+// Weighs complaints about bad paths, and adds to `change` the suspension of as few nodes as ends
+// them all. Cables and ports fail for a whole node, so all its ranks go.
+//
+// Returns the complaints that must be borne, because the job cannot do without either end.
+std::vector<Complaint> settle_disputes(const std::vector<Complaint>& complaints, const View& view,
+                                       Change& change);
+
+}  // namespace holdfast::core

@@ -1,0 +1,229 @@
+#include "membership/detector/path_tests.h"
+
+#include <cstring>
+
+#include "membership/council/council_client.h"
+#include "membership/detector/witness.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMaxTests = 4;
+constexpr uint32_t kBreaksForgiven = 2;
+constexpr size_t kFullProbeBytes = size_t{12} << 10;  // More than any Ethernet's largest packet.
+constexpr size_t kGrowth = 10;
+constexpr size_t kLargestProbe = kFullProbeBytes * kGrowth * kGrowth;
+// The probe grows only while the next would take a sound path under a quarter of a second.
+constexpr Duration kPromptStep = milliseconds(25);
+// The suspect may take so many times as long as the control, plus one timeout of TCP's.
+constexpr int kTimesSlower = 4;
+constexpr Duration kAllowance = milliseconds(250);
+constexpr Duration kControlWait = milliseconds(600);
+// A link that only this rank cannot use gets this long to heal before one end is suspended.
+constexpr Duration kCutWait = milliseconds(600);
+// How long a result holds: a complaint is repeated, and the node is not tested again.
+constexpr Duration kFailureHolds = seconds(2);
+constexpr Duration kPassHolds = seconds(5);
+
+// Sends nothing if there is no memory for it.
+void send_full_probe(const Context& context, Member to, size_t bytes) {
+  Value padding = Value::or_refused(bytes, [&] {
+    return Value::written_by(bytes, [&](char* out) { std::memset(out, 0, bytes); });
+  });
+  if (!padding.is_refused())
+    context.send(to, FullProbe{stamp_of(context.now), false, std::move(padding)});
+}
+
+}  // namespace
+
+void PathTests::doubt(Member follower) {
+  Test* test = start(follower, Purpose::kFirstOpinion);
+  if (test != nullptr && test->purpose == Purpose::kSilence) test->purpose = Purpose::kFirstOpinion;
+}
+
+void PathTests::on_ask(Member from, Member suspect) {
+  if (context_.view->is_up(suspect)) {
+    start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion);
+  } else if (from == suspect && context_.view->is_current(suspect)) {
+    test_for_return(suspect);
+  }
+}
+
+// One test serves all the ranks of a node.
+void PathTests::test_for_return(Member suspect) {
+  const auto result = results_.find(node_of(suspect));
+  if (result != results_.end() && result->second.passed_in) {
+    if (context_.now < result->second.holds_until &&
+        *result->second.passed_in >= context_.view->state(suspect.rank).since) {
+      return context_.send(suspect, PathWorks{});
+    }
+    results_.erase(result);
+  }
+  if (node_of(suspect) == node_of(context_.self) || !control_for(suspect))
+    return context_.send(suspect, PathWorks{});
+  Test* test = start(suspect, Purpose::kReturn);
+  if (test != nullptr && !contains(test->returning, suspect)) test->returning.push_back(suspect);
+}
+
+PathTests::Test* PathTests::start(Member suspect, Purpose purpose) {
+  const View& view = *context_.view;
+  if (!view.is_current(suspect) || node_of(suspect) == node_of(context_.self)) return nullptr;
+  const auto running = std::ranges::find(
+      tests_, node_of(suspect), [&](const Test& test) { return node_of(test.suspect.who); });
+  if (running != tests_.end()) return &*running;
+  std::erase_if(results_,
+                [&](const auto& each) { return context_.now >= each.second.holds_until; });
+  if (tests_.size() == kMaxTests || results_.contains(node_of(suspect))) return nullptr;
+  if (purpose != Purpose::kReturn && !(view.is_up(suspect) && view.is_up(context_.self)))
+    return nullptr;
+  if (purpose != Purpose::kSilence) context_.send(suspect, Probe{stamp_of(context_.now)});
+  return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch()});
+}
+
+std::optional<Member> PathTests::control_for(Member suspect) const {
+  std::vector<Rank> ranks = router_.neighbours();
+  std::erase_if(ranks, [&](Rank rank) {
+    const NodeId node = context_.layout().node_of(rank);
+    return node == node_of(suspect) || node == node_of(context_.self);
+  });
+  if (ranks.empty()) return std::nullopt;
+  std::ranges::rotate(ranks, ranks.begin() + context_.random() % ranks.size());
+  const Members best = best_witnesses(*context_.view, context_.self.rank, suspect.rank, ranks);
+  return best.empty() ? std::nullopt : std::optional(best.front());
+}
+
+void PathTests::on_probe_answer(Member from, Time sent) {
+  for (Test& test : tests_) {
+    for (End* end : {&test.suspect, &test.control}) {
+      if (end->who == from && sent >= test.opened) end->answered_small = true;
+    }
+  }
+  const auto filed = complaints_.find(from);
+  if (filed != complaints_.end() && filed->second.fault == PathFault::kCut) {
+    council_client_.withdraw(from, PathFault::kCut);
+    complaints_.erase(filed);
+  }
+}
+
+void PathTests::on_full_answer(Member from, Time sent) {
+  for (Test& test : tests_) {
+    for (End* end : {&test.suspect, &test.control}) {
+      if (end->who == from && sent == test.step_began)
+        end->answered_full = std::min(end->answered_full, context_.now);
+    }
+  }
+}
+
+void PathTests::on_vouched(Member witness, Member suspect) {
+  if (!context_.view->is_current(suspect) || node_of(witness) == node_of(suspect)) return;
+  for (Test& test : tests_) test.vouched = test.vouched || test.suspect.who == suspect;
+}
+
+// A connection that the other end gave up long ago breaks at its first use, and loses the probe.
+void PathTests::on_broken(Member peer) {
+  for (Test& test : tests_) {
+    if (test.bytes == 0 || (peer != test.suspect.who && peer != test.control.who)) continue;
+    // A dial that times out is no such break.
+    const bool is_prompt = context_.now < test.step_began + kAllowance;
+    if (is_prompt && test.breaks++ < kBreaksForgiven) begin_step(test, test.bytes);
+  }
+}
+
+Time PathTests::advance(Test& test) {
+  const Time now = context_.now;
+  if (test.bytes == 0) {
+    if (!test.vouched && !test.suspect.answered_small) {
+      return now < test.opened + kFailureHolds ? test.opened + kFailureHolds : kNever;
+    }
+    if (test.purpose == Purpose::kSilence) {
+      if (test.suspect.answered_small) return kNever;
+      test.purpose = Purpose::kFirstOpinion;
+    }
+    const std::optional<Member> control = control_for(test.suspect.who);
+    if (!control) return kNever;
+    test.control = {*control};
+    context_.count("path_tested");
+    context_.send(test.control.who, Probe{stamp_of(now)});
+    return begin_step(test, kFullProbeBytes);
+  }
+  if (test.control.answered_full == kNever) {
+    return now < test.step_began + kControlWait ? test.step_began + kControlWait : abstain(test);
+  }
+  const Duration control_took = test.control.answered_full - test.step_began;
+  if (test.suspect.answered_full == kNever) {
+    const Time limit = test.step_began + kTimesSlower * control_took + kAllowance;
+    return now < limit ? limit : fail(test);
+  }
+  if (control_took > kPromptStep || test.bytes == kLargestProbe) return pass(test);
+  return begin_step(test, test.bytes * kGrowth);
+}
+
+Time PathTests::begin_step(Test& test, size_t bytes) {
+  test.bytes = bytes;
+  test.step_began = context_.now;
+  for (End* end : {&test.suspect, &test.control}) {
+    end->answered_full = kNever;
+    send_full_probe(context_, end->who, bytes);
+  }
+  return context_.now + kControlWait;
+}
+
+Time PathTests::give_up(const Test& test) {
+  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
+  return kNever;
+}
+
+Time PathTests::pass(const Test& test) {
+  for (const Member who : test.returning) context_.send(who, PathWorks{});
+  const Duration holds = test.purpose == Purpose::kReturn ? kFailureHolds : kPassHolds;
+  results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
+  return kNever;
+}
+
+// Without the control there is no measure.
+Time PathTests::abstain(const Test& test) {
+  if (test.suspect.answered_full != kNever) return pass(test);
+  if (!test.control.answered_small) return kNever;
+  if (test.purpose == Purpose::kFirstOpinion) {
+    context_.count("own_port_doubted");
+    context_.send(test.control.who, AskPathTest{context_.self});
+  }
+  return give_up(test);
+}
+
+Time PathTests::fail(Test& test) {
+  const Time now = context_.now;
+  const Member suspect = test.suspect.who;
+  if (test.purpose == Purpose::kReturn) return give_up(test);
+  // Large messages that are stuck can hold up this rank's small ones too, and so pass for a cut.
+  if (std::exchange(test.purpose, Purpose::kSecondOpinion) == Purpose::kFirstOpinion) {
+    context_.send(test.control.who, AskPathTest{suspect});
+  }
+  const PathFault fault = test.suspect.answered_small ? PathFault::kSlow : PathFault::kCut;
+  const Time due = test.opened + kCutWait + context_.slack();
+  if (fault == PathFault::kCut && now < due) return due;
+  context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
+  council_client_.complain(suspect, fault);
+  complaints_[suspect] = {fault, now};
+  return give_up(test);
+}
+
+Time PathTests::tick() {
+  Time next = kNever;
+  std::erase_if(complaints_, [&](const auto& complaint) {
+    const auto& [suspect, filed] = complaint;
+    if (context_.now < filed.since + kFailureHolds) return false;
+    council_client_.withdraw(suspect, filed.fault);
+    return true;
+  });
+  for (auto test = tests_.begin(); test != tests_.end();) {
+    const Time due = advance(*test);
+    next = std::min(next, due);
+    test = due == kNever ? tests_.erase(test) : test + 1;
+  }
+  for (const auto& [suspect, filed] : complaints_)
+    next = std::min(next, filed.since + kFailureHolds);
+  return next;
+}
+
+}  // namespace holdfast::core

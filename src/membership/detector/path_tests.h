@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "kademlia/router.h"
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+class CouncilClient;
+
+// Vets a rank that wants to return, and finds out why a follower that runs is holding up writes:
+// the path to it is cut, drops large packets, or has fallen to a fraction of its speed.
+//
+// A test sends the same full-sized probe to the suspect and to a third node, the control. So it
+// needs no estimate of what is normal: if this rank's own port or the whole network is slow, the
+// control is slow too. While both are prompt the probe grows, until it would show a low rate.
+//
+//   The suspect answers      The control answers    Result
+//   nobody                   -                      None: a failure is for Suspicions to find
+//   only a witness           in full                A complaint of a cut, and a second opinion
+//   small probes only        in full                A complaint of slowness, and a second opinion
+//   -                        small probes only      The control is asked to test this rank
+class PathTests {
+ public:
+  PathTests(const Context& context, const Router& router, CouncilClient& council_client)
+      : context_(context), router_(router), council_client_(council_client) {}
+
+  // `follower` is holding up a write that the others have finished.
+  void doubt(Member follower);
+  // `follower` does not answer, and Suspicions probes it. Only if it stays silent is it tested.
+  void on_silent(Member follower) { start(follower, Purpose::kSilence); }
+  void on_ask(Member from, Member suspect);
+  void on_probe_answer(Member from, Time sent);
+  void on_full_answer(Member from, Time sent);
+  void on_vouched(Member witness, Member suspect);
+  void on_broken(Member peer);
+  void on_own_pause() { tests_.clear(); }
+  Time tick();
+
+ private:
+  enum class Purpose : uint8_t { kSilence, kFirstOpinion, kSecondOpinion, kReturn };
+  struct End {
+    Member who;
+    bool answered_small = false;
+    Time answered_full = kNever;  // In the current step.
+  };
+  struct Test {
+    End suspect;
+    End control;
+    Purpose purpose;
+    Time opened;
+    Epoch epoch;
+    bool vouched = false;
+    uint32_t breaks = 0;
+    size_t bytes = 0;  // In the current step. None until the suspect is known to run.
+    Time step_began;
+    Members returning;  // Suspended ranks of the suspect's node that wait for the result.
+  };
+  struct Result {
+    Time holds_until;
+    std::optional<Epoch> passed_in;
+  };
+  struct Filed {
+    PathFault fault;
+    Time since;
+  };
+
+  Test* start(Member suspect, Purpose purpose);
+  [[nodiscard]] std::optional<Member> control_for(Member suspect) const;
+  // Each returns when the test next needs attention, or kNever if it is over.
+  Time advance(Test& test);
+  Time begin_step(Test& test, size_t bytes);
+  Time pass(const Test& test);
+  Time fail(Test& test);
+  Time abstain(const Test& test);
+  Time give_up(const Test& test);
+  void test_for_return(Member suspect);
+  [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
+
+  const Context& context_;
+  const Router& router_;
+  CouncilClient& council_client_;
+  std::vector<Test> tests_;
+  std::map<NodeId, Result> results_;  // A node is not tested again while its result holds.
+  std::map<Member, Filed> complaints_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,234 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/hardware.h"
+#include "sim/invariants.h"
+#include "sim/load.h"
+#include "sim/meter.h"
+
+// Links that are full, cut, slow or half broken. Simulated time does not depend on the machine, so
+// these limits are safe in a test.
+namespace holdfast::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A job under a steady load of small calls.
+class BusyJob : Observer {
+ public:
+  struct Shape {
+    uint32_t nodes = 16;
+    uint32_t ranks_per_node = 1;
+    uint32_t nodes_per_domain = 4;
+    LinkOptions link;
+    double calls_per_rank = 30;  // A second.
+  };
+
+  BusyJob(const Shape& shape, uint64_t seed)
+      : dice(seed),
+        cluster({.sites = uniform_sites(shape.nodes, shape.ranks_per_node, shape.nodes_per_domain),
+                 .settings = {.memory_budget = uint64_t{8} << 30},
+                 .model = servers_on(shape.link)},
+                dice.next()),
+        faults(cluster, history_, dice.next()),
+        clients_(cluster, history_, Load::workload_for(cluster.layout()), dice.next()),
+        load(cluster, clients_, dice.next()),
+        survey(cluster),
+        lists_(cluster) {
+    cluster.watch(lists_);
+    cluster.watch(*this);
+    load.set_rate(shape.calls_per_rank * cluster.layout().size());
+  }
+  ~BusyJob() override { EXPECT_NO_THROW(check_history(history_)); }
+
+  void pass(Span span) { cluster.agenda().run_for(span); }
+  [[nodiscard]] uint32_t views() const { return cluster.view().epoch().value; }
+  [[nodiscard]] Ranks node(uint32_t number) const { return cluster.layout().ranks_of({number}); }
+  [[nodiscard]] Ranks domain(uint32_t number) const {
+    Ranks ranks = first_ranks(cluster.layout().size());
+    std::erase_if(ranks,
+                  [&](Rank rank) { return cluster.layout().domain_of(rank).value != number; });
+    return ranks;
+  }
+  void excuse(const Ranks& ranks) {
+    for (const Rank rank : ranks) load.excuse(rank);
+  }
+  void cut(const Ranks& one, const Ranks& other, Span length) {
+    faults.obstruct(one, other, {}, length);
+    faults.obstruct(other, one, {}, length);
+  }
+  [[nodiscard]] uint32_t healthy_suspended() const {
+    uint32_t times = 0;
+    for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
+      if (!load.is_excused(rank)) times += survey.suspensions()[rank.value];
+    }
+    return times;
+  }
+  // Runs for `span`, and returns how long after its start a rank last went up or down.
+  Span last_change_within(Span span) {
+    const Instant began = cluster.now();
+    pass(span);
+    return std::max(changed_at_, began) - began;
+  }
+
+  // Puts a value of `bytes` under a new key once in each `gap`, from now on.
+  void put_blocks(Rank writer, size_t bytes, Span gap) {
+    const Instant began = cluster.now();
+    cluster.process(writer).call(
+        {Op::kPut, fmt::format("block/{}", blocks_++), Value::hollow("block", bytes)},
+        [this, began](const std::optional<Outcome>& outcome) {
+          if (outcome && outcome->status != Status::kOk) last_failed_put = began;
+        });
+    cluster.agenda().after(gap, [=, this] { put_blocks(writer, bytes, gap); });
+  }
+
+  Dice dice;
+  Cluster cluster;
+
+ private:
+  void on_note(const Process& /*process*/, std::string_view text) override {
+    log.emplace_back(text);
+  }
+  void on_view(const Process& /*process*/) override {
+    if (cluster.view().suspended() == suspended_) return;
+    suspended_ = cluster.view().suspended();
+    changed_at_ = cluster.now();
+  }
+
+  harness::History history_;
+
+ public:
+  Injector faults;
+
+ private:
+  Clients clients_;
+
+ public:
+  Load load;
+  Survey survey;
+  std::vector<std::string> log;
+  Instant last_failed_put{};  // When it began.
+
+ private:
+  ListRules lists_;
+  Ranks suspended_;
+  Instant changed_at_{};
+  uint64_t blocks_ = 0;
+};
+
+using BadLinks = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, BadLinks, testing::Range(1U, 4U));
+
+// Each packet takes 7 ms, and the links are two thirds full before anything fails.
+constexpr BusyJob::Shape kFullLinks{.link = {.packets = 150}, .calls_per_rank = 12};
+constexpr BusyJob::Shape kFourChassis{.nodes = 32, .ranks_per_node = 2, .nodes_per_domain = 8};
+
+TEST_P(BadLinks, AChassisReturnsToFullLinksWithoutAStorm) {
+  BusyJob job(kFullLinks, GetParam());
+  job.pass(3s);
+  job.excuse(job.domain(1));
+  job.faults.apply(FaultKind::kPartition, job.domain(1), 20s);
+  job.pass(35s);
+  EXPECT_LT(job.load.take_experience().stall, 2s);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+  EXPECT_LT(job.cluster.count("ballot_outbid"), 20U);
+}
+
+TEST_P(BadLinks, FullLinksAtHalfSpeedSuspendNobody) {
+  BusyJob job(kFullLinks, GetParam());
+  job.pass(3s);
+  job.faults.slow_links(job.faults.all_but({}), 2, 10s);
+  job.pass(12s);
+  job.load.take_experience();
+  job.pass(5s);
+  EXPECT_EQ(job.load.take_experience().errors, 0U);
+  EXPECT_EQ(job.views(), 0U);
+}
+
+// Faults that last 10 s have just begun.
+void expect_to_settle(BusyJob& job) {
+  EXPECT_LT(job.last_change_within(10s), 3s);
+  EXPECT_LE(job.views(), 5U);
+  EXPECT_LT(job.load.take_experience().stall, 3s);
+}
+
+void expect_all_to_return(BusyJob& job) {
+  job.pass(3500ms);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+}
+
+TEST_P(BadLinks, OfTwoChassisThatAreCutFromEachOtherOneStaysOut) {
+  BusyJob job(kFourChassis, GetParam());
+  const Ranks one = job.domain(GetParam() % 4);
+  const Ranks other = job.domain((GetParam() + 1) % 4);
+  job.pass(1s);
+  job.cut(one, other, 10s);
+  job.cluster.agenda().after(2s, [&] { job.excuse(job.cluster.view().suspended()); });
+  expect_to_settle(job);
+  EXPECT_THAT(job.cluster.view().suspended(), testing::AnyOf(one, other));
+  EXPECT_THAT(job.log, Contains(HasSubstr("messages do not get through")));
+  expect_all_to_return(job);
+}
+
+TEST_P(BadLinks, TwelveCutPairsOfNodesSettle) {
+  BusyJob job(kFourChassis, GetParam());
+  job.pass(1s);
+  for (int pair = 0; pair < 12; ++pair) {
+    const uint32_t one = job.dice.below(32);
+    job.cut(job.node(one), job.node((one + 1 + job.dice.below(31)) % 32), 10s);
+  }
+  expect_to_settle(job);
+  expect_all_to_return(job);
+}
+
+// The fault lasts 10 s, has just begun, and meets a large write at once.
+void expect_out_until_it_works(BusyJob& job, const Ranks& victims) {
+  const Instant began = job.cluster.now();
+  job.excuse(victims);
+  expect_to_settle(job);
+  EXPECT_EQ(job.cluster.view().suspended(), victims);
+  EXPECT_LT(job.last_failed_put, began + 3s);
+  EXPECT_THAT(job.log, Contains(HasSubstr("large packets are lost or slow")));
+  expect_all_to_return(job);
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
+constexpr BusyJob::Shape kEightNodes{.nodes = 8, .ranks_per_node = 2, .nodes_per_domain = 2};
+
+TEST_P(BadLinks, ANodeThatDropsLargePacketsStaysOut) {
+  for (const size_t bytes : {size_t{64} << 10, size_t{1} << 20}) {
+    for (const bool inbound : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} bytes, inbound {}", bytes, inbound));
+      BusyJob job(kEightNodes, GetParam());
+      const Ranks victims = job.node(GetParam());
+      const Ranks others = job.faults.all_but(victims);
+      job.put_blocks({0}, bytes, 50ms);
+      if (GetParam() > 1) job.pass(1s);  // Or else from the start.
+      job.faults.drop_large_packets(inbound ? others : victims, inbound ? victims : others, 10s);
+      expect_out_until_it_works(job, victims);
+    }
+  }
+}
+
+TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
+  BusyJob job(kEightNodes, GetParam());
+  job.put_blocks({0}, 8'000'000, 200ms);
+  job.pass(1s);
+  job.faults.slow_links(job.node(GetParam()), 25'000.0 / 20, 10s);
+  expect_out_until_it_works(job, job.node(GetParam()));
+}
+
+TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
+  BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
+  job.put_blocks({0}, size_t{1} << 20, 200ms);
+  job.faults.drop_large_packets(job.faults.all_but(job.node(1)), job.node(1), 10s);
+  job.pass(10s);
+  EXPECT_EQ(job.views(), 0U);
+  EXPECT_THAT(job.log, Contains(HasSubstr("node node1 in chassis1 is not suspended")).Times(1));
+}
+
+}  // namespace
+}  // namespace holdfast::sim
