@@ -78,7 +78,7 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
 // together. It leaves no gateway if that rank does not answer.
 void Guest::move_home(const GuestConfig& config) {
   review_.cancel();
-  exchange_.reset();
+  link_.reset();
   Channel channel(std::move(gateway_));
   const std::optional<Outcome> answer = ask_gateway(
       reactor_, channel, {.op = Op::kHome, .value = encode_value(place_of_guest(config.node))},
