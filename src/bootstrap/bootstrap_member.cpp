@@ -28,6 +28,38 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
   if (meeting_.host == host_name()) {
     std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }
+  collector_rank_ = collector_of(registration_.rank, config.size);
+  const bool by_files = !start.rendezvous && !config.all_gather;
+  if (collector_rank_ == registration_.rank) {
+    own_collector_.emplace(start, secret());
+    if (by_files) own_collector_->publish(open_for_others());
+  } else if (by_files && collector_rank_ != Rank{0} && !is_on_rank_zeros_host()) {
+    // The collector may be asleep between two looks at the directory. If it is missing for longer,
+    // rank 0 must still learn who else has arrived, to name the right ranks.
+    look_until_ = start.net.reactor.tick() +
+                  std::min(2 * (kAnswerTimeout + start.poll_interval()), config.open_timeout / 4);
+  }
+}
+
+bool BootstrapMember::is_on_rank_zeros_host() const {
+  return meeting_.addresses.empty() || start_.is_on_this_host(meeting_.addresses.front());
+}
+
+// On rank 0's host a collector would spare that host nothing, and hide from rank 0 that the job
+// has other hosts.
+std::optional<Address> BootstrapMember::open_for_others() {
+  if (!own_collector_ || is_on_rank_zeros_host()) return std::nullopt;
+  Identity& identity = start_.net.identity;
+  const Address& zero = meeting_.addresses.front();
+  const Address own = has_ip(identity.source) ? identity.source : route_source(zero);
+  if (!has_ip(own)) return std::nullopt;
+  identity.secret = secret();
+  identity.self = start_.launch_self;
+  return Address{own.ip, start_.net.listener->port()};
+}
+
+void BootstrapMember::set_collector(const std::optional<Address>& address) {
+  if (!own_collector_ && !collector_failed_) collector_ = address;
 }
 
 std::vector<Attachment> BootstrapMember::attachments() const {
@@ -115,18 +147,65 @@ ChannelPtr BootstrapMember::reach_rank_zero() {
   return nullptr;
 }
 
+// Returns false while it is worth waiting for.
+bool BootstrapMember::look_for_collector() {
+  if (!look_until_) return true;
+  const std::optional<Meeting> found = start_.directory.read_collector(collector_rank_);
+  if (found && found->secret == secret()) {
+    if (!found->addresses.empty()) set_collector(found->addresses.front());
+    look_until_.reset();
+  } else if (start_.net.reactor.now() < *look_until_) {
+    start_.obstacle = fmt::format("rank {} never arrived; check that it was started", collector_rank_.value);
+    return false;
+  }
+  return true;
+}
+
 std::optional<Progress> BootstrapMember::register_once() {
+  if (!look_for_collector()) return std::nullopt;
+  if (auto answer = register_with_collector()) return answer;
   const ChannelPtr channel = reach_rank_zero();
   if (!channel) return std::nullopt;
+  if (own_collector_) own_collector_->set_rank_zero(dial_order_.front());
+  const std::optional<Progress> answer = register_on(*channel);
+  if (answer && answer->stage == Progress::Stage::kWaiting && has_ip(answer->address)) {
+    set_collector(answer->address);
+  }
+  return answer.value_or(still_waiting());
+}
+
+// Gives nothing if rank 0 is to be asked instead.
+std::optional<Progress> BootstrapMember::register_with_collector() {
+  if (!collector_) return std::nullopt;
+  const ChannelPtr channel = start_.dial(secret(), Purpose::kStart, {collector_rank_}, *collector_);
+  start_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
+              kAnswerTimeout);
+  if (std::optional<Progress> answer = channel->is_open() ? register_on(*channel) : std::nullopt) {
+    collector_has_answered_ = true;
+    abandoned_ = false;
+    return answer;
+  }
+  // A collector that is ready for the launch takes no more connections.
+  const bool may_be_ready = collector_has_answered_ && !channel->ended() && (parent_ || !tree_);
+  if (may_be_ready || heard_from_parent()) return still_waiting();
+  collector_failed_ = !collector_has_answered_ && !channel->is_open();
+  collector_.reset();
+  return std::nullopt;
+}
+
+std::optional<Progress> BootstrapMember::register_on(Channel& channel) {
   Identity& identity = start_.net.identity;
   identity.secret = secret();
   identity.self = start_.launch_self;
   registration_.attachments = attachments();
-  registration_.address = start_.address_behind(*channel);
-  channel->send(registration_);
-  start_.wait([&] { return channel->has_news() || heard_from_parent(); }, kAnswerTimeout);
-  return channel->take<Progress>().value_or(
-      Progress{.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}});
+  registration_.address = start_.address_behind(channel);
+  channel.send(registration_);
+  start_.wait([&] { return channel.has_news() || heard_from_parent(); }, kAnswerTimeout);
+  return channel.take<Progress>();
+}
+
+Progress BootstrapMember::still_waiting() const {
+  return {.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}};
 }
 
 // Another process has registered as this rank. Returns whether it is dead and can be replaced.

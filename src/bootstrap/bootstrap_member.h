@@ -1,15 +1,20 @@
 #pragma once
 
+#include "bootstrap/collector.h"
 #include "bootstrap/launch_tree.h"
 
 namespace holdfast::core {
 
-// A new job's start on every rank but 0: it registers with rank 0, and waits for the roster.
+// A new job's start on every rank but 0: it registers with rank 0, through its collector if it has one, and waits for the roster.
 class BootstrapMember {
  public:
   BootstrapMember(StartContext& start, Meeting meeting);
 
   [[nodiscard]] const Secret& secret() const { return meeting_.secret; }
+
+  // For a start by all-gather. Where others can register through this rank, if it collects.
+  std::optional<Address> open_for_others();
+  void set_collector(const std::optional<Address>& address);
 
   // Returns view 0 once the job is launched, or null if rank 0 cannot be reached just now.
   // Throws StartError.
@@ -27,6 +32,11 @@ class BootstrapMember {
   std::optional<Progress> await_end();
   ChannelPtr reach_rank_zero();
   std::optional<Progress> register_once();
+  [[nodiscard]] bool is_on_rank_zeros_host() const;
+  bool look_for_collector();
+  std::optional<Progress> register_with_collector();
+  std::optional<Progress> register_on(Channel& channel);
+  [[nodiscard]] Progress still_waiting() const;
   bool may_replace(const Progress& holder);
   [[nodiscard]] bool heard_from_parent() const;
   std::optional<Progress> await_parent(Duration longest);
@@ -36,6 +46,12 @@ class BootstrapMember {
   Meeting meeting_;
   std::vector<Address> dial_order_;  // Rank 0's addresses, the last that answered first.
   Registration registration_;
+  Rank collector_rank_;
+  std::optional<Collector> own_collector_;  // If this rank is one.
+  std::optional<Address> collector_;
+  std::optional<Time> look_until_;  // While the collector's file is still to be found.
+  bool collector_has_answered_ = false;
+  bool collector_failed_ = false;
   bool abandoned_ = false;
   std::optional<std::vector<Contact>> contacts_;
   std::optional<LaunchTree> tree_;  // Of the latest trial.

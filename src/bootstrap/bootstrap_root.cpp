@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bootstrap/collector.h"
 #include "bootstrap/node_names.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
@@ -67,9 +68,15 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
 
 void BootstrapRoot::answer_callers() {
   std::erase_if(start_.callers, [&](const ChannelPtr& caller) {
-    auto registration = caller->take<Registration>();
-    if (!registration) return caller->has_news();
-    caller->send(admit(std::move(*registration), *caller));
+    if (auto registration = caller->take<Registration>()) {
+      caller->send(admit(std::move(*registration), *caller));
+    } else if (auto batch = caller->take<Registrations>()) {
+      RegistrationAnswers answers;
+      for (Registration& each : batch->all) answers.all.push_back(admit(std::move(each), *caller));
+      caller->send(answers);
+    } else {
+      return caller->has_news();
+    }
     start_.net.reactor.send_all();
     return true;
   });
@@ -101,7 +108,12 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
   if (!has_ip(reached_at_) && has_ip(remote) && !start_.is_on_this_host(remote)) {
     reached_at_ = local;
   }
-  return {.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}};
+  // With a rendezvous, this is how a rank learns where to ask from now on.
+  const Address& collector = ranks_[collector_of(held.rank, config_.size).value].address;
+  const bool collects = has_ip(collector) && !start_.is_on_this_host(collector);
+  return {.reason = start_.obstacle,
+          .address = collects ? collector : Address{},
+          .trial = tree_ ? tree_->trial() : Trial{}};
 }
 
 std::string BootstrapRoot::disagreement(const Registration& theirs) const {

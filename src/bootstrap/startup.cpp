@@ -48,6 +48,7 @@ class Startup {
   ViewPtr launch(Meeting meeting);
 
  private:
+  void exchange_collectors();
   void review_record();
   ViewPtr rejoin();
   [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
@@ -283,11 +284,23 @@ Meeting Startup::open_meeting() {
   return root_.emplace(start_).meeting();
 }
 
+// The second all-gather stands in for the collectors' files.
+void Startup::exchange_collectors() {
+  const RankConfig& config = start_.config;
+  if (collector_of({config.size - 1}, config.size) == Rank{0}) return;
+  const Address own = member_ ? member_->open_for_others().value_or(Address{}) : Address{};
+  std::vector<Address> all(config.size);
+  config.all_gather(&own, all.data(), sizeof own);
+  const Address& collector = all[collector_of({config.rank}, config.size).value];
+  if (member_ && has_ip(collector)) member_->set_collector(collector);
+}
+
 ViewPtr Startup::launch(Meeting meeting) {
+  if (!root_) member_.emplace(start_, std::move(meeting));
+  exchange_collectors();
   if (root_) {
     return root_->run([] { return false; }, [&](const JobRecord& job) { return may_replace(job); });
   }
-  member_.emplace(start_, std::move(meeting));
   while (true) {
     if (ViewPtr view = member_->run()) return view;
     if (member_->abandoned()) throw StartError(start_.obstacle);

@@ -27,6 +27,8 @@ constexpr size_t kMaxFileBytes = size_t{16} << 10;
 constexpr size_t kMaxJobsRemembered = 16;
 constexpr int kMaxRevisions = 100;
 
+std::string collector_file(Rank rank) { return fmt::format("{}.{}", kMeetingFile, rank.value); }
+
 // The record goes inside a Value, for its checksum.
 template <class Record>
 std::string seal(const Record& record) {
@@ -142,6 +144,16 @@ bool Directory::swap_job(const std::optional<JobRecord>& old, const JobRecord& j
 
 void Directory::remove_meeting() const {
   if (!path_.empty()) unlink((path_ + "/" + kMeetingFile).c_str());
+}
+
+std::optional<Meeting> Directory::read_collector(Rank rank) const {
+  return unseal<Meeting>(read_file(collector_file(rank).c_str()));
+}
+void Directory::write_collector(Rank rank, const Meeting& meeting) const {
+  write_file(collector_file(rank).c_str(), seal(meeting));
+}
+void Directory::remove_collector(Rank rank) const {
+  if (!path_.empty()) unlink((path_ + "/" + collector_file(rank)).c_str());
 }
 
 std::string Directory::job_path() const { return path_ + "/" + kJobFile; }

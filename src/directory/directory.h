@@ -10,7 +10,7 @@
 #include "runtime/handshake.h"
 #include "wire/start_messages.h"
 
-// The two files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
+// The files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
 namespace holdfast::core {
 
 // Where rank 0 waits for the ranks of a new job. Removed once the job runs.
@@ -69,6 +69,10 @@ class Directory {
   void write(const Meeting& meeting) const;
   void write(const JobRecord& job) const;
   void remove_meeting() const;
+  // Where a rank collects the registrations of others. It has no address if it is on rank 0's host.
+  [[nodiscard]] std::optional<Meeting> read_collector(Rank rank) const;
+  void write_collector(Rank rank, const Meeting& meeting) const;
+  void remove_collector(Rank rank) const;
 
   // Given the record on file, returns the one to put in its place, or nothing to leave it.
   using Revision = absl::FunctionRef<std::optional<JobRecord>(const std::optional<JobRecord>&)>;

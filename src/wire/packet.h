@@ -61,6 +61,6 @@ struct WriteIdGrant {
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
-                            Progress, EncodedRoster, WriteIdGrant, GuestHeld, GuestDone>;
+                            Progress, EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld, GuestDone>;
 
 }  // namespace holdfast::core

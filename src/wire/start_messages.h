@@ -83,11 +83,21 @@ struct Progress {
   };
   Stage stage = Stage::kWaiting;
   std::string reason;             // What the job waits for, or why it failed.
-  Address address;                // For kTaken: the process that has the rank.
-  uint64_t process = 0;           // Likewise.
+  Address address;                // For kTaken: the process that has the rank. For kWaiting: its collector.
+  uint64_t process = 0;           // For kTaken.
   Trial trial;                    // For kWaiting: the one under way.
   std::vector<Contact> contacts;  // For kLaunched, from a job that already runs.
   HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts)
+};
+
+// From a collector to rank 0, and back: one answer for each registration, in the same order.
+struct Registrations {
+  std::vector<Registration> all;
+  HOLDFAST_FIELDS(all)
+};
+struct RegistrationAnswers {
+  std::vector<Progress> all;
+  HOLDFAST_FIELDS(all)
 };
 
 // What view 0 is made from.

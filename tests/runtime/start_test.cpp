@@ -4,7 +4,7 @@
 #include "directory/directory.h"
 #include "peer/peer.h"
 #include "runtime/socket.h"
-#include "tests/support/test_job.h"
+#include "test_hosts.h"
 
 namespace holdfast::core {
 namespace {
@@ -233,6 +233,65 @@ class ThreadGather {
   std::vector<const void*> parts_;
   std::barrier<> barrier_;
 };
+
+// Host 0 has ranks 0 to 63, host 1 their successor, and host 2 the ranks that it collects for.
+class Collectors : public TestHosts {
+ protected:
+  static constexpr uint32_t kSize = 68;
+
+  // Returns once host 2's ranks have been started. Rank 1 is left for the test to start.
+  std::vector<Opened> start_most(const Adjust& adjust, bool with_collector = true) {
+    std::vector<Opened> opening;
+    for (uint32_t rank = 0; rank < kSize; ++rank) {
+      if (rank == 1 || (rank == 64 && !with_collector)) continue;
+      opening.push_back(start_rank(rank, adjust));
+    }
+    return opening;
+  }
+  Opened start_rank(uint32_t rank, const Adjust& adjust) {
+    return start(job, rank, rank < 64 ? 0 : rank == 64 ? 1 : 2, [adjust](RankConfig& config) {
+      config.settings.link_budget = 8;
+      if (adjust) adjust(config);
+    });
+  }
+  // A wrong link address loses all that host 2 sends to host 0.
+  void keep_host_2_from_rank_zero() {
+    on_host(2, "neighbour replace 10.9.0.1 lladdr 02:00:00:00:00:99 dev eth0");
+  }
+
+  TestJob job{kSize};
+};
+
+TEST_F(Collectors, SpeakForRanksThatNeverDialRankZero) {
+  keep_host_2_from_rank_zero();
+  const auto errors = errors_of(start_most(within(3s)));
+  EXPECT_THAT(errors.front(), HasSubstr("rank 1 never arrived (1 of 68)"));
+}
+
+TEST_F(Collectors, AreFoundThroughAnAllGather) {
+  keep_host_2_from_rank_zero();
+  ThreadGather gather(kSize);
+  const auto spoil_the_last = [&](RankConfig& config) {
+    gather.serve(config);
+    config.copies = config.rank == kSize - 1 ? 5 : 4;
+  };
+  std::vector<Opened> opening = start_most(spoil_the_last);
+  opening.push_back(start_rank(1, spoil_the_last));
+  EXPECT_THAT(error_of(std::move(opening.front())), HasSubstr("rank 67 has HOLDFAST_COPIES 5"));
+}
+
+TEST_F(Collectors, ThatAreMissingAreTheOnlyOnesNamed) {
+  const auto errors = errors_of(start_most(within(3s), /*with_collector=*/false));
+  EXPECT_THAT(errors, Each(HasSubstr("ranks 1, 64 never arrived (2 of 68)")));
+}
+
+TEST_F(Collectors, LaunchAJobAndLeaveNoFile) {
+  std::vector<Opened> opening = start_most(nullptr);
+  opening.push_back(start_rank(1, nullptr));
+  const Ranks ranks = opened(std::move(opening));
+  EXPECT_TRUE(stores(*ranks[65], "key", "value"));
+  EXPECT_FALSE(Directory(job.dir()).read_collector({64}).has_value());
+}
 
 TEST(Start, FromAnAllGatherWithNoDirectory) {
   ThreadGather gather(4);
