@@ -1,5 +1,7 @@
 # Restarts, eras and old values
 
+[restarts-in-numbers.md](restarts-in-numbers.md) continues this, and has the verdicts on the last section's seeds.
+
 Steady replication had passed every outside check. All the losses in this file came from one wrong assumption, made
 in several places: that a name (a rank's site, an incarnation, an epoch) goes on meaning what it meant.
 Of the options below, those in bold were built, and the others weighed on paper.

@@ -155,7 +155,8 @@ bool BootstrapMember::look_for_collector() {
     if (!found->addresses.empty()) set_collector(found->addresses.front());
     look_until_.reset();
   } else if (start_.net.reactor.now() < *look_until_) {
-    start_.obstacle = fmt::format("rank {} never arrived; check that it was started", collector_rank_.value);
+    start_.obstacle =
+        fmt::format("rank {} never arrived; check that it was started", collector_rank_.value);
     return false;
   }
   return true;

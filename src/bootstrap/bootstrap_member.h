@@ -5,7 +5,8 @@
 
 namespace holdfast::core {
 
-// A new job's start on every rank but 0: it registers with rank 0, through its collector if it has one, and waits for the roster.
+// A new job's start on every rank but 0: it registers with rank 0, through its collector if it has
+// one, and waits for the roster.
 class BootstrapMember {
  public:
   BootstrapMember(StartContext& start, Meeting meeting);

@@ -31,7 +31,8 @@ void Collector::publish(const std::optional<Address>& address) {
     start_.directory.write_collector(start_.launch_self.rank, meeting);
     published_ = true;
   } catch (const StartError& error) {
-    // The launch needs only rank 0 to write there. The others go to it when they have waited enough.
+    // The launch needs only rank 0 to write there. The others go to it when they have waited
+    // enough.
     if (start_.config.log) start_.config.log(error.what());
   }
 }
@@ -47,7 +48,8 @@ void Collector::advance() {
     waiting_.push_back(std::move(sender));
   }
   std::erase(start_.callers, nullptr);
-  if (upstream_ && (upstream_->has_news() || start_.net.reactor.now() > asked_at_ + kAnswerTimeout)) {
+  if (upstream_ &&
+      (upstream_->has_news() || start_.net.reactor.now() > asked_at_ + kAnswerTimeout)) {
     answer_batch();
   }
   if (upstream_ || waiting_.empty() || !rank_zero_) return;

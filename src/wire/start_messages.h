@@ -82,10 +82,10 @@ struct Progress {
     kLast = kFailed
   };
   Stage stage = Stage::kWaiting;
-  std::string reason;             // What the job waits for, or why it failed.
-  Address address;                // For kTaken: the process that has the rank. For kWaiting: its collector.
-  uint64_t process = 0;           // For kTaken.
-  Trial trial;                    // For kWaiting: the one under way.
+  std::string reason;    // What the job waits for, or why it failed.
+  Address address;       // For kTaken: the process that has the rank. For kWaiting: its collector.
+  uint64_t process = 0;  // For kTaken.
+  Trial trial;           // For kWaiting: the one under way.
   std::vector<Contact> contacts;  // For kLaunched, from a job that already runs.
   HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts)
 };

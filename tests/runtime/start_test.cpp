@@ -249,10 +249,14 @@ class Collectors : public TestHosts {
     return opening;
   }
   Opened start_rank(uint32_t rank, const Adjust& adjust) {
-    return start(job, rank, rank < 64 ? 0 : rank == 64 ? 1 : 2, [adjust](RankConfig& config) {
-      config.settings.link_budget = 8;
-      if (adjust) adjust(config);
-    });
+    return start(job, rank,
+                 rank < 64    ? 0
+                 : rank == 64 ? 1
+                              : 2,
+                 [adjust](RankConfig& config) {
+                   config.settings.link_budget = 8;
+                   if (adjust) adjust(config);
+                 });
   }
   // A wrong link address loses all that host 2 sends to host 0.
   void keep_host_2_from_rank_zero() {

@@ -1,4 +1,4 @@
-// A reader for each form of topology file; docs/topology.md describes the forms. Each throws
+// A reader for each form of topology file; docs/topology-files.md describes the forms. Each throws
 // std::invalid_argument, with a message that starts "line N: ".
 #pragma once
 

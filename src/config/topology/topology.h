@@ -11,8 +11,8 @@
 
 namespace holdfast::core {
 
-// A file that gives each host its failure domain; docs/topology.md has the forms that it takes.
-// Errors are std::invalid_argument, and name the file and the line or host.
+// A file that gives each host its failure domain; docs/topology-files.md has the forms that it
+// takes. Errors are std::invalid_argument, and name the file and the line or host.
 class Topology {
  public:
   explicit Topology(const std::filesystem::path& file);
