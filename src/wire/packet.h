@@ -61,6 +61,7 @@ struct WriteIdGrant {
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
-                            Progress, EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld, GuestDone>;
+                            Progress, EncodedRoster, Registrations, RegistrationAnswers,
+                            WriteIdGrant, GuestHeld, GuestDone>;
 
 }  // namespace holdfast::core

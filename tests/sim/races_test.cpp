@@ -38,6 +38,28 @@ TEST(Race, ADeposedPrimaryAcknowledgesNoWrite) {
   EXPECT_EQ(job.get(job.client()), "second");
 }
 
+// On narrow links, learners that pulled the tail's values too kept it from ever committing.
+TEST(Race, ARangeThatServesStartsNoCopyUntilItsInheritedTailHasCommitted) {
+  Script job(Script::job(9, 4));
+  const RangeId range = job.cluster.layout().range_of("key");
+  const auto has_new_copy = [&] {
+    return std::ranges::any_of(std::array{0U, 1U, 2U, 3U, 4U}, [&](size_t place) {
+      return job.cluster.process(job.outsider(place)).peer().replica(range) != nullptr;
+    });
+  };
+  job.put("first");
+  job.faults.apply(FaultKind::kPause, {job.holder(3)}, 150ms);
+  const auto write = job.start(job.client(), Op::kPut, "second");
+  job.pass(5ms);
+  job.faults.apply(FaultKind::kKill, {job.primary()}, kForGood);
+  job.pass(130ms);
+  ASSERT_TRUE(job.serves() && !job.is_listed(job.primary()));
+  EXPECT_GT(job.count("tail_inherited"), 0);
+  EXPECT_FALSE(has_new_copy());
+  EXPECT_EQ(job.finish(write).status, Status::kOk);
+  job.until(has_new_copy);
+}
+
 TEST(Race, AWinnerWhosePrimaryDiesBeforeAnsweringHearsThatItWon) {
   Script job(Script::job(9, 4));
   const Version free = job.put("free").version;
