@@ -78,4 +78,4 @@ budget. A rank now counts what all its copies have still to bring. The same run 
 - After a failover, a holder may have to take a large value that is already ordered. If it cannot, the range waits for its memory.
 - A thread that takes every free page can still win the room that was made for another's record of exceptions.
 - A page of a scan is a value that can be refused. With over a quarter of the reserve gone for 30 s, `erase_prefix` can end `Unavailable`.
-- An application that installs a `new` handler after `open` displaces ours. Values and leaves still draw on the reserve; the heap does not.
+- An application that installs a `new` handler after `open` displaced ours, until [one-way-out.md](one-way-out.md).

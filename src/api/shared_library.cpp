@@ -2,8 +2,10 @@
 // (--wrap), so they draw on the reserve whatever `new` handler the program has set, and never run
 // that handler. The program's own allocations are untouched.
 #include <dlfcn.h>
+#ifdef FMT_SHARED
 // This defines fmt's functions within the library, so that their allocations come here too.
 #include <fmt/format-inl.h>
+#endif
 
 #include <algorithm>
 #include <cstdlib>
