@@ -75,7 +75,7 @@ stride would take log N rounds, but ends with every rank asking the one that sti
 
 | | Before | After |
 |---|---|---|
-| 1,024 real ranks with 160 descriptors each, on 4 shared cores | Hung | CLOSE_TIME |
+| 1,024 real ranks with 160 descriptors each, on 4 shared cores | Hung | 0.98 to 1.22 s in three runs |
 | 1,024 simulated, from the last rank's call to the last return | Not run | 31 ms, 3 views; at most 64 senders to a rank |
 | 16,000 simulated | Not run | 184 ms, 3 views; at most 253 senders to a rank |
 
@@ -112,4 +112,5 @@ library imports, only `fmt::vformat` allocated within a step, so it is compiled 
 - With the whole reserve gone, a rank that keeps a caller waiting for 1.5 s still stops, as a crash. The other choice is to block that call for ever.
 - With a replaced `operator new` and a handler that aborts, the program's handler runs first.
 - A Python program that fails with `sys.exit` outside `with` is listed as down only after the interpreter's own shutdown, `MPI_Finalize` included.
+- With a rendezvous on several machines, a rank that was cut off while the job closed has no record to ask, and waits for `recover`.
 - A guest of a job that was killed on other machines still gets `Unavailable`.

@@ -34,12 +34,13 @@ Autosaver::Survey Autosaver::survey() {
   rank_.inspect([&](const Peer& peer) {
     const Time now = peer.awake();
     const View& view = peer.view();
-    found.is_lowest = !peer.replaced() && !view.state(self).is_down();
+    const bool is_out = peer.replaced() || peer.job_ended();
+    found.is_lowest = !is_out && !view.state(self).is_down();
     for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
       const RankState& state = view.state(rank);
       if (rank < self && !state.is_down()) found.is_lowest = false;
       if (state.finished) continue;
-      if (!found.lowest_open && (rank == self ? !peer.replaced() : !state.is_down())) {
+      if (!found.lowest_open && (rank == self ? !is_out : !state.is_down())) {
         found.lowest_open = rank;
       }
       if (rank == self) continue;
