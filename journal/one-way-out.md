@@ -86,6 +86,10 @@ nobody" would miss a domain that was left behind together. The record remembers 
 directory, as the next job may have started by then. The check at first had a timer of its own, which added a tenth to an
 idle rank's wake-ups; it now rides on the heartbeat's.
 
+All this needs the record to say "finished". Twice in seven runs of the new tests on a saturated machine, the directory changed after `close` had
+returned. By reading: the keeper waited 2 s, and the last record stood behind one for each leaver. Outdated records are now skipped, and it waits 20 s.
+A seat writes the record if the keeper has not done so in a second.
+
 ## Failing programs
 
 | Option | Verdict |

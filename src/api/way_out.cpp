@@ -28,9 +28,8 @@ void WayOut::ask_to_close(Duration timeout) {
 }
 
 void WayOut::ask_to_leave(Leaving how) noexcept {
-  for (Leaving before = wanted_; before < how && !wanted_.compare_exchange_weak(before, how);) {
-    continue;
-  }
+  Leaving before = wanted_;
+  while (before < how && !wanted_.compare_exchange_weak(before, how)) continue;
   send_leave();
 }
 

@@ -24,6 +24,7 @@ namespace {
 
 // How long a rank that shuts down waits for its peers to take its last messages.
 constexpr Duration kShutdownWait = 500ms;
+constexpr std::chrono::seconds kLastRecordWait = 20s;
 constexpr Duration kTidyInterval = 1s;
 // Enough for a few thousand small calls, even while repair overdraws the budget.
 constexpr uint64_t kLeastRoom = uint64_t{1} << 20;
@@ -125,7 +126,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     net_.listener.reset();
     gateway_.close();
     links_.reset();
-    background_.finish();  // The application may go on to remove the job's directory.
+    // The application may go on to remove the job's directory, or to start another job in it.
+    peer_->job_ended() ? background_.finish(kLastRecordWait) : background_.finish();
   }
 
  private:

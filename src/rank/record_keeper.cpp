@@ -1,7 +1,21 @@
 #include "rank/record_keeper.h"
 
+#include <thread>
+
 namespace holdfast::core {
 namespace {
+
+constexpr Duration kKeeperPoll = std::chrono::milliseconds(10);
+constexpr int kKeeperPolls = 100;
+
+// Others write only if the keeper does not, as its program may go on to remove the directory.
+void await_keeper(const Directory& directory, const Secret& secret) {
+  for (int polls = 0; polls < kKeeperPolls; ++polls) {
+    const std::optional<JobRecord> job = directory.read_job();
+    if (!job || job->secret != secret || job->finished) return;
+    std::this_thread::sleep_for(kKeeperPoll);
+  }
+}
 
 // A rank that outlives its job, paused or cut off, must not overwrite the record of a later one.
 std::optional<JobRecord> successor_of(const std::optional<JobRecord>& old, JobRecord record,
@@ -44,12 +58,19 @@ void RecordKeeper::confirm_end(const View& view) {
   if (view.closing() && !view.is_seated(identity_.self) && config_.rendezvous.empty()) return;
   JobRecord record = record_of(identity_.secret, view);
   record.finished = true;
+  if (!is_keeper(view)) {
+    background_.post([directory = Directory(config_.dir), secret = identity_.secret] {
+      await_keeper(directory, secret);
+    });
+  }
   post(std::move(record), false);
 }
 
 void RecordKeeper::post(JobRecord record, bool first) {
   record.identity = {config_.batch_job, config_.snapshot_id};
-  background_.post([directory = Directory(config_.dir), log = config_.log, record, first] {
+  background_.post([directory = Directory(config_.dir), log = config_.log, record, first, posted = posted_, number = ++*posted_] {
+    // On a slow file system the last record must not wait behind those that it outdates.
+    if (!first && number != *posted) return;
     try {
       directory.revise_job([&](const auto& old) { return successor_of(old, record, first); });
     } catch (const StartError& error) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "bootstrap/rank_config.h"
 #include "directory/directory.h"
 #include "runtime/background_tasks.h"
@@ -28,6 +31,7 @@ class RecordKeeper {
   const Identity& identity_;
   BackgroundTasks& background_;
   JobRecord written_;
+  std::shared_ptr<std::atomic<uint64_t>> posted_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 
 }  // namespace holdfast::core

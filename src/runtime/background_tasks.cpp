@@ -9,7 +9,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxTasks = 1024;
-constexpr std::chrono::seconds kLastWait(2);
 
 }  // namespace
 
@@ -43,9 +42,9 @@ BackgroundTasks::~BackgroundTasks() {
   if (!finish()) thread_.detach();
 }
 
-bool BackgroundTasks::finish() {
+bool BackgroundTasks::finish(std::chrono::seconds patience) {
   std::unique_lock lock(queue_->mutex);
-  return queue_->finished.wait_for(lock, kLastWait, [&] { return !queue_->running; });
+  return queue_->finished.wait_for(lock, patience, [&] { return !queue_->running; });
 }
 
 void BackgroundTasks::post(std::function<void()> task) {

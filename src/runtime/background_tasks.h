@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 
@@ -19,8 +20,8 @@ class BackgroundTasks {
   void post(std::function<void()> task);
   // For a task that must not be dropped or delayed. Throws if the thread cannot start.
   void post_vital(std::function<void()> task);
-  // Waits briefly for all that has been posted, and returns whether it is done.
-  bool finish();
+  // Waits for all that has been posted, and returns whether it is done.
+  bool finish(std::chrono::seconds patience = std::chrono::seconds(2));
 
  private:
   struct Queue;
