@@ -68,7 +68,8 @@ void RecordKeeper::confirm_end(const View& view) {
 
 void RecordKeeper::post(JobRecord record, bool first) {
   record.identity = {config_.batch_job, config_.snapshot_id};
-  background_.post([directory = Directory(config_.dir), log = config_.log, record, first, posted = posted_, number = ++*posted_] {
+  background_.post([directory = Directory(config_.dir), log = config_.log, record, first,
+                    posted = posted_, number = ++*posted_] {
     // On a slow file system the last record must not wait behind those that it outdates.
     if (!first && number != *posted) return;
     try {

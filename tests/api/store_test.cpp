@@ -1,6 +1,7 @@
 #include "holdfast/store.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -257,6 +258,8 @@ TEST_F(Job, WaitsEndWithTheirQueueOrTask) {
 TEST_F(Job, ASettleThatIsNeverSentLeavesTheWriteUnknown) {
   Store guest = Store::attach({.dir = job.dir()}).value();
   for (Store& rank : ranks) core::crash(rank);
+  std::filesystem::remove(job.dir() +
+                          "/holdfast.job");  // So the guest cannot tell that it is over.
   ASSERT_EQ(guest.get("key").status(), Status::kUnavailable);
 
   const Result settled = guest.settle(7);

@@ -1,4 +1,5 @@
 #include <atomic>
+#include <filesystem>
 #include <set>
 #include <thread>
 
@@ -214,6 +215,8 @@ TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {
 TEST_F(GuestOfRankZero, AWriteThatFindsNoGatewayDidNotHappen) {
   zero.kill();
   ranks.clear();
+  std::filesystem::remove(job.dir() +
+                          "/holdfast.job");  // So the guest cannot tell that it is over.
   ASSERT_EQ(guest->run({.op = Op::kGet, .key = "key"}).status, Status::kUnavailable);
   EXPECT_EQ(put(*guest, "key", "value").status, Status::kUnavailable);
 }
