@@ -107,9 +107,15 @@ class RepairRun {
     light_.take_experience();
     report_["keys_back_s"] = 0.0;
     double seconds = 0;
+    std::vector<double> megabytes;
+    uint64_t copied = 0;
     for (bool full = false; !full && seconds < options_.patience;) {
       cluster_.agenda().run_for(kRepairPollInterval);
       seconds = milliseconds_of(cluster_.now() - began) / 1000;
+      if (seconds >= static_cast<double>(megabytes.size() + 1)) {
+        const uint64_t sent = total(cluster_, &Stats::repair_bytes_sent);
+        megabytes.push_back(std::round((sent - std::exchange(copied, sent)) / 1e4) / 100);
+      }
       full = true;
       for (RangeId id; id.value < size_; id = id.next()) {
         if (!cluster_.view().serves(id)) report_["keys_back_s"] = seconds;
@@ -117,6 +123,7 @@ class RepairRun {
       }
       if (full) report_["full_copies_s"] = seconds;
     }
+    report_["megabytes_by_second"] = megabytes;
     report_roofline();
     report_["goodput_meanwhile"] = std::round((flood_.tally().done - before.done) / seconds);
     report_["unknown"] = flood_.tally().unknown - before.unknown;

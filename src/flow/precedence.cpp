@@ -10,7 +10,7 @@ constexpr double kShareBesideUrgent = 1.0 / 16;
 constexpr double kShareBesideOther = 1.0 / 2;
 // A rest is at most this multiple of the time for which the link has been full. So a short queue
 // costs calls little, even before the copy's rate is known.
-constexpr int kRestGrowth = 4;
+constexpr int kRestGrowth = 8;
 constexpr Duration kLongestRest = 4 * kPromisedBound;
 
 }  // namespace

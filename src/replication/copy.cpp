@@ -93,14 +93,14 @@ Time Copy::tick() {
     return std::min(send_at, start_again_at_);
   }
 
-  // Urgent copies have a lane of the window to themselves. However small the window is, a lane has
-  // one page under way: calls yield to copies, so the delay that closed it will pass.
+  // Urgent copies have a lane of the window to themselves, and each has a page under way however
+  // small the window is. Of the others one has: calls yield, so the delay that closed it will pass.
   Window& window = services_.repair.pages;
   window.abandon(page_);
   const Time overdue_at = window.review(context.now);
   const size_t limit = std::clamp<size_t>(window.size() / 2, kLeastPageBytes,
                                           is_urgent_ ? kUrgentPageBytes : kPacedPageBytes);
-  if (window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit) == kNever) {
+  if (window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit) == kNever && !is_urgent_) {
     return std::min(overdue_at, start_again_at_);
   }
   send_page(limit);

@@ -94,7 +94,7 @@ TEST(RepairUnderLoad, KeysAreBackAboutAsSoonAsOnIdleLinks) {
   EXPECT_LT(idle["keys_back_s"], 1.15 * 2 * idle["one_copy_s"].get<double>());
   for (const double load : {0.85, 4.7}) {
     const Report report = repaired({}, load);
-    EXPECT_LT(report["keys_back_s"], 1.5 * idle["keys_back_s"].get<double>()) << "load " << load;
+    EXPECT_LT(report["keys_back_s"], 1.25 * idle["keys_back_s"].get<double>()) << "load " << load;
     EXPECT_LT(report["full_copies_s"], 3 * idle["full_copies_s"].get<double>()) << "load " << load;
     EXPECT_GT(report["goodput_meanwhile"], 0.7 * report["goodput_before"].get<double>());
   }
