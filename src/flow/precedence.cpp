@@ -5,12 +5,15 @@
 namespace holdfast::core {
 namespace {
 
-// For each byte of a copy, the calls that a rank serves get this much, and so do those it makes.
-constexpr double kShareBesideUrgent = 1.0 / 16;
-constexpr double kShareBesideOther = 1.0 / 2;
-// A rest is at most this multiple of the time for which the link has been full. So a short queue
-// costs calls little, even before the copy's rate is known.
-constexpr int kRestGrowth = 8;
+struct Terms {
+  // For each byte of a copy, the calls that a rank serves get this much, and so do those it makes.
+  double share;
+  // A rest is at most this multiple of the time for which the link has been full. So a short queue
+  // costs calls little, even before the copy's rate is known.
+  int rest_growth;
+};
+constexpr Terms kBesideUrgent{1.0 / 16, 32};
+constexpr Terms kBesideOther{1.0 / 2, 4};
 constexpr Duration kLongestRest = 4 * kPromisedBound;
 
 }  // namespace
@@ -27,47 +30,54 @@ void Precedence::on_quickest_answer(Duration round_trip, const Lateness& latenes
   round_trip_ += (round_trip - round_trip_) / 8;
   const Duration prompt = least_round_trip_ + 2 * (kLeastQueueDelay + lateness.usual());
   if (std::min(round_trip, round_trip_) < prompt || !is_copying()) return;
-  if (now >= full_until_) full_since_ = now;
+  // A link that has room only because calls are resting has been full all along.
+  if (now >= std::max(full_until_, served_until_)) full_since_ = now;
   full_until_ = now + kWayBack;
 }
 
 Duration Precedence::add_to(Time& debt_ends, uint64_t bytes, Time now) {
   if (bytes > 0) charged_at_ = now;
   if (now < full_until_) {
-    const double share = has(Need::kUrgent) ? kShareBesideUrgent : kShareBesideOther;
+    const auto [share, rest_growth] = has(Need::kUrgent) ? kBesideUrgent : kBesideOther;
     const double allowed = std::max(share * copied_bytes_, 1.0);
     const auto cost = std::chrono::duration_cast<Duration>(kHalfLife * (bytes / allowed));
-    const Duration longest = std::min(kRestGrowth * (now - full_since_), kLongestRest);
-    debt_ends = std::min(std::max(debt_ends, now) + cost, now + longest);
+    const Duration longest = std::min(rest_growth * (now - full_since_), kLongestRest);
+    debt_ends = std::max(debt_ends, std::min(std::max(debt_ends, now) + cost, now + longest));
   }
   return std::max(debt_ends, now) - now;
 }
 
-Time Precedence::ready_at(RangeId range, uint64_t bytes) const {
-  if (bytes < kLeastHeldBytes) return Time::min();
+bool Precedence::is_share_spent(Time now) const {
+  return served_until_ > now + kLongestRest - kResendBackstop;
+}
+
+Time Precedence::ready_at(Traffic call) const {
+  if (call.bytes < kLeastHeldBytes) return Time::min();
   const Time own = is_copying() ? called_until_ : Time::min();
-  const auto rest = rests_.find(range);
+  const auto rest = rests_.find({call.range, call.is_write});
   return rest == rests_.end() ? own : std::max(own, rest->second);
 }
 
-void Precedence::on_call(RangeId range, uint64_t bytes, Time now) {
-  if (bytes < kLeastHeldBytes) return;
-  if (is_copying()) add_to(called_until_, bytes, now);
+void Precedence::on_call(Traffic call, Time now) {
+  if (call.bytes < kLeastHeldBytes) return;
+  if (is_copying()) add_to(called_until_, call.bytes, now);
   // After a rest, one call finds out whether there is to be another.
-  if (const auto rest = rests_.find(range); rest != rests_.end()) rest->second = now + kWayBack;
+  const auto rest = rests_.find({call.range, call.is_write});
+  if (rest != rests_.end()) rest->second = now + kWayBack;
 }
 
-void Precedence::on_reply(RangeId range, Duration rest, Time now) {
-  if (rest > Duration{}) {
-    rests_[range] = now + std::min(rest, kLongestRest);
-  } else if (!rests_.empty()) {
-    rests_.erase(range);
+// Light calls start no rest, or a steady flow of them would keep the heavy ones out for good.
+void Precedence::on_reply(Traffic call, Duration rest, Time now) {
+  if (rest == Duration{}) {
+    if (!rests_.empty()) rests_.erase({call.range, call.is_write});
+  } else if (call.bytes >= kLeastHeldBytes) {
+    rests_[{call.range, call.is_write}] = now + std::min(rest, kLongestRest);
   }
 }
 
 void Precedence::on_view(Time now, std::minstd_rand& random) {
   absl::erase_if(rests_, [&](const auto& rest) { return rest.second + kLongestRest < now; });
-  for (auto& [range, until] : rests_) {
+  for (auto& [kind, until] : rests_) {
     until = std::min(until, now + Duration(random() % kResendBackstop.count()));
   }
 }

@@ -61,11 +61,18 @@ class Precedence {
   Duration charge(uint64_t bytes, Time now) {
     return is_copying() ? add_to(served_until_, bytes, now) : Duration{};
   }
+  // Whether the debt is about as long as a rest can be, so that resting no longer bounds the calls.
+  [[nodiscard]] bool is_share_spent(Time now) const;
 
-  // At an origin: when a call that moves so many bytes may be sent.
-  [[nodiscard]] Time ready_at(RangeId range, uint64_t bytes) const;
-  void on_call(RangeId range, uint64_t bytes, Time now);
-  void on_reply(RangeId range, Duration rest, Time now);
+  // At an origin. A range's writes and reads rest apart, as reads load only its primary.
+  struct Traffic {
+    RangeId range;
+    bool is_write = false;
+    uint64_t bytes = 0;  // Of the value.
+  };
+  [[nodiscard]] Time ready_at(Traffic call) const;
+  void on_call(Traffic call, Time now);
+  void on_reply(Traffic call, Duration rest, Time now);
   // A copy ends with a view, so each resting range is soon tried again.
   void on_view(Time now, std::minstd_rand& random);
 
@@ -85,7 +92,7 @@ class Precedence {
 
   Time served_until_ = Time::min();
   Time called_until_ = Time::min();
-  absl::btree_map<RangeId, Time> rests_;
+  absl::btree_map<std::pair<RangeId, bool>, Time> rests_;
 };
 
 }  // namespace holdfast::core

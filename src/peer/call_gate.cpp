@@ -57,12 +57,13 @@ CallGate::Limit CallGate::limit_of(const Demand& demand) const {
   return value_bytes < kHeavyBytes ? kSmallLane : kBulkLane;
 }
 
-uint64_t CallGate::bytes_moved_by(const Demand& demand) const {
-  return demand.is_write ? demand.value_bytes : small_answer_bytes_ + large_answer_bytes_;
+Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
+  return {demand.range, demand.is_write,
+          demand.is_write ? demand.value_bytes : small_answer_bytes_ + large_answer_bytes_};
 }
 
 bool CallGate::is_held(const Demand& demand) {
-  const Time ready_at = context_.precedence.ready_at(demand.range, bytes_moved_by(demand));
+  const Time ready_at = context_.precedence.ready_at(traffic_of(demand));
   if (ready_at > context_.now) {
     due_at_ = std::min(due_at_, ready_at);
     return true;
@@ -135,7 +136,7 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
   const Limit limit = limit_of(demand);
   const auto given =
       limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand, limit);
-  if (given) context_.precedence.on_call(demand.range, bytes_moved_by(demand), context_.now);
+  if (given) context_.precedence.on_call(traffic_of(demand), context_.now);
   return given;
 }
 

@@ -99,7 +99,7 @@ class CallGate {
 
   [[nodiscard]] uint64_t bytes_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
-  [[nodiscard]] uint64_t bytes_moved_by(const Demand& demand) const;
+  [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] bool has_stood_for(Duration span) const;
   [[nodiscard]] bool has_time(const Demand& demand) const;

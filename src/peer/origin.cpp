@@ -218,7 +218,11 @@ void Origin::on(Reply&& reply) {
   Pending& pending = found->second;
   const Op op = pending.call.op;
   Outcome& outcome = reply.outcome;
-  context_.precedence.on_reply(pending.range, milliseconds(reply.path.rest_ms), context_.now);
+  // A write that has become a settle was late, and may well have been heavy.
+  const uint64_t bytes = op == Op::kSettle ? Precedence::kLeastHeldBytes
+                                           : pending.call.value.size() + outcome.value.size();
+  context_.precedence.on_reply({pending.range, is_write(op), bytes},
+                               milliseconds(reply.path.rest_ms), context_.now);
   // The reply's epoch fetches any view that this rank lacks.
   if (reply.verdict == Verdict::kRefused) return note_setback(pending);
   if (reply.verdict == Verdict::kStreaming) return;

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kLeastPageBytes = size_t{16} << 10;
 constexpr size_t kPacedPageBytes = size_t{256} << 10;
 constexpr size_t kUrgentPageBytes = size_t{8} << 20;
+// The share of a copy that is not urgent: its pages are spaced out on a full link, but never so
+// far that the table would take longer than this.
+constexpr seconds kLongestCopy{30};
 // With more keys noted than this, the learner follows the log for the rest of the walk.
 constexpr size_t kMostChanges = size_t{1} << 14;
 
@@ -67,6 +70,7 @@ void Copy::on(CopyAsk&& ask) {
                      std::tuple(step_, Cursor::at(from_), first_);
   if (order < 0) return;
   if (order > 0) {
+    was_offered_ = false;
     services_.repair.pages.on_answer(page_, context.now);
     context.precedence.on_copied(std::exchange(page_bytes_, 0), context.now);
   }
@@ -94,15 +98,15 @@ Time Copy::tick() {
   }
 
   // Urgent copies have a lane of the window to themselves, and each has a page under way however
-  // small the window is. Of the others one has: calls yield, so the delay that closed it will pass.
+  // small the window is.
   Window& window = services_.repair.pages;
   window.abandon(page_);
-  const Time overdue_at = window.review(context.now);
+  const Time review_at = window.review(context.now);
   const size_t limit = std::clamp<size_t>(window.size() / 2, kLeastPageBytes,
                                           is_urgent_ ? kUrgentPageBytes : kPacedPageBytes);
-  if (window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit) == kNever && !is_urgent_) {
-    return std::min(overdue_at, start_again_at_);
-  }
+  Time room_at = window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit);
+  if (room_at != kNever) room_at = std::min(room_at, overdue_at_);
+  if (!is_urgent_ && room_at > context.now) return std::min({room_at, review_at, start_again_at_});
   send_page(limit);
   return start_again_at_;
 }
@@ -115,8 +119,7 @@ Time Copy::may_send_at() {
   const Time free_at = services_.repair.rate.free_at();
   has_waited_for_rate_ = has_waited_for_rate_ || free_at > context.now;
   // A learner that follows the log is not kept waiting, as calls depend on it meanwhile.
-  const bool gives_way = !follows_after_ && context.precedence.has(Precedence::Need::kUrgent);
-  return gives_way ? std::max(free_at, context.now + kSetbackPause) : free_at;
+  return follows_after_ ? free_at : std::max(free_at, paused_until_);
 }
 
 void Copy::send_page(size_t byte_limit) {
@@ -131,11 +134,17 @@ void Copy::send_page(size_t byte_limit) {
     last_round_ = pipeline_.want_round();
   }
   page_bytes_ = repair_bytes(page);
-  context.stats.repair_bytes_sent += page_bytes_;
-  if (!is_urgent_)
-    services_.repair.rate.spend(context.now, page_bytes_, context.settings.repair_rate);
+  // An offer that is repeated moves no bytes again.
+  if (!was_offered_) {
+    context.stats.repair_bytes_sent += page_bytes_;
+    if (!is_urgent_)
+      services_.repair.rate.spend(context.now, page_bytes_, context.settings.repair_rate);
+  }
+  overdue_at_ = context.now + Duration(kLongestCopy) * page_bytes_ /
+                                  std::max<uint64_t>({replica_.table.data_bytes(), page_bytes_, 1});
   // The learner paces a value that is only offered, and takes its time to ask again.
-  if (!services_.blocks.send(learner_, std::move(page), byte_limit, kNever)) {
+  was_offered_ = services_.blocks.send(learner_, std::move(page), byte_limit, kNever);
+  if (!was_offered_) {
     const uint64_t cost = std::max<uint64_t>(page_bytes_, 1);
     page_ =
         services_.repair.pages.take(is_urgent_ ? Window::Cost{cost} : Window::Cost{.bulk = cost},

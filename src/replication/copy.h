@@ -28,6 +28,7 @@ class Copy {
   [[nodiscard]] Time silent_since() const { return silent_since_; }
 
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  void pause_until(Time time) { paused_until_ = time; }
   void on(CopyAsk&& ask);
   void on_commit(const Entry& entry) { source_.on_commit(entry); }
   void on_link_lost();
@@ -58,6 +59,9 @@ class Copy {
   uint64_t first_ = 0;
   std::optional<CopyAsk> ask_;
   bool has_waited_for_rate_ = false;
+  Time paused_until_ = Time::min();
+  Time overdue_at_ = Time::min();  // The next page then goes however small the window is.
+  bool was_offered_ = false;       // The page for that ask.
 
   Window::Ticket page_ = Window::kNoTicket;
   uint64_t page_bytes_ = 0;

@@ -128,7 +128,6 @@ void Learner::on(CopyPage&& page) {
   written_.clear();
   if (page.step == CopyStep::kRows && !page.to.empty()) {
     prepare_ask(std::move(page.to));
-    gives_way_ = !is_urgent_;
   } else {
     const bool is_last = page.step == CopyStep::kChanges && page.next == 0;
     ask_ = {.term = ask_.term,
@@ -156,18 +155,11 @@ void Learner::on_link_lost(Member peer) {
   if (peer == primary_) on_page_lost();
 }
 
-void Learner::on_page_lost() {
-  gives_way_ = false;
-  ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause);
-}
+void Learner::on_page_lost() { ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause); }
 
 Time Learner::tick() {
   const Context& context = services_.context;
-  if (gives_way_ && context.precedence.has(Precedence::Need::kUrgent)) {
-    return context.now + kSetbackPause;
-  }
   if (context.now >= ask_at_) {
-    gives_way_ = false;
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
     ask_at_ = context.now + wait_before_repeat(is_copying() ? asks_++ : 0);

@@ -46,7 +46,6 @@ class Learner {
   bool is_urgent_;     // Both as the primary last said.
   bool is_at_rate_ = false;
   Precedence::Claim claim_{services_.context.precedence};
-  bool gives_way_ = false;  // The ask waits while this rank has an urgent copy.
   // Keys that the log has written since the ask was made. The page may be older than that
   // write, so for these keys the log decides.
   absl::btree_set<std::string> written_;

@@ -28,6 +28,13 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
 // A write's value goes out to each follower, and a read's comes from the table.
 void Primary::charge(Request& request) {
   const Context& context = services_.context;
+  // Origins that have yet to hear of the rest must not fill the link that their answers need.
+  if (context.precedence.is_share_spent(context.now) && is_write(request.op) &&
+      request.value.size() >= Precedence::kLeastHeldBytes && !request.value.is_block() &&
+      request.expires != kNever) {
+    context.count("write_yielded_to_repair");
+    request.cancel();
+  }
   uint64_t bytes = request.value.size() * pipeline_.links().size();
   if (request.op == Op::kGet) {
     const std::optional<Row> row = replica_.table.find(request.key);

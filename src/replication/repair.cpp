@@ -13,6 +13,10 @@ constexpr Duration kSkipRank = seconds(10);
 // try costs little. Each try is given twice as long, and after the last the rank is passed over.
 constexpr Duration kLearnerPatience = milliseconds(100);
 constexpr uint32_t kLearnerTries = 3;
+// An urgent copy may be impossible, for lack of room or of nodes.
+constexpr Duration kLongestPause = seconds(10);
+constexpr Duration kSpreadPerRank = milliseconds(1);
+constexpr Duration kWidestSpread = seconds(2);
 
 bool on_new_node(const Layout& layout, const Members& list, Member member) {
   return std::ranges::none_of(list, [&](Member other) {
@@ -141,20 +145,42 @@ void Repair::plan() {
     if (!contains(next_list_, learner)) stop(learner);
   }
   if (!meets_floor) thin_if_no_room();
-  const bool is_urgent = needs_urgent_copies();
-  for (Copy& copy : copies_) copy.set_urgent(is_urgent);
+  const bool is_urgent = context.view->needs_urgent_copy(term_.range);
+  const Time pause_ends = is_urgent || next_list_.empty() ? Time::min() : review_pause();
+  for (Copy& copy : copies_) {
+    copy.set_urgent(is_urgent);
+    copy.pause_until(pause_ends);
+  }
   for (const Member member : next_list_) {
     if (is_listed(member) || contains(learners, member)) continue;
+    if (context.now < pause_ends) {
+      plan_at_ = std::min(plan_at_, pause_ends);
+      continue;
+    }
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
     copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent);
   }
 }
 
-bool Repair::needs_urgent_copies() const {
-  const View& view = *services_.context.view;
-  return !view.serves(term_.range) ||
-         std::ranges::any_of(view.range(term_.range).holders,
-                             [&](Member holder) { return view.is_leaving(holder.rank); });
+// Returns until when this range's copies wait. All of them wait for the job's urgent ones, as ranks
+// share their nodes' links. And as one view makes thousands due at once, each begins at a random
+// moment after that.
+Time Repair::review_pause() {
+  const Context& context = services_.context;
+  if (context.view->has_urgent_copies()) {
+    urgent_seen_at_ = std::min(urgent_seen_at_, context.now);
+    if (context.now < urgent_seen_at_ + kLongestPause) {
+      begin_at_ = kNever;
+      return urgent_seen_at_ + kLongestPause;
+    }
+  } else {
+    urgent_seen_at_ = kNever;
+  }
+  if (begin_at_ == kNever) {
+    const Duration spread = std::min(kSpreadPerRank * context.layout().size(), kWidestSpread);
+    begin_at_ = context.now + Duration(context.random() % spread.count());
+  }
+  return begin_at_;
 }
 
 // A range that does not serve cannot be erased from either, so no room would ever come free.
@@ -227,7 +253,11 @@ Time Repair::drop_if_slow(const Copy& copy) {
 }
 
 void Repair::promote_if_ready() {
-  if (!std::ranges::all_of(copies_, &Copy::is_complete)) return;
+  const bool is_ready = std::ranges::all_of(next_list_, [&](Member member) {
+    const auto copy = std::ranges::find(copies_, member, &Copy::learner);
+    return is_listed(member) || (copy != copies_.end() && copy->is_complete());
+  });
+  if (!is_ready) return;
   pipeline_.keep_learners();
   asked_ = true;
   services_.context.count("promotion_asked");

@@ -34,7 +34,7 @@ class Repair {
   [[nodiscard]] Members wanted_ranks(bool skips_slow);
   [[nodiscard]] Members choose_list(const Members& wanted) const;
   [[nodiscard]] bool is_listed(Member member) const;
-  [[nodiscard]] bool needs_urgent_copies() const;
+  Time review_pause();
   void thin_if_no_room();
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
   void stop(Member learner);
@@ -51,6 +51,8 @@ class Repair {
   std::list<Copy> copies_;
   uint32_t copies_begun_ = 0;
   Members next_list_;  // Empty while the list is as it should be.
+  Time urgent_seen_at_ = kNever;
+  Time begin_at_ = kNever;
   // Once the council is asked, it may list the learners at any time. So they stay followers until
   // the generation rises, whatever happens to them.
   bool asked_ = false;

@@ -183,6 +183,22 @@ bool View::serves(RangeId id) const {
   return std::ranges::all_of(range(id).holders, [&](Member who) { return is_up(who); });
 }
 
+bool View::needs_urgent_copy(RangeId id) const {
+  return primary(id) && std::ranges::any_of(range(id).holders, [&](Member holder) {
+           return !is_up(holder) || is_leaving(holder.rank);
+         });
+}
+
+bool View::has_urgent_copies() const {
+  if (!has_urgent_copies_) {
+    has_urgent_copies_ = false;
+    for (RangeId id; id.value < ranges_.size() && !*has_urgent_copies_; id = id.next()) {
+      has_urgent_copies_ = needs_urgent_copy(id);
+    }
+  }
+  return *has_urgent_copies_;
+}
+
 bool View::is_lost(RangeId id) const {
   return std::ranges::all_of(range(id).holders, [&](Member who) { return is_dead(who); });
 }

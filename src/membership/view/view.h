@@ -101,6 +101,9 @@ class View {
   // Whether every listed holder is up. If not, too few are, and the range is unavailable. Both
   // this and the primary stay the same throughout a generation.
   [[nodiscard]] bool serves(RangeId id) const;
+  // Whether the range waits for a copy in order to serve, or to let a holder leave.
+  [[nodiscard]] bool needs_urgent_copy(RangeId id) const;
+  [[nodiscard]] bool has_urgent_copies() const;  // In any range.
   [[nodiscard]] bool is_lost(RangeId id) const;  // Every holder is known to be dead.
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
@@ -151,6 +154,7 @@ class View {
   bool closing_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;
+  mutable std::optional<bool> has_urgent_copies_;            // Found when first needed.
   mutable std::optional<std::vector<Member>> last_holders_;  // Sorted; found when first needed.
 };
 

@@ -55,6 +55,7 @@ void View::apply(const Change& change) {
   if (recovering) waive_floor();
   if (!recovering && !change.promotions.empty()) raise_floor();
   last_holders_.reset();
+  has_urgent_copies_.reset();
   remember(change);
 }
 
