@@ -9,7 +9,7 @@
 #include "cli/guest.h"
 #include "guest/attach.h"
 #include "harness/chaos/plan.h"
-#include "tools/status/health.h"
+#include "tools/status/health_text.h"
 
 namespace holdfast::cli {
 namespace {
@@ -34,7 +34,7 @@ class DemoJob {
         director_(job_options(plan), false),
         events_(job_.directory()),
         guest_(core::attach({.dir = job_.directory(), .through = core::Rank{0}, .timeout = 60s})),
-        earlier_(tools::read_job(*guest_, fetch_view(*guest_))) {}
+        earlier_(core::read_job(*guest_, fetch_view(*guest_))) {}
 
   DemoResult run() {
     measure_routes();
@@ -123,8 +123,8 @@ class DemoJob {
   }
 
   void report_progress() try {
-    tools::Reading now = tools::read_job(*guest_, fetch_view(*guest_, earlier_.view));
-    const tools::HealthReport health = tools::assess(earlier_, now);
+    core::Reading now = core::read_job(*guest_, fetch_view(*guest_, earlier_.view));
+    const tools::HealthReport health = core::assess(earlier_, now);
     earlier_ = std::move(now);
     say("step {:2} of {}   ranks up {:2}   fewest copies {}   {}", step_, plan_.ensemble.steps,
         health["ranks"]["up"].get<int>(), health["ranges"]["fewest_copies"].get<int>(),
@@ -176,7 +176,7 @@ class DemoJob {
   tools::Job& job_ = director_.job();
   EventLog events_;
   std::unique_ptr<core::Endpoint> guest_;
-  tools::Reading earlier_;
+  core::Reading earlier_;
 
   Clock::time_point start_;
   Clock::time_point last_progress_ = Clock::now();

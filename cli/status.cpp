@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "guest/attach.h"
-#include "tools/status/health.h"
+#include "tools/status/health_text.h"
 
 namespace holdfast::cli {
 namespace {
@@ -34,12 +34,12 @@ void print(const Arguments& arguments, const tools::HealthReport& health) {
 
 int status(const Arguments& arguments) {
   const auto job = core::attach(arguments.guest.dir);
-  tools::Reading earlier = tools::read_job(*job, fetch_view(*job));
+  core::Reading earlier = core::read_job(*job, fetch_view(*job));
   while (true) {
     std::this_thread::sleep_until(earlier.time +
                                   std::chrono::duration<double>(arguments.interval_seconds));
-    tools::Reading now = tools::read_job(*job, fetch_view(*job, earlier.view));
-    const tools::HealthReport health = tools::assess(earlier, now);
+    core::Reading now = core::read_job(*job, fetch_view(*job, earlier.view));
+    const tools::HealthReport health = core::assess(earlier, now);
     print(arguments, health);
     if (!arguments.watch || now.view->closing()) {
       return health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;

@@ -16,5 +16,5 @@ set_source_files_properties(
   src/base/checksum.cpp src/base/hash_kernel_avx2.cpp
   src/api/erase_prefix.cpp src/membership/detector/witness.cpp
   src/membership/lifecycle/joins.cpp src/guest/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
-  tools/status/health.cpp tools/status/health_text.cpp sim/scale.cpp
+  src/api/health.cpp tools/status/health_text.cpp sim/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

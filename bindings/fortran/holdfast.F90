@@ -5,7 +5,9 @@
 ! is stored as it lies in memory. Timeouts are default reals, in seconds.
 module holdfast
   use holdfast_raw
+  use holdfast_raw_ensemble
   use holdfast_handles
+  use holdfast_ensemble
   implicit none
   private
   public :: holdfast_result, holdfast_task, holdfast_cursor, holdfast_check, holdfast_task_done, &
@@ -19,6 +21,13 @@ module holdfast
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
             holdfast_put_many, holdfast_start_get_many, holdfast_start_put_many, holdfast_scan, &
             holdfast_erase_prefix, holdfast_snapshot
+  public :: holdfast_open_snapshot, holdfast_status, holdfast_put_array, holdfast_get_array, &
+            holdfast_array_shape, holdfast_erase_array, holdfast_barrier, holdfast_checkpoints, &
+            holdfast_checkpoints_open, holdfast_checkpoints_put, holdfast_checkpoints_latest, &
+            holdfast_checkpoints_get, holdfast_checkpoints_free, holdfast_ledger, &
+            holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
+            holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
+            holdfast_claim, holdfast_claim_renew, holdfast_claim_finish
 
   ! A field left as it is comes from the environment.
   type, public :: holdfast_options
@@ -43,6 +52,11 @@ module holdfast
       put_many => holdfast_put_many, start_get_many => holdfast_start_get_many, &
       start_put_many => holdfast_start_put_many, scan => holdfast_scan, &
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
+    procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
+      put_array => holdfast_put_array, get_array => holdfast_get_array, &
+      array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
+      checkpoints => holdfast_checkpoints_open, barrier => holdfast_barrier, &
+      ledger => holdfast_ledger_open
     procedure, private :: put0, put1, put2, put3, &
       put4, put5, put6, put7
     generic :: put => put0, put1, put2, put3, &
@@ -282,6 +296,99 @@ contains
     character(*), intent(in) :: path
     type(holdfast_task), intent(out) :: task
     call adopt(raw_snapshot(store%raw, trim(path)//c_null_char, task%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_open_snapshot(store, path) result(outcome)
+    class(holdfast_store), intent(out) :: store
+    character(*), intent(in) :: path
+    call adopt(raw_open_snapshot(trim(path)//c_null_char, store%raw), outcome)
+    store%size = raw_size(store%raw)
+  end function
+
+  ! The text of `holdfast status --json` comes back as outcome%value.
+  type(holdfast_result) function holdfast_status(store) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    call adopt(raw_status_json(store%raw, 0.1_c_double), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_put_array(store, key, values) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: key
+    type(*), intent(in), contiguous, target :: values(..)
+    type(raw_array) :: array
+    call describe(values, array)
+    call adopt(raw_put_array(store%raw, key, len_trim(key, c_size_t), array), outcome)
+  end function
+
+  ! `values` has the array's type and shape, or with `start` that of the section which begins there.
+  type(holdfast_result) function holdfast_get_array(store, key, values, start) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: key
+    type(*), intent(inout), contiguous, target :: values(..)
+    integer, intent(in), optional :: start(:)
+    type(raw_array) :: array
+    type(raw_slice), allocatable :: slices(:)
+    call describe(values, array)
+    slices = section_of(array, start)
+    call adopt(raw_get_array(store%raw, key, len_trim(key, c_size_t), slices, &
+                             size(slices, kind=c_size_t), array), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_array_shape(store, key, extents) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: key
+    integer(c_int64_t), allocatable, intent(out) :: extents(:)
+    type(raw_array) :: array
+    call adopt(raw_describe_array(store%raw, key, len_trim(key, c_size_t), array), outcome)
+    if (outcome%ok) extents = array%shape(:array%dimensions)
+  end function
+
+  type(holdfast_result) function holdfast_erase_array(store, key) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: key
+    call adopt(raw_erase_array(store%raw, key, len_trim(key, c_size_t)), outcome)
+  end function
+
+  ! Keeps 2 steps unless `keep` is given.
+  type(holdfast_result) function holdfast_checkpoints_open(store, name, parts, saved, keep) &
+      result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    integer, intent(in) :: parts
+    type(holdfast_checkpoints), intent(out) :: saved
+    integer, intent(in), optional :: keep
+    integer(c_int64_t) :: kept
+    kept = 2
+    if (present(keep)) kept = keep
+    call adopt(raw_checkpoints_open(store%raw, name, len_trim(name, c_size_t), &
+                                    int(parts, c_int64_t), kept, saved%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_barrier(store, name, ranks, timeout) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    integer, allocatable, intent(out), optional :: ranks(:)
+    real, intent(in), optional :: timeout
+    integer(c_int), allocatable :: room(:)
+    allocate (room(store%size))
+    call adopt(raw_barrier(store%raw, name, len_trim(name, c_size_t), seconds(timeout), room, &
+                           size(room, kind=c_size_t)), outcome)
+    if (present(ranks)) ranks = room(:outcome%size)
+  end function
+
+  ! The lease is 60 s unless it is given.
+  type(holdfast_result) function holdfast_ledger_open(store, name, count, ledger, lease) &
+      result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    integer, intent(in) :: count
+    type(holdfast_ledger), intent(out) :: ledger
+    real, intent(in), optional :: lease
+    real(c_double) :: length
+    length = 60
+    if (present(lease)) length = lease
+    call adopt(raw_ledger_open(store%raw, name, len_trim(name, c_size_t), int(count, c_int64_t), &
+                               length, ledger%raw), outcome)
   end function
 
   function calls_on(op, keys, whole) result(calls)

@@ -87,6 +87,18 @@ module holdfast_raw
       real(c_double), value :: timeout
     end function
 
+    type(raw_result) function raw_open_snapshot(path, store) bind(c, name="holdfast_open_snapshot")
+      import
+      character(kind=c_char), intent(in) :: path(*)
+      type(c_ptr), intent(out) :: store
+    end function
+
+    type(raw_result) function raw_status_json(store, interval) bind(c, name="holdfast_status_json")
+      import
+      type(c_ptr), value :: store
+      real(c_double), value :: interval
+    end function
+
     subroutine raw_free(store) bind(c, name="holdfast_free")
       import
       type(c_ptr), value :: store

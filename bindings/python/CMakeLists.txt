@@ -6,7 +6,7 @@ find_package(pybind11 REQUIRED)
 
 set(package ${PROJECT_BINARY_DIR}/python/holdfast)
 Python3_add_library(holdfast_python MODULE WITH_SOABI
-  arguments.cpp batch.cpp module.cpp outcomes.cpp)
+  arguments.cpp batch.cpp ensemble_calls.cpp module.cpp outcomes.cpp)
 set_target_properties(holdfast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers)

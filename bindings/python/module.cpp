@@ -9,30 +9,40 @@
 
 #include "arguments.h"
 #include "batch.h"
-#include "gil.h"
+#include "ensemble_calls.h"
+#include "handle.h"
 #include "holdfast/store.h"
 #include "outcomes.h"
 
 namespace holdfast::python {
 namespace {
 
-using detail::Handle;
+// What the library's callbacks need.
+struct Callbacks {
+  unsigned long main_thread = 0;  // NOLINT(google-runtime-int): Python's type.
+  py::handle all_gather;          // Only while the store opens.
+  size_t ranks = 0;
+};
 
 // Only the main thread runs signal handlers. Their exception stays set until the call returns.
-int interrupted(void* main_thread) {
-  if (Py_IsInitialized() == 0) return 0;
-  if (PyThread_get_thread_ident() != reinterpret_cast<uintptr_t>(main_thread)) return 0;
+int interrupted(void* context) {
+  if (PyThread_get_thread_ident() != static_cast<Callbacks*>(context)->main_thread) return 0;
   const py::gil_scoped_acquire gil;
   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ? 1 : 0;
 }
 
-template <class Raw, class Create>
-Handle<Raw> create(void (*free)(Raw*), const Create& create) {
-  Raw* raw = nullptr;
-  const holdfast_result result = without_gil([&] { return create(&raw); });
-  Handle<Raw> handle(raw, free);
-  checked(result);
-  return handle;
+int all_gather(void* context, const void* mine, void* all, size_t size) {
+  const auto& callbacks = *static_cast<Callbacks*>(context);
+  const py::gil_scoped_acquire gil;
+  try {
+    callbacks.all_gather(
+        py::memoryview::from_memory(mine, static_cast<py::ssize_t>(size)),
+        py::memoryview::from_memory(all, static_cast<py::ssize_t>(size * callbacks.ranks)));
+    return 0;
+  } catch (py::error_already_set& error) {
+    error.restore();
+    return 1;
+  }
 }
 
 struct Task {
@@ -128,14 +138,31 @@ struct Cursor {
 };
 
 struct Store {
-  static Store open(const Options& options, py::handle timeout, bool guest, uintptr_t main_thread) {
+  static Store open(const Options& options, py::handle timeout, bool guest, uintptr_t main_thread,
+                    py::handle gather) {
+    auto callbacks = std::make_unique<Callbacks>(
+        Callbacks{main_thread, gather, static_cast<size_t>(options.size)});
     holdfast_options raw = options.raw();
     raw.timeout = seconds_of(timeout);
     raw.interrupted = interrupted;
-    raw.context = reinterpret_cast<void*>(main_thread);  // NOLINT(performance-no-int-to-ptr)
-    return {create(holdfast_free, [&](holdfast_store** out) {
+    raw.all_gather = gather.is_none() ? nullptr : all_gather;
+    raw.context = callbacks.get();
+    Store opened{create(holdfast_free, [&](holdfast_store** out) {
       return guest ? holdfast_attach(&raw, out) : holdfast_open(&raw, out);
     })};
+    std::ignore = callbacks.release();  // Tasks and ledgers may outlive this object.
+    return opened;
+  }
+
+  static Store open_snapshot(const std::string& path) {
+    return {create(holdfast_free,
+                   [&](holdfast_store** out) { return holdfast_open_snapshot(path.c_str(), out); })};
+  }
+
+  [[nodiscard]] py::object status(py::handle interval) const {
+    const double seconds = seconds_of(interval);
+    return returned(HOLDFAST_GET,
+                    without_gil([&] { return holdfast_status_json(store.get(), seconds); }));
   }
 
   void close(py::handle timeout) const {
@@ -280,7 +307,11 @@ PYBIND11_MODULE(_native, module) {
       .def("erase_prefix", &Store::erase_prefix)
       .def("snapshot", &Store::snapshot)
       .def("scan", &Store::scan)
-      .def("queue", &Store::queue);
+      .def("queue", &Store::queue)
+      .def("status", &Store::status)
+      .def("capsule", [](const Store& self) { return py::capsule(self.store.get()); });
+  module.def("open_snapshot", &Store::open_snapshot);
+  define_ensemble(module);
 }
 
 }  // namespace holdfast::python

@@ -133,6 +133,9 @@ HOLDFAST_API holdfast_result holdfast_attach_sized(const holdfast_options* optio
 #define holdfast_attach(options, store) \
   holdfast_attach_sized(options, sizeof(holdfast_options), store)
 
+/* Opens a snapshot, or the newest in a directory of them, with no job. Gets and scans work, also of
+ * arrays and checkpoints, and take as long as the disk does. Other calls are INVALID_ARGUMENT. */
+HOLDFAST_API holdfast_result holdfast_open_snapshot(const char* path, holdfast_store** store);
 /* Keeps serving until every rank that is up has called it, and then stops. Collective, like
  * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
  * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
@@ -155,6 +158,10 @@ HOLDFAST_API int holdfast_size(const holdfast_store* store);
  * A rank that was only paused comes back, so take over its work with holdfast_put_if. */
 HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks,
                                                  size_t capacity);
+
+/* Like holdfast_get, for the text of `holdfast status --json`. It asks every rank twice, and
+ * measures rates over the `interval` between. */
+HOLDFAST_API holdfast_result holdfast_status_json(holdfast_store* store, double interval);
 
 /* ---- One key. Every key is linearizable. Any write may end FULL or UNKNOWN, and any call
  * UNAVAILABLE, LOST, INVALID_ARGUMENT or CLOSED. A write that is OK sets `version` to the new one.

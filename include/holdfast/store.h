@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "holdfast/call.h"
+#include "holdfast/ensemble_handles.h"
 #include "holdfast/handles.h"
 #include "holdfast/holdfast.h"
 #include "holdfast/result.h"
@@ -77,6 +78,10 @@ class Store {
   static Expected<Store> attach(const Options& options = {}) {
     const holdfast_options raw = options.raw();
     return make<Store, holdfast_store>([&](auto** out) { return holdfast_attach(&raw, out); });
+  }
+  static Expected<Store> open_snapshot(const std::string& path) {
+    return make<Store, holdfast_store>(
+        [&](auto** out) { return holdfast_open_snapshot(path.c_str(), out); });
   }
 
   // Takes over a handle from the C API.
@@ -170,6 +175,53 @@ class Store {
   Expected<Task> snapshot(const std::string& path) {
     return make<Task, holdfast_task>(
         [&](auto** out) { return holdfast_snapshot(raw(), path.c_str(), out); });
+  }
+
+  // The text of `holdfast status --json` is value().
+  Result status(Seconds interval = Seconds(0.1)) {
+    return Result(holdfast_status_json(raw(), interval.count()));
+  }
+
+  template <class T>
+  Result put_array(std::string_view key, const ArrayView<T>& elements) {
+    const holdfast_array array = elements.raw();
+    return Result(holdfast_put_array(raw(), key.data(), key.size(), &array));
+  }
+  template <class T>
+  Expected<Array<T>> get_array(std::string_view key, const Slices& slices = {},
+                               Order order = Order::kAny) {
+    return Array<T>::read(order, [&](holdfast_array* array) {
+      return holdfast_get_array(raw(), key.data(), key.size(), slices.data(), slices.size(), array);
+    });
+  }
+  template <class T>
+  Result get_array(std::string_view key, const ArrayView<T>& into, const Slices& slices = {}) {
+    static_assert(!std::is_const_v<T>);
+    holdfast_array array = into.raw();
+    return Result(
+        holdfast_get_array(raw(), key.data(), key.size(), slices.data(), slices.size(), &array));
+  }
+  Result erase_array(std::string_view key) {
+    return Result(holdfast_erase_array(raw(), key.data(), key.size()));
+  }
+
+  Expected<Checkpoints> checkpoints(std::string_view name, std::int64_t parts,
+                                    std::int64_t keep = 2) {
+    return make<Checkpoints, holdfast_checkpoints>([&](auto** out) {
+      return holdfast_checkpoints_open(raw(), name.data(), name.size(), parts, keep, out);
+    });
+  }
+  Expected<std::vector<int>> barrier(std::string_view name, Seconds timeout = kForever) {
+    std::vector<int> ranks(static_cast<std::size_t>(size()));
+    Result result(holdfast_barrier(raw(), name.data(), name.size(), timeout.count(), ranks.data(),
+                                   ranks.size()));
+    ranks.resize(result.size());
+    return {std::move(result), std::move(ranks)};
+  }
+  Expected<Ledger> ledger(std::string_view name, std::int64_t count, Seconds lease = Seconds(60)) {
+    return make<Ledger, holdfast_ledger>([&](auto** out) {
+      return holdfast_ledger_open(raw(), name.data(), name.size(), count, lease.count(), out);
+    });
   }
 
   // The handle, for the C API. This object still owns it.

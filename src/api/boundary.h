@@ -53,6 +53,19 @@ inline const std::shared_ptr<Session>& session_of(holdfast_store* store) {
   return store->session;
 }
 
+inline Client& client_of(holdfast_store* store) { return session_of(store)->client(); }
+
+template <class Handle>
+Handle& usable(Handle* handle) {
+  required(handle, "the handle").session->check_not_forked();
+  return *handle;
+}
+
+inline std::string text_of(const char* first, size_t size, const char* what = "the name") {
+  const auto bytes = required(first, size, what);
+  return {bytes.begin(), bytes.end()};
+}
+
 // For the project's own tools, which also make calls that the C API lacks.
 inline Endpoint& endpoint_of(holdfast_store* store) { return session_of(store)->endpoint(); }
 
@@ -75,6 +88,20 @@ inline holdfast_result counted(size_t size) {
   holdfast_result result = result_of(HOLDFAST_OK);
   result.size = size;
   return result;
+}
+
+inline holdfast_result numbered(int64_t number) {
+  holdfast_result result = result_of(HOLDFAST_OK);
+  result.number = number;
+  return result;
+}
+
+// Writes as many of the ranks as there is room for, and counts them all.
+inline holdfast_result listed(std::span<const Rank> ranks, std::span<int> room) {
+  for (size_t index = 0; index < std::min(room.size(), ranks.size()); ++index) {
+    room[index] = static_cast<int>(ranks[index].value);
+  }
+  return counted(ranks.size());
 }
 
 }  // namespace holdfast::core

@@ -8,6 +8,7 @@
 #include "api/scanner.h"
 #include "api/task.h"
 #include "api/translate.h"
+#include "recipes/hidden_keys.h"
 #include "snapshot/save.h"
 
 using namespace holdfast::core;
@@ -32,19 +33,12 @@ struct holdfast_cursor {
 
 namespace {
 
-template <class Handle>
-Handle& usable(Handle* handle) {
-  required(handle, "the handle").session->check_not_forked();
-  return *handle;
-}
-
 std::string checked_prefix(const char* prefix, size_t size) {
   if (size > kMaxKeyBytes) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "the prefix is too long; a key has at most 1024 bytes");
   }
-  const auto bytes = required(prefix, size, "the prefix");
-  return {bytes.begin(), bytes.end()};
+  return text_of(prefix, size, "the prefix");
 }
 
 }  // namespace
@@ -104,9 +98,7 @@ holdfast_result holdfast_task_wait(holdfast_task* task, double timeout) {
     if (!usable(task).session->block(checked_timeout(timeout), ended)) {
       return result_of(HOLDFAST_TIMEOUT);
     }
-    holdfast_result result = result_of(HOLDFAST_OK);
-    result.number = task->task->outcome();
-    return result;
+    return numbered(task->task->outcome());
   });
 }
 
@@ -183,6 +175,7 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
     }
     cursor->entries.clear();
     for (const Item& item : cursor->items) {
+      if (is_hidden(item.key)) continue;
       cursor->entries.push_back({item.key.c_str(), item.key.size(), item.version});
     }
     *entries = cursor->entries.data();

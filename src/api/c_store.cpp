@@ -4,10 +4,12 @@
 #include <cstring>
 
 #include "api/boundary.h"
+#include "api/health.h"
 #include "api/opening.h"
 #include "api/translate.h"
 #include "config/options.h"
 #include "holdfast/binding.h"
+#include "snapshot/saved_store.h"
 
 using namespace holdfast::core;
 
@@ -109,10 +111,31 @@ int holdfast_size(const holdfast_store* store) {
 holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks, size_t capacity) {
   return guarded([&] {
     const std::span<int> room = required(ranks, capacity, "the array of ranks");
-    const std::vector<Rank> down = session_of(store)->down_ranks();
-    for (size_t index = 0; index < std::min(room.size(), down.size()); ++index) {
-      room[index] = static_cast<int>(down[index].value);
-    }
-    return counted(down.size());
+    return listed(session_of(store)->down_ranks(), room);
+  });
+}
+
+holdfast_result holdfast_open_snapshot(const char* path, holdfast_store** store) {
+  return create(store, [&] {
+    if (required(path, "the path") == '\0') throw std::invalid_argument("the path is empty");
+    const auto session = std::make_shared<Session>(open_saved_store(path), nullptr, nullptr);
+    session->set_call_options({.is_snapshot = true});
+    return new holdfast_store{session};
+  });
+}
+
+holdfast_result holdfast_status_json(holdfast_store* store, double interval) {
+  return guarded([&] {
+    Session& session = *session_of(store);
+    const auto read = [&] {
+      const Session::Work work(session);
+      return read_job(session.endpoint(), session.fetch_view());
+    };
+    const Duration pause = checked_timeout(interval);
+    const Reading earlier = read();
+    session.client().sleep(pause);
+    const std::string text =
+        assess(earlier, read()).dump(-1, ' ', false, HealthReport::error_handler_t::replace);
+    return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = Value::copy_of(text)});
   });
 }

@@ -5,8 +5,10 @@
 #include <cstdlib>
 #include <new>
 
+#include "api/translate.h"
 #include "base/errors.h"
 #include "base/thread_slot.h"
+#include "recipes/client.h"
 
 namespace holdfast::core {
 namespace {
@@ -75,6 +77,13 @@ holdfast_result result_of_exception() noexcept {
     throw;
   } catch (const Failure& failure) {
     return remembered(failure.status, failure);
+  } catch (const CallFailed& failed) {
+    if (*failed.what() != '\0') return remembered(translate(failed.outcome.status), failed);
+    holdfast_result result = translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
+    if (result.status == HOLDFAST_UNKNOWN) {
+      result.message = "a write of this call may or may not have happened; repeat the call";
+    }
+    return result;
   } catch (const ForkedError& error) {
     return remembered(HOLDFAST_CLOSED, error);
   } catch (const std::invalid_argument& error) {

@@ -58,6 +58,11 @@ std::vector<Rank> Session::down_ranks() {
   return down;
 }
 
+ViewPtr Session::fetch_view() {
+  if (call_options_.is_snapshot) throw std::invalid_argument("a snapshot is no job, and has no ranks");
+  return View::from_image(view_from(*endpoint_, call_options_.retry_for));
+}
+
 bool Session::forked() const { return getpid() != process_; }
 
 void Session::check_not_forked() const {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "api/autosaver.h"
+#include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
 #include "holdfast/holdfast.h"
@@ -31,6 +32,7 @@ inline Duration time_until(Clock::time_point deadline) {
 // How a store makes the user's calls.
 struct CallOptions {
   Duration retry_for{};
+  bool is_snapshot = false;
   bool knows_lost = true;  // Else the program predates HOLDFAST_LOST, and hears UNAVAILABLE.
 };
 
@@ -60,6 +62,8 @@ class Session {
   }
 
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
+  [[nodiscard]] LocalRank* local() const { return local_; }
+  [[nodiscard]] Client& client() { return client_; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
@@ -68,6 +72,7 @@ class Session {
   }  // Before any call.
   [[nodiscard]] bool is_interrupted() const { return interrupted_ && interrupted_(); }
   [[nodiscard]] std::vector<Rank> down_ranks();
+  [[nodiscard]] ViewPtr fetch_view();
   [[nodiscard]] bool closing() const { return closing_; }
   // In a forked child the locks may be held by threads that did not come along.
   [[nodiscard]] bool forked() const;
@@ -107,6 +112,7 @@ class Session {
   int process_;
   WayOut way_out_{*endpoint_, local_ == nullptr};
   CallOptions call_options_;
+  SessionClient client_{*this};
 
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;

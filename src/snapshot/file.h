@@ -31,6 +31,7 @@ class File {
   ~File();
 
   size_t read(std::span<char> buffer);  // Fills it, unless the file ends first.
+  void seek(uint64_t offset);
   void write(std::string_view bytes);
   void sync_and_close();
 

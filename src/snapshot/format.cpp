@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "wire/codec.h"
 #include "wire/frame.h"
 
 namespace holdfast::core {
@@ -17,6 +18,7 @@ struct Preamble {
   std::array<char, 8> magic{'H', 'O', 'L', 'D', 'F', 'A', 'S', 'T'};
   uint32_t format = kSnapshotFormat;
 };
+static_assert(sizeof(Preamble) == kFirstPageOffset);
 using PreambleBytes = std::array<char, sizeof(Preamble)>;
 
 // Leaves the restored job half of the generations that a version can hold.
@@ -141,6 +143,31 @@ void read_part(const fs::path& directory, const SnapshotPart& part,
     refuse(path, fmt::format("it has {} bytes, and the manifest says {}", found.bytes, part.bytes));
   }
   if (found.hash != part.hash) refuse(path, "its checksum is not the one in the manifest");
+}
+
+uint64_t saved_size(const std::vector<Item>& page) {
+  return 2 * sizeof(uint32_t) + encoded_size(page);
+}
+
+std::vector<Item> read_page(const fs::path& directory, const SnapshotPart& part, uint64_t offset) {
+  const fs::path path = directory / part.name;
+  File file(path, File::Mode::kRead);
+  file.seek(offset);
+  FrameReader<std::vector<Item>> reader;
+  std::string scratch(kCacheStepBytes, '\0');
+  std::optional<std::vector<Item>> page;
+  const auto keep_first = [&](std::vector<Item>&& items) {
+    if (!page) page = std::move(items);
+  };
+  while (!page) {
+    const std::span<char> buffer = reader.next_buffer(scratch);
+    const size_t count = file.read(buffer);
+    if (count == 0 || !reader.received(buffer.first(count), keep_first)) {
+      refuse(path, fmt::format("a check failed after its first {} bytes", offset));
+    }
+  }
+  if (std::ranges::any_of(*page, &Value::is_refused, &Item::value)) throw std::bad_alloc();
+  return std::move(*page);
 }
 
 }  // namespace holdfast::core

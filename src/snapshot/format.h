@@ -59,4 +59,10 @@ SnapshotManifest read_manifest(const std::filesystem::path& directory);
 void read_part(const std::filesystem::path& directory, const SnapshotPart& part,
                absl::FunctionRef<void(std::vector<Item>&&)> visit);
 
+// For reading single pages of a file that read_part has checked. They follow each other directly.
+inline constexpr uint64_t kFirstPageOffset = 12;
+uint64_t saved_size(const std::vector<Item>& page);
+std::vector<Item> read_page(const std::filesystem::path& directory, const SnapshotPart& part,
+                            uint64_t offset);
+
 }  // namespace holdfast::core

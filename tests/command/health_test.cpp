@@ -1,4 +1,4 @@
-#include "tools/status/health.h"
+#include "tools/status/health_text.h"
 
 #include <gmock/gmock.h>
 
@@ -51,10 +51,10 @@ class FakeJob : public core::Endpoint {
 tools::HealthReport health_of(const core::ViewPtr& view, uint32_t first_answering = 0) {
   FakeJob before(first_answering, 100);
   FakeJob after(first_answering, 120);
-  const tools::Reading earlier = tools::read_job(before, view);
-  tools::Reading now = tools::read_job(after, view);
+  const core::Reading earlier = core::read_job(before, view);
+  core::Reading now = core::read_job(after, view);
   now.time = earlier.time + 2s;
-  return tools::assess(earlier, now);
+  return core::assess(earlier, now);
 }
 
 TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "kademlia/odds.h"
-#include "tools/status/health.h"
+#include "tools/status/health_text.h"
 #include "tools/system/shown.h"
 
 namespace holdfast::tools {

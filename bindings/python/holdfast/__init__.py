@@ -13,6 +13,7 @@ except ModuleNotFoundError as missing:
     ) from missing
 from ._native import version as __version__
 from .calls import Call
+from .ensemble import Checkpoints, Claim, Ledger
 from .errors import (
     Closed,
     Conflict,
@@ -25,17 +26,20 @@ from .errors import (
     Unknown,
 )
 from .handles import Queue, Scan, Task
-from .opening import attach, open
+from .opening import attach, open, open_snapshot
 from .store import Store
 
 __all__ = [
     "Call",
+    "Checkpoints",
+    "Claim",
     "Closed",
     "Conflict",
     "Error",
     "Full",
     "InvalidArgument",
     "Item",
+    "Ledger",
     "Loaded",
     "Lost",
     "Queue",
@@ -48,4 +52,5 @@ __all__ = [
     "__version__",
     "attach",
     "open",
+    "open_snapshot",
 ]

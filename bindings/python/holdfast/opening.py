@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import numbers
 import threading
+from typing import Any
 
 from . import _native
 from .errors import InvalidArgument
@@ -29,12 +30,18 @@ def open(
     log: str | None = None,
     timeout: float | None = None,
     retry_for: float | None = None,
+    comm: Any = None,
 ) -> Store:
     """Makes this process a rank of the job, and returns once all ranks have arrived.
 
     An option that is left out comes from its variable, such as HOLDFAST_DIR, or from the launcher.
     With `retry_for`, each call waits, repeats and settles by itself for up to that many seconds.
+    `comm`, a communicator of mpi4py, gives the rank and the size, and makes `dir` optional.
     """
+    if comm is not None:
+        if not hasattr(comm, "Allgather"):
+            raise InvalidArgument(f"the option comm is {comm!r}; give a communicator of mpi4py")
+        rank, size = comm.Get_rank(), comm.Get_size()
     options = _options(
         dir=dir,
         node=node,
@@ -55,7 +62,7 @@ def open(
         if not hasattr(number, "__index__") or not least <= number < 2**31:
             raise InvalidArgument(f"the option {name} is {number!r}; give an int from {least} up")
         setattr(options, name, number)
-    return _start(options, timeout, retry_for, guest=False)
+    return _start(options, timeout, retry_for, guest=False, comm=comm)
 
 
 def attach(
@@ -63,6 +70,11 @@ def attach(
 ) -> Store:
     """Connects to the running job in `dir` as a guest, which makes calls but stores nothing."""
     return _start(_options(dir=dir), timeout, retry_for, guest=True)
+
+
+def open_snapshot(path: Path) -> Store:
+    """Opens a snapshot, or the newest in a directory of them, to get and scan with no job."""
+    return Store(_native.open_snapshot(encoded(path)))
 
 
 def _options(**texts: Path | None) -> _native.Options:
@@ -74,7 +86,7 @@ def _options(**texts: Path | None) -> _native.Options:
 
 
 def _start(
-    options: _native.Options, timeout: float | None, retry_for: float | None, *, guest: bool
+    options: _native.Options, timeout: float | None, retry_for: float | None, *, guest: bool, comm: Any = None
 ) -> Store:
     if retry_for is not None:
         if not isinstance(retry_for, numbers.Real) or not retry_for >= 0:
@@ -83,4 +95,6 @@ def _start(
         options.retry_for = float(retry_for) or -math.inf
     if timeout == 0:
         raise InvalidArgument("the option timeout is 0; give a number of seconds above 0")
-    return Store(_native.Store(options, timeout or 0, guest, threading.main_thread().ident or 0))
+    main_thread = threading.main_thread().ident or 0
+    all_gather = None if comm is None else comm.Allgather
+    return Store(_native.Store(options, timeout or 0, guest, main_thread, all_gather))

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import json
 import os
 import sys
 import threading
 from collections.abc import Iterable, Mapping
+from functools import partial
 from multiprocessing import parent_process
 from multiprocessing.util import Finalize
 from types import TracebackType
@@ -13,7 +15,9 @@ from typing import Any, AnyStr, Union, overload
 
 from . import _native
 from ._native import Item, Loaded
+from .arrays import Array, dense, described, read_array, whole_number
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
+from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 
@@ -36,6 +40,7 @@ class Store:
     def __init__(self, store: _native.Store) -> None:
         self._store = store
         self._run: Any = store.run
+        self._capsule = store.capsule()
         self.rank = store.rank()
         self.size = store.size()
         # Unlike atexit, this also runs in a process that multiprocessing started.
@@ -144,6 +149,61 @@ class Store:
     def snapshot(self, path: Path) -> Task[int]:
         """Starts saving the store in a new directory. The task's result is how many keys it has."""
         return Task(self._store.snapshot(encoded(path)), its_number)
+
+    def put_array(self, key: Key, array: Array) -> int:
+        """Stores an array of any size with its shape, type and order. It appears all at once."""
+        kept = dense(array)
+        return _native.put_array(self._capsule, key, described(kept))
+
+    def get_array(
+        self, key: Key, index: object = None, *, dtype: Any = None, out: Array | None = None
+    ) -> Array | None:
+        """The array, or only `array[index]`, or None if there is no such key.
+
+        Raises InvalidArgument unless it has the `dtype`, or the type and shape of `out`.
+        """
+        return read_array(partial(_native.get_array, self._capsule, key), index, dtype, out)
+
+    def erase_array(self, key: Key) -> bool:
+        """Like erase, but also frees the chunks of an array above 8 MiB."""
+        return _native.erase_array(self._capsule, key)
+
+    def checkpoints(self, name: Key, parts: int = 1, keep: int = 2) -> Checkpoints:
+        """The saved steps of one model, each of which is written in `parts` parts."""
+        numbers = whole_number(parts, "parts"), whole_number(keep, "keep")
+        return Checkpoints(_native.Checkpoints(self._capsule, name, *numbers))
+
+    def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
+        """Waits until every rank has arrived or is down. All get the same list of those that did."""
+        return _native.barrier(self._capsule, name, timeout)
+
+    def ledger(self, name: Key, count: int, lease: float | None = 60) -> Ledger:
+        """Tasks 0 to count - 1. One that is not renewed for `lease` seconds may be taken over."""
+        return Ledger(_native.Ledger(self._capsule, name, whole_number(count, "count"), lease))
+
+    def status(self, interval: float = 0.1) -> dict[str, Any]:
+        """What `holdfast status --json` reports, with rates over `interval` seconds."""
+        report: dict[str, Any] = json.loads(self._store.status(interval).value)
+        return report
+
+    def __getitem__(self, key: Key) -> bytes:
+        item = self.get(key)
+        if item is None:
+            raise KeyError(key)
+        return item.value
+
+    def __setitem__(self, key: Key, value: Buffer) -> None:
+        self.put(key, value)
+
+    def __delitem__(self, key: Key) -> None:
+        if not self.erase_array(key):
+            raise KeyError(key)
+
+    def __contains__(self, key: Key) -> bool:
+        return self.get(key) is not None
+
+    def __iter__(self) -> Scan[str]:
+        return self.scan()
 
     def down_ranks(self) -> list[int]:
         """The ranks that are down now. One that was only paused comes back."""

@@ -1,4 +1,4 @@
-#include "tools/status/health.h"
+#include "api/health.h"
 
 #include <algorithm>
 #include <map>
@@ -8,11 +8,9 @@
 #include "kademlia/odds.h"
 #include "wire/codec.h"
 
-namespace holdfast::tools {
+namespace holdfast::core {
 namespace {
 
-using core::Stats;
-using core::View;
 
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
@@ -20,22 +18,22 @@ constexpr size_t kQuestionsAtOnce = 2048;
 // What `recover` would have to be told is dead: all that does not answer and is not known dead.
 // Each part is named by the largest unit in which nothing answers.
 HealthReport silent_hardware(const Reading& now) {
-  const core::Layout& layout = now.view->layout();
+  const Layout& layout = now.view->layout();
   std::vector<bool> node_answers(layout.node_count());
   std::vector<bool> domain_answers(layout.domain_count());
-  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (!now.ranks[rank.value]) continue;
     node_answers[layout.node_of(rank).value] = true;
     domain_answers[layout.domain_of(rank).value] = true;
   }
-  std::set<core::DomainId> domains;
-  std::set<core::NodeId> nodes;
-  std::set<core::NodeId> lone_nodes;
+  std::set<DomainId> domains;
+  std::set<NodeId> nodes;
+  std::set<NodeId> lone_nodes;
   std::vector<uint32_t> ranks;
-  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (now.ranks[rank.value] || now.view->is_dead(now.view->member(rank))) continue;
-    const core::NodeId node = layout.node_of(rank);
-    const core::DomainId domain = layout.domain_of(rank);
+    const NodeId node = layout.node_of(rank);
+    const DomainId domain = layout.domain_of(rank);
     if (node_answers[node.value]) {
       ranks.push_back(rank.value);
       continue;
@@ -59,21 +57,21 @@ HealthReport silent_hardware(const Reading& now) {
 }
 
 HealthReport assess_ranks(const Reading& now) {
-  const core::Layout& layout = now.view->layout();
-  std::map<core::DomainId, std::vector<core::Rank>> down;
-  for (const core::Rank rank : now.view->suspended()) down[layout.domain_of(rank)].push_back(rank);
+  const Layout& layout = now.view->layout();
+  std::map<DomainId, std::vector<Rank>> down;
+  for (const Rank rank : now.view->suspended()) down[layout.domain_of(rank)].push_back(rank);
   HealthReport domains = HealthReport::array();
   for (const auto& [domain, ranks] : down) {
     std::vector<uint32_t> silent;
     std::vector<uint32_t> dead;
-    std::set<core::NodeId> node_ids;
-    for (const core::Rank rank : ranks) {
-      (now.view->state(rank).standing == core::Standing::kDead ? dead : silent)
+    std::set<NodeId> node_ids;
+    for (const Rank rank : ranks) {
+      (now.view->state(rank).standing == Standing::kDead ? dead : silent)
           .push_back(rank.value);
       node_ids.insert(layout.node_of(rank));
     }
     std::vector<std::string> nodes;
-    for (const core::NodeId node : node_ids) nodes.push_back(layout.name_of(node));
+    for (const NodeId node : node_ids) nodes.push_back(layout.name_of(node));
     domains.push_back(
         {{"domain", layout.name_of(domain)}, {"nodes", nodes}, {"silent", silent}, {"dead", dead}});
   }
@@ -87,8 +85,8 @@ HealthReport assess_ranks(const Reading& now) {
 }
 
 // A node with no domain counts as its own, which says nothing about the hardware that it shares.
-bool domains_known(const core::Layout& layout) {
-  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+bool domains_known(const Layout& layout) {
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (layout.site_of(rank).domain.empty()) return false;
   }
   return !layout.on_one_host();
@@ -101,9 +99,9 @@ const char* verdict_on(uint32_t lost, uint32_t unavailable, uint32_t weak) {
 
 void assess_ranges(const Reading& now, HealthReport& health) {
   const View& view = *now.view;
-  const core::Layout& layout = view.layout();
-  std::set<core::NodeId> nodes_up;
-  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+  const Layout& layout = view.layout();
+  std::set<NodeId> nodes_up;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (now.ranks[rank.value]) nodes_up.insert(layout.node_of(rank));
   }
   uint32_t short_of_copies = 0;
@@ -115,14 +113,14 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   size_t fewest_copies = layout.copies();
   size_t fewest_domains = layout.copies();
   // What was promised at launch: `recover` and moves lower the floor, but not the promise.
-  const core::Floor promised = core::full_floor(layout.at_launch());
-  std::set<std::set<core::NodeId>> replica_sets;
-  for (core::RangeId range; range.value < layout.size(); range = range.next()) {
+  const Floor promised = full_floor(layout.at_launch());
+  std::set<std::set<NodeId>> replica_sets;
+  for (RangeId range; range.value < layout.size(); range = range.next()) {
     // Only holders that have just answered count: a job with no majority cannot update its view.
-    std::set<core::NodeId> nodes;
-    std::set<core::DomainId> domains;
+    std::set<NodeId> nodes;
+    std::set<DomainId> domains;
     bool serves = view.serves(range);
-    for (const core::Member holder : view.range(range).holders) {
+    for (const Member holder : view.range(range).holders) {
       if (view.is_up(holder) && now.ranks[holder.rank.value]) {
         nodes.insert(layout.node_of(holder.rank));
         domains.insert(layout.domain_of(holder.rank));
@@ -141,10 +139,10 @@ void assess_ranges(const Reading& now, HealthReport& health) {
     replica_sets.insert(std::move(nodes));
   }
   const auto node_count = static_cast<uint32_t>(nodes_up.size());
-  const uint32_t five_percent = core::five_percent_of(node_count);
+  const uint32_t five_percent = five_percent_of(node_count);
   double chance = 0;
   for (const auto& set : replica_sets)
-    chance += core::chance_of_hits(node_count, set.size(), set.size());
+    chance += chance_of_hits(node_count, set.size(), set.size());
 
   health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain);
   health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},
@@ -172,7 +170,7 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
   Stats total;
   Stats lately;
   double fullest = 0;
-  for (core::Rank rank; rank.value < now.ranks.size(); rank = rank.next()) {
+  for (Rank rank; rank.value < now.ranks.size(); rank = rank.next()) {
     const auto& stats = now.ranks[rank.value];
     if (!stats) continue;
     for (const auto field : {&Stats::primary_keys, &Stats::primary_bytes, &Stats::memory_bytes,
@@ -211,30 +209,30 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
 
 }  // namespace
 
-Reading read_job(core::Endpoint& job, core::ViewPtr view) {
+Reading read_job(Endpoint& job, ViewPtr view) {
   Reading reading{.view = std::move(view), .time = std::chrono::steady_clock::now()};
   const uint32_t size = reading.view->layout().size();
   reading.ranks.resize(size);
   for (uint32_t next = 0; next < size;) {
     std::vector<uint32_t> asked;
-    std::vector<core::Call> calls;
+    std::vector<Call> calls;
     for (; next < size && calls.size() < kQuestionsAtOnce; ++next) {
-      if (!reading.view->is_up(core::Rank{next})) continue;
+      if (!reading.view->is_up(Rank{next})) continue;
       asked.push_back(next);
-      calls.push_back({.op = core::Op::kStats, .target = next});
+      calls.push_back({.op = Op::kStats, .target = next});
     }
-    std::vector<core::Outcome> outcomes(calls.size());
+    std::vector<Outcome> outcomes(calls.size());
     job.run(calls, outcomes);
     for (size_t i = 0; i < asked.size(); ++i) {
-      if (outcomes[i].status != core::Status::kOk) continue;
-      reading.ranks[asked[i]] = core::decode_value<Stats>(outcomes[i].value);
+      if (outcomes[i].status != Status::kOk) continue;
+      reading.ranks[asked[i]] = decode_value<Stats>(outcomes[i].value);
     }
   }
   return reading;
 }
 
 HealthReport assess(const Reading& earlier, const Reading& now) {
-  const core::Layout& layout = now.view->layout();
+  const Layout& layout = now.view->layout();
   const auto& council = now.view->council();
   HealthReport health{{"verdict", ""}};
   health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
@@ -245,7 +243,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   health["ranks"] = assess_ranks(now);
   health["silent"] = silent_hardware(now);
   health["council"] = {{"seats", council.size()},
-                       {"up", std::ranges::count_if(council, [&](core::Member member) {
+                       {"up", std::ranges::count_if(council, [&](Member member) {
                           return now.view->is_up(member) && now.ranks[member.rank.value];
                         })}};
   assess_ranges(now, health);
@@ -253,4 +251,4 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   return health;
 }
 
-}  // namespace holdfast::tools
+}  // namespace holdfast::core

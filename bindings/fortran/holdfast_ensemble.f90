@@ -1,0 +1,142 @@
+! Checkpoints and the task ledger. Programs get these through the module `holdfast`.
+module holdfast_ensemble
+  use holdfast_raw
+  use holdfast_raw_ensemble
+  use holdfast_handles
+  implicit none
+  private
+  public :: section_of
+
+  type, public :: holdfast_checkpoints
+    type(c_ptr) :: raw = c_null_ptr
+  contains
+    procedure :: put => holdfast_checkpoints_put, latest => holdfast_checkpoints_latest, &
+      get => holdfast_checkpoints_get, free => holdfast_checkpoints_free
+  end type
+
+  type, public :: holdfast_ledger
+    type(c_ptr) :: raw = c_null_ptr
+  contains
+    procedure :: claim => holdfast_ledger_claim, result => holdfast_ledger_result, &
+      progress => holdfast_ledger_progress, retire => holdfast_ledger_retire, &
+      free => holdfast_ledger_free
+  end type
+
+  type, public :: holdfast_claim
+    integer(c_int64_t) :: index = -1  ! Of the task, from 0 as in the other languages.
+    type(raw_claim), private :: raw = raw_claim()
+    type(c_ptr), private :: ledger = c_null_ptr
+  contains
+    procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish
+  end type
+
+  public :: holdfast_checkpoints_put, holdfast_checkpoints_latest, holdfast_checkpoints_get, &
+            holdfast_checkpoints_free, holdfast_ledger_claim, holdfast_ledger_result, &
+            holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
+            holdfast_claim_renew, holdfast_claim_finish
+
+contains
+
+  ! As much of a stored array as fits `array`, from the indices in `start` on. Without it, all.
+  function section_of(array, start) result(slices)
+    type(raw_array), intent(in) :: array
+    integer, intent(in), optional :: start(:)
+    type(raw_slice), allocatable :: slices(:)
+    integer :: axis
+    if (.not. present(start)) then
+      allocate (slices(0))
+      return
+    end if
+    allocate (slices(min(size(start), size(array%shape))))
+    do axis = 1, size(slices)
+      ! An index below 1 selects nothing, and so the shapes differ.
+      if (start(axis) < 1) cycle
+      slices(axis) = raw_slice(start=start(axis) - 1, stop=start(axis) - 1 + array%shape(axis))
+    end do
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_put(saved, step, part, values) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer, intent(in) :: step, part
+    type(*), intent(in), contiguous, target :: values(..)
+    type(raw_array) :: array
+    call describe(values, array)
+    call adopt(raw_checkpoints_put(saved%raw, int(step, c_int64_t), int(part, c_int64_t), array), &
+               outcome)
+  end function
+
+  ! The step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
+  type(holdfast_result) function holdfast_checkpoints_latest(saved) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    call adopt(raw_checkpoints_latest(saved%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_get(saved, step, part, values, start) &
+      result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer, intent(in) :: step, part
+    type(*), intent(inout), contiguous, target :: values(..)
+    integer, intent(in), optional :: start(:)
+    type(raw_array) :: array
+    type(raw_slice), allocatable :: slices(:)
+    call describe(values, array)
+    slices = section_of(array, start)
+    call adopt(raw_checkpoints_get(saved%raw, int(step, c_int64_t), int(part, c_int64_t), slices, &
+                                   size(slices, kind=c_size_t), array), outcome)
+  end function
+
+  subroutine holdfast_checkpoints_free(saved)
+    class(holdfast_checkpoints), intent(inout) :: saved
+    call raw_checkpoints_free(saved%raw)
+    saved%raw = c_null_ptr
+  end subroutine
+
+  ! Waits for a task; HOLDFAST_NOT_FOUND once all are finished.
+  type(holdfast_result) function holdfast_ledger_claim(ledger, task) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    type(holdfast_claim), intent(out) :: task
+    call adopt(raw_ledger_claim(ledger%raw, task%raw), outcome)
+    if (outcome%ok) task%index = task%raw%index
+    task%ledger = ledger%raw
+  end function
+
+  ! outcome%number is 1 while the claim stands.
+  type(holdfast_result) function holdfast_claim_renew(task) result(outcome)
+    class(holdfast_claim), intent(in) :: task
+    call adopt(raw_ledger_renew(task%ledger, task%raw), outcome)
+  end function
+
+  ! outcome%number is 1 for the one claim that finishes the task. For numbers, use transfer().
+  type(holdfast_result) function holdfast_claim_finish(task, text) result(outcome)
+    class(holdfast_claim), intent(inout) :: task
+    character(*), intent(in), optional :: text
+    if (present(text)) then
+      call adopt(raw_ledger_finish(task%ledger, task%raw, text, len(text, c_size_t)), outcome)
+    else
+      call adopt(raw_ledger_finish(task%ledger, task%raw, "", 0_c_size_t), outcome)
+    end if
+  end function
+
+  type(holdfast_result) function holdfast_ledger_result(ledger, index) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    integer(c_int64_t), intent(in) :: index
+    call adopt(raw_ledger_result(ledger%raw, index), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_progress(ledger) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    call adopt(raw_ledger_progress(ledger%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_retire(ledger) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    call adopt(raw_ledger_retire(ledger%raw), outcome)
+  end function
+
+  subroutine holdfast_ledger_free(ledger)
+    class(holdfast_ledger), intent(inout) :: ledger
+    call raw_ledger_free(ledger%raw)
+    ledger%raw = c_null_ptr
+  end subroutine
+
+end module

@@ -1,0 +1,174 @@
+! The C API of holdfast/ensemble.h, as Fortran sees it. Programs use the module `holdfast`.
+module holdfast_raw_ensemble
+  use holdfast_raw
+  implicit none
+
+  type, bind(c) :: raw_array
+    type(c_ptr) :: data
+    character(kind=c_char) :: element(16)
+    integer(c_int) :: order, dimensions
+    integer(c_int64_t) :: shape(32)
+  end type
+
+  type, bind(c) :: raw_slice
+    integer(c_int) :: kind = 0
+    integer(c_int64_t) :: start = 0, stop = 0, step = 1
+  end type
+
+  type, bind(c) :: raw_claim
+    integer(c_int64_t) :: index = 0, id = 0
+  end type
+
+  interface
+    subroutine describe(object, array) bind(c, name="holdfast_fortran_array")
+      import
+      type(*), intent(in), target :: object(..)
+      type(raw_array), intent(out) :: array
+    end subroutine
+
+    type(raw_result) function raw_put_array(store, key, length, array) &
+        bind(c, name="holdfast_put_array")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: length
+      type(raw_array), intent(in) :: array
+    end function
+
+    type(raw_result) function raw_get_array(store, key, length, slices, count, array) &
+        bind(c, name="holdfast_get_array")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: length
+      type(raw_slice), intent(in) :: slices(*)
+      integer(c_size_t), value :: count
+      type(raw_array), intent(inout) :: array
+    end function
+
+    type(raw_result) function raw_describe_array(store, key, length, array) &
+        bind(c, name="holdfast_describe_array")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: length
+      type(raw_array), intent(inout) :: array
+    end function
+
+    type(raw_result) function raw_erase_array(store, key, length) &
+        bind(c, name="holdfast_erase_array")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_checkpoints_open(store, name, length, parts, keep, saved) &
+        bind(c, name="holdfast_checkpoints_open")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+      integer(c_int64_t), value :: parts
+      integer(c_int64_t), value :: keep
+      type(c_ptr), intent(out) :: saved
+    end function
+
+    type(raw_result) function raw_checkpoints_put(saved, step, part, array) &
+        bind(c, name="holdfast_checkpoints_put")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step
+      integer(c_int64_t), value :: part
+      type(raw_array), intent(in) :: array
+    end function
+
+    type(raw_result) function raw_checkpoints_latest(saved) &
+        bind(c, name="holdfast_checkpoints_latest")
+      import
+      type(c_ptr), value :: saved
+    end function
+
+    type(raw_result) function raw_checkpoints_get(saved, step, part, slices, count, array) &
+        bind(c, name="holdfast_checkpoints_get")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step
+      integer(c_int64_t), value :: part
+      type(raw_slice), intent(in) :: slices(*)
+      integer(c_size_t), value :: count
+      type(raw_array), intent(inout) :: array
+    end function
+
+    subroutine raw_checkpoints_free(saved) bind(c, name="holdfast_checkpoints_free")
+      import
+      type(c_ptr), value :: saved
+    end subroutine
+
+    type(raw_result) function raw_barrier(store, name, length, timeout, ranks, capacity) &
+        bind(c, name="holdfast_barrier")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+      real(c_double), value :: timeout
+      integer(c_int), intent(out) :: ranks(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    type(raw_result) function raw_ledger_open(store, name, length, count, lease, ledger) &
+        bind(c, name="holdfast_ledger_open")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+      integer(c_int64_t), value :: count
+      real(c_double), value :: lease
+      type(c_ptr), intent(out) :: ledger
+    end function
+
+    type(raw_result) function raw_ledger_claim(ledger, claim) bind(c, name="holdfast_ledger_claim")
+      import
+      type(c_ptr), value :: ledger
+      type(raw_claim), intent(inout) :: claim
+    end function
+
+    type(raw_result) function raw_ledger_renew(ledger, claim) bind(c, name="holdfast_ledger_renew")
+      import
+      type(c_ptr), value :: ledger
+      type(raw_claim), intent(in) :: claim
+    end function
+
+    type(raw_result) function raw_ledger_finish(ledger, claim, text, length) &
+        bind(c, name="holdfast_ledger_finish")
+      import
+      type(c_ptr), value :: ledger
+      type(raw_claim), intent(inout) :: claim
+      character(kind=c_char), intent(in) :: text(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_ledger_result(ledger, index) &
+        bind(c, name="holdfast_ledger_result")
+      import
+      type(c_ptr), value :: ledger
+      integer(c_int64_t), value :: index
+    end function
+
+    type(raw_result) function raw_ledger_progress(ledger) bind(c, name="holdfast_ledger_progress")
+      import
+      type(c_ptr), value :: ledger
+    end function
+
+    type(raw_result) function raw_ledger_retire(ledger) bind(c, name="holdfast_ledger_retire")
+      import
+      type(c_ptr), value :: ledger
+    end function
+
+    subroutine raw_ledger_free(ledger) bind(c, name="holdfast_ledger_free")
+      import
+      type(c_ptr), value :: ledger
+    end subroutine
+  end interface
+
+end module

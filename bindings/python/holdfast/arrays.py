@@ -1,0 +1,106 @@
+"""Between NumPy's arrays and the library's. NumPy is imported only when one is used."""
+
+from __future__ import annotations
+
+import operator
+import re
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+from .errors import InvalidArgument
+
+Array = Any
+Description = tuple[int, str, int, list[int]]  # Address, type, order and shape.
+Slices = list[tuple[int, int, int, int]]
+Read = Callable[[Slices, Description], "tuple[Description, object] | None"]
+
+ANY_ORDER, C_ORDER, FORTRAN_ORDER = range(3)
+RANGE, INDEX, ELLIPSIS = range(3)
+LARGEST = 2**63 - 1
+
+
+def dense(values: Array) -> Array:
+    """The values as a contiguous array in the machine's byte order, copied only if need be."""
+    import numpy
+
+    if isinstance(values, numpy.ma.MaskedArray) and numpy.ma.is_masked(values):
+        raise InvalidArgument("the array has masked elements; put its filled() and its mask apart")
+    array = numpy.asarray(values)
+    if not array.dtype.isnative:
+        array = array.astype(array.dtype.newbyteorder("="))
+    return array if array.flags.forc else array.copy(order="K")
+
+
+def described(array: Array) -> Description:
+    order = C_ORDER if array.flags.c_contiguous else FORTRAN_ORDER
+    return array.__array_interface__["data"][0], _type_of(array.dtype), order, list(array.shape)
+
+
+def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Array | None:
+    import numpy
+
+    wanted = "" if dtype is None else _type_of(numpy.dtype(dtype))
+    into: Description = (0, wanted, ANY_ORDER, [])
+    if out is not None:
+        is_fit = isinstance(out, numpy.ndarray) and out.flags.forc and out.flags.writeable
+        if not is_fit or not out.dtype.isnative or wanted not in ("", _type_of(out.dtype)):
+            raise InvalidArgument("out must be a writable, contiguous NumPy array of that dtype")
+        into = described(out)
+    found = read(_slices_of(index), into)
+    if found is None or out is not None:
+        return found and out
+    (address, name, order, shape), owner = found
+    is_c = order == C_ORDER
+    interface = {
+        "version": 3,
+        "data": (address, False),
+        "typestr": _dtype_of(name).str,
+        "shape": tuple(shape if is_c else reversed(shape)),
+    }
+    array = numpy.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
+    return array if is_c else array.T
+
+
+def whole_number(number: Any, name: str) -> int:
+    if hasattr(number, "__index__") and abs(operator.index(number)) <= LARGEST:
+        return operator.index(number)
+    raise InvalidArgument(f"{name} is {number!r}; give an int of 64 bits")
+
+
+def _type_of(dtype: Any) -> str:
+    if dtype.kind not in "biufcmMSU" or dtype.itemsize == 0:
+        raise InvalidArgument(f"an array holds numbers, times or strings of one size, not {dtype}")
+    return f"{dtype.kind}{dtype.itemsize}{dtype.str[3:] if dtype.kind in 'mM' else ''}"
+
+
+def _dtype_of(name: str) -> Any:
+    import numpy
+
+    if text := re.fullmatch(r"U(\d+)", name):
+        name = f"U{int(text[1]) // 4}"
+    elif re.fullmatch(r"b[248]", name):  # Fortran's wider logicals.
+        name = f"i{name[1]}"
+    if not re.fullmatch(r"[biufcSU]\d+|[mM]8(\[\w+\])?", name):
+        raise InvalidArgument(f"the array's type is {name!r}, which NumPy does not have")
+    return numpy.dtype(name)
+
+
+def _slices_of(index: object) -> Slices:
+    if index is None:
+        return []
+    return [_slice_of(part) for part in (index if isinstance(index, tuple) else (index,))]
+
+
+def _slice_of(part: object) -> tuple[int, int, int, int]:
+    if part is ...:
+        return ELLIPSIS, 0, 0, 0
+    if isinstance(part, bool) or getattr(part, "ndim", 0) != 0:
+        raise InvalidArgument("a slice is made of ints, ranges and ..., not of masks or lists")
+    if not isinstance(part, slice):
+        return INDEX, whole_number(part, "an index"), 0, 0
+    step = 1 if part.step is None else whole_number(part.step, "a step")
+    first, last = (0, LARGEST) if step > 0 else (LARGEST, -LARGEST)
+    start = first if part.start is None else whole_number(part.start, "a start")
+    stop = last if part.stop is None else whole_number(part.stop, "a stop")
+    return RANGE, start, stop, step

@@ -1,0 +1,90 @@
+"""Checkpoints and the task ledger."""
+
+from __future__ import annotations
+
+from functools import partial
+from typing import Any
+
+from . import _native
+from .arrays import Array, dense, described, read_array, whole_number
+from .calls import Buffer
+
+
+class Checkpoints:
+    """The saved steps of one model, from `store.checkpoints`. Keep it while the model runs."""
+
+    def __init__(self, saved: _native.Checkpoints) -> None:
+        self._saved = saved
+
+    def put(self, step: int, part: int, array: Array) -> None:
+        """Saves one part. Raises Conflict if the model was restarted without this process."""
+        kept = dense(array)
+        self._saved.put(whole_number(step, "step"), whole_number(part, "part"), described(kept))
+
+    def latest(self) -> int | None:
+        """The highest step that has all its parts, all from one run of the model."""
+        return self._saved.latest()
+
+    def get(
+        self,
+        step: int,
+        part: int,
+        index: object = None,
+        *,
+        dtype: Any = None,
+        out: Array | None = None,
+    ) -> Array | None:
+        """Like `store.get_array`. None unless the step is whole and still kept."""
+        read = partial(self._saved.get, whole_number(step, "step"), whole_number(part, "part"))
+        return read_array(read, index, dtype, out)
+
+
+class Claim:
+    """A task that this process has claimed."""
+
+    index: int
+
+    def __init__(self, ledger: _native.Ledger, claim: _native.Claim) -> None:
+        self._ledger = ledger
+        self._claim = claim
+        self.index = claim.index
+
+    def renew(self) -> bool:
+        """Begins the lease afresh. False if the task has been taken over or finished."""
+        return self._ledger.renew(self._claim)
+
+    def finish(self, result: Buffer = b"") -> bool:
+        """True for exactly one claim of each task: the first to get here."""
+        return self._ledger.finish(self._claim, result)
+
+    def __repr__(self) -> str:
+        return f"<holdfast.Claim of task {self.index}>"
+
+
+class Ledger:
+    """From `store.ledger`. Iterating claims tasks until all are finished, by whichever ranks."""
+
+    def __init__(self, ledger: _native.Ledger) -> None:
+        self._ledger = ledger
+
+    def __iter__(self) -> Ledger:
+        return self
+
+    def __next__(self) -> Claim:
+        claim = self._ledger.claim()
+        if claim is None:
+            raise StopIteration
+        return Claim(self._ledger, claim)
+
+    def result(self, index: int) -> bytes | None:
+        """What the task was finished with. None until then, and once the ledger is retired."""
+        item = self._ledger.result(whole_number(index, "index"))
+        return None if item is None else item.value
+
+    def progress(self) -> int:
+        """How many tasks are finished."""
+        return self._ledger.progress()
+
+    def retire(self) -> None:
+        """Erases the tasks and their results. None is ever claimed or finished again."""
+        self._ledger.retire()

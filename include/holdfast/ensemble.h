@@ -1,0 +1,143 @@
+/* Arrays, checkpoints, a barrier and a task ledger, for C. holdfast.h has the general rules.
+ *
+ * Each function here is a series of plain calls, and each of those keeps to the store's 2 s or its
+ * `retry_for`. So the whole takes as long as its data or its waiting needs. It ends with the error
+ * of the first plain call that fails, and may then be repeated as it is, also after UNKNOWN.
+ *
+ * A name, or an array's key, has 1 to 900 bytes. The library keeps keys of its own behind it, which
+ * scans leave out, and holdfast_erase_prefix and snapshots include. */
+#ifndef HOLDFAST_ENSEMBLE_H
+#define HOLDFAST_ENSEMBLE_H
+
+/* NOLINTBEGIN(modernize-*): this header is also C. */
+#include "holdfast/holdfast.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* ---- Arrays ---- */
+
+#define HOLDFAST_MAX_DIMENSIONS 32
+
+typedef enum holdfast_order {
+  HOLDFAST_ANY_ORDER = 0, /* For a put, C's. For a get, the one in which the array was put. */
+  HOLDFAST_C_ORDER = 1,   /* The last index runs fastest. */
+  HOLDFAST_FORTRAN_ORDER = 2
+} holdfast_order;
+
+typedef struct holdfast_array {
+  void* data; /* Dense, in `order`. A put only reads it. */
+  /* A letter and an element's bytes: "f8", "f4", "i4", "u1", "c16", "b1" or "S20". Elements are
+   * never converted. */
+  char type[16];
+  holdfast_order order;
+  int dimensions;
+  int64_t shape[HOLDFAST_MAX_DIMENSIONS];
+} holdfast_array;
+
+typedef enum holdfast_slice_kind {
+  HOLDFAST_RANGE = 0,   /* start:stop:step, as in Python: clipped, and from the end if negative. */
+  HOLDFAST_INDEX = 1,   /* The one element at `start`. The result lacks this axis. */
+  HOLDFAST_ELLIPSIS = 2 /* All of as many axes as the other slices leave. */
+} holdfast_slice_kind;
+
+typedef struct holdfast_slice {
+  holdfast_slice_kind kind;
+  int64_t start;
+  int64_t stop;
+  int64_t step;
+} holdfast_slice;
+
+/* Stores an array of any size. Readers see all of it or none. `version` is the key's, or that of a
+ * write which replaced it at once. */
+HOLDFAST_API holdfast_result holdfast_put_array(holdfast_store* store, const char* key,
+                                                size_t key_size, const holdfast_array* array);
+/* Reads an array, or what `slice_count` slices select of its first axes. OK with `version`, or
+ * NOT_FOUND. A `type` that is set must be the array's, and an `order` that is set is obeyed. With
+ * `data` set, the shape must be that of the selection; otherwise `data` is allocated, for
+ * holdfast_free_array. The fields that were unset are filled in. After an error or NOT_FOUND, the
+ * caller's `data` may have been written to. */
+HOLDFAST_API holdfast_result holdfast_get_array(holdfast_store* store, const char* key,
+                                                size_t key_size, const holdfast_slice* slices,
+                                                size_t slice_count, holdfast_array* array);
+/* Fills in all of `array` but its data. OK with `version`, or NOT_FOUND. */
+HOLDFAST_API holdfast_result holdfast_describe_array(holdfast_store* store, const char* key,
+                                                     size_t key_size, holdfast_array* array);
+HOLDFAST_API void holdfast_free_array(holdfast_array* array);
+/* Like holdfast_erase, but also frees the chunks of an array above 8 MiB. After a plain erase or
+ * put they stay until the key is next put or erased as an array. */
+HOLDFAST_API holdfast_result holdfast_erase_array(holdfast_store* store, const char* key,
+                                                  size_t key_size);
+
+/* ---- Checkpoints: the state of one model, which several processes write. ---- */
+
+typedef struct holdfast_checkpoints holdfast_checkpoints;
+
+/* Each step has 1 to 4,096 `parts`, and the newest `keep` whole steps are kept. Keep the handle for
+ * as long as the model runs: a new one that writes a part counts as a restart of the model. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name,
+                                                       size_t name_size, int64_t parts,
+                                                       int64_t keep,
+                                                       holdfast_checkpoints** checkpoints);
+/* Parts from before a restart never mix with those after it. So a handle from before gets CONFLICT,
+ * until it has called holdfast_checkpoints_latest in order to resume too. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
+                                                      int64_t step, int64_t part,
+                                                      const holdfast_array* array);
+/* OK with the highest step that has all its parts as `number`, or NOT_FOUND. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints);
+/* Like holdfast_get_array. NOT_FOUND unless the step is whole and still kept. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints,
+                                                      int64_t step, int64_t part,
+                                                      const holdfast_slice* slices,
+                                                      size_t slice_count, holdfast_array* array);
+HOLDFAST_API void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints);
+
+/* ---- A barrier of the survivors ---- */
+
+/* Waits until every rank has arrived, is down or has called close. Writes up to `capacity` of those
+ * that arrived, in rising order; `size` counts them all. Every rank gets the same list, also one
+ * that comes late and is not in it. A name serves once. After TIMEOUT this rank has still arrived.
+ */
+HOLDFAST_API holdfast_result holdfast_barrier(holdfast_store* store, const char* name,
+                                              size_t name_size, double timeout, int* ranks,
+                                              size_t capacity);
+
+/* ---- A ledger: tasks 0 to count - 1, each of which is finished exactly once. ---- */
+
+typedef struct holdfast_ledger holdfast_ledger;
+
+typedef struct holdfast_claim {
+  int64_t index; /* Of the task. */
+  uint64_t id;   /* Private. */
+} holdfast_claim;
+
+/* Any process may open it, with the same `count`. Others take over this process's tasks when it is
+ * down, restarted or closed, or has neither finished nor renewed one for `lease` seconds. */
+HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
+                                                  size_t name_size, int64_t count, double lease,
+                                                  holdfast_ledger** ledger);
+/* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. */
+HOLDFAST_API holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim);
+/* Begins the lease afresh. `number` is 0 if the task has been taken over or finished, else 1. */
+HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
+                                                   const holdfast_claim* claim);
+/* `number` is 1 for exactly one claim of each task, and then only once: the first to get here, even
+ * if its lease has run out. The result has up to 64 MiB. */
+HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
+                                                    const void* result, size_t result_size);
+/* Like holdfast_get, for the result of a finished task. */
+HOLDFAST_API holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index);
+/* `number` counts the finished tasks. It reads one key for every 32 that are not. */
+HOLDFAST_API holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger);
+/* Erases the tasks and their results. Once it is OK, none is ever claimed or finished again. */
+HOLDFAST_API holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger);
+HOLDFAST_API void holdfast_ledger_free(holdfast_ledger* ledger);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*) */
+
+#endif

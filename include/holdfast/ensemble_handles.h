@@ -1,0 +1,101 @@
+// The C++ API's checkpoints and ledger. ensemble.h is the contract of their calls.
+#pragma once
+
+#include <iterator>
+#include <optional>
+
+#include "holdfast/array.h"
+#include "holdfast/handles.h"
+
+namespace holdfast {
+
+class Checkpoints {
+ public:
+  explicit Checkpoints(holdfast_checkpoints* raw) : raw_(raw, holdfast_checkpoints_free) {}
+
+  template <class T>
+  Result put(std::int64_t step, std::int64_t part, const ArrayView<T>& elements) {
+    const holdfast_array array = elements.raw();
+    return Result(holdfast_checkpoints_put(raw_.get(), step, part, &array));
+  }
+  // The step is number(); kNotFound if none is whole.
+  Result latest() { return Result(holdfast_checkpoints_latest(raw_.get())); }
+  template <class T>
+  Expected<Array<T>> get(std::int64_t step, std::int64_t part, const Slices& slices = {},
+                         Order order = Order::kAny) {
+    return Array<T>::read(order, [&](holdfast_array* array) {
+      return holdfast_checkpoints_get(raw_.get(), step, part, slices.data(), slices.size(), array);
+    });
+  }
+  template <class T>
+  Result get(std::int64_t step, std::int64_t part, const ArrayView<T>& into,
+             const Slices& slices = {}) {
+    static_assert(!std::is_const_v<T>);
+    holdfast_array array = into.raw();
+    return Result(
+        holdfast_checkpoints_get(raw_.get(), step, part, slices.data(), slices.size(), &array));
+  }
+
+ private:
+  detail::Handle<holdfast_checkpoints> raw_;
+};
+
+// A task that this process has claimed. It must not outlive its Ledger.
+class Claim {
+ public:
+  Claim(holdfast_ledger* ledger, holdfast_claim claim) : ledger_(ledger), claim_(claim) {}
+
+  [[nodiscard]] std::int64_t index() const { return claim_.index; }
+  Expected<bool> renew() { return truth(holdfast_ledger_renew(ledger_, &claim_)); }
+  Expected<bool> finish(Bytes result = "") {
+    return truth(holdfast_ledger_finish(ledger_, &claim_, result.data, result.size));
+  }
+
+ private:
+  static Expected<bool> truth(const holdfast_result& raw) { return {Result(raw), raw.number != 0}; }
+
+  holdfast_ledger* ledger_;
+  holdfast_claim claim_;
+};
+
+// Take tasks with claim(), or use `for (Claim& task : ledger)`, which throws Error rather than end
+// early.
+class Ledger {
+ public:
+  explicit Ledger(holdfast_ledger* raw) : raw_(raw, holdfast_ledger_free) {}
+
+  Expected<Claim> claim() {
+    holdfast_claim claim{};
+    Result result(holdfast_ledger_claim(raw_.get(), &claim));
+    return {std::move(result), Claim(raw_.get(), claim)};
+  }
+  Result result(std::int64_t index) { return Result(holdfast_ledger_result(raw_.get(), index)); }
+  // The finished tasks are number().
+  Result progress() { return Result(holdfast_ledger_progress(raw_.get())); }
+  Result retire() { return Result(holdfast_ledger_retire(raw_.get())); }
+
+  class Iterator {
+   public:
+    explicit Iterator(Ledger& ledger) : ledger_(&ledger) { ++*this; }
+    Claim& operator*() { return *claim_; }
+    Iterator& operator++() {
+      Expected<Claim> next = ledger_->claim();
+      claim_.reset();
+      if (next.status() != Status::kNotFound) claim_ = next.value();
+      return *this;
+    }
+    bool operator==(std::default_sentinel_t /*end*/) const { return !claim_; }
+
+   private:
+    Ledger* ledger_;
+    std::optional<Claim> claim_;
+  };
+
+  Iterator begin() { return Iterator(*this); }
+  static std::default_sentinel_t end() { return {}; }
+
+ private:
+  detail::Handle<holdfast_ledger> raw_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,189 @@
+// The C API: arrays and checkpoints.
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <cstdlib>
+#include <cstring>
+
+#include "api/boundary.h"
+#include "holdfast/ensemble.h"
+#include "recipes/checkpoints.h"
+#include "recipes/hidden_keys.h"
+
+using namespace holdfast::core;
+
+struct holdfast_checkpoints {
+  std::shared_ptr<Session> session;
+  Checkpoints checkpoints;
+};
+
+namespace {
+
+static_assert(HOLDFAST_MAX_DIMENSIONS == kMaxDimensions);
+
+std::string array_key(const char* key, size_t size) {
+  std::string text = text_of(key, size);
+  check_name(text, "an array");
+  return text;
+}
+
+std::string type_of(const holdfast_array& array) {
+  return {array.type, strnlen(array.type, sizeof array.type - 1)};
+}
+
+ArrayShape shape_of(const holdfast_array& array) {
+  if (array.dimensions < 0 || array.dimensions > HOLDFAST_MAX_DIMENSIONS) {
+    throw std::invalid_argument("an array has 0 to 32 dimensions, and as many elements, with no gaps, as its shape says");
+  }
+  return {type_of(array), array.order == HOLDFAST_FORTRAN_ORDER,
+          {array.shape, array.shape + array.dimensions}};
+}
+
+const char* elements_of(const holdfast_array* array) {
+  const uint64_t bytes = shape_of(required(array, "the array")).bytes();
+  return required(static_cast<const char*>(array->data), bytes, "the array's data").data();
+}
+
+void describe(const ArrayShape& shape, holdfast_array& array) {
+  std::ranges::fill(array.type, '\0');
+  shape.type.copy(array.type, sizeof array.type - 1);
+  array.order = shape.is_column_major ? HOLDFAST_FORTRAN_ORDER : HOLDFAST_C_ORDER;
+  array.dimensions = static_cast<int>(shape.extents.size());
+  std::ranges::copy(shape.extents, array.shape);
+}
+
+holdfast_result found_at(Version version) {
+  holdfast_result result = result_of(version != 0 ? HOLDFAST_OK : HOLDFAST_NOT_FOUND);
+  result.version = version;
+  return result;
+}
+
+// Small pages would fault at a tenth of the speed at which the elements arrive.
+char* allocate_elements(uint64_t bytes) {
+  constexpr size_t kHugePage = size_t{2} << 20;
+  void* room = nullptr;
+  const bool is_huge = bytes >= 2 * kHugePage;
+  if (posix_memalign(&room, is_huge ? kHugePage : 64, std::max<uint64_t>(bytes, 1)) != 0) {
+    throw Failure(HOLDFAST_FAILED, fmt::format("the system refused {} bytes for the array", bytes));
+  }
+  if (is_huge) madvise(room, bytes, MADV_HUGEPAGE);
+  return static_cast<char*>(room);
+}
+
+// Has `get` read into the caller's array, or into new memory that the caller then owns.
+holdfast_result read_array(const holdfast_slice* slices, size_t slice_count, holdfast_array* given,
+                           absl::FunctionRef<Version(const ArrayRead&)> get) {
+  holdfast_array& array = required(given, "the array");
+  std::vector<AxisSlice> axes;
+  for (const holdfast_slice& slice : required(slices, slice_count, "the array of slices")) {
+    axes.push_back({static_cast<AxisSlice::Kind>(slice.kind), slice.start, slice.stop, slice.step});
+  }
+  ArrayShape found;
+  std::unique_ptr<char, decltype(&std::free)> made(nullptr, std::free);
+  const auto place = [&](const ArrayShape& selected) {
+    if ((array.type[0] != '\0' && type_of(array) != selected.type) ||
+        (array.data != nullptr && shape_of(array).extents != selected.extents)) {
+      throw std::invalid_argument(
+          fmt::format("the array or its slice is {}, and cannot be read as {}", to_text(selected),
+                      array.data != nullptr ? to_text(shape_of(array)) : type_of(array)));
+    }
+    found = selected;
+    if (array.data != nullptr) return static_cast<char*>(array.data);
+    made.reset();
+    made.reset(allocate_elements(selected.bytes()));
+    return made.get();
+  };
+  const auto order = array.order == HOLDFAST_ANY_ORDER
+                         ? std::nullopt
+                         : std::optional(array.order == HOLDFAST_FORTRAN_ORDER);
+  const Version version = get({axes, order, place});
+  if (version != 0) describe(found, array);
+  if (version != 0 && made) array.data = made.release();
+  return found_at(version);
+}
+
+}  // namespace
+
+holdfast_result holdfast_put_array(holdfast_store* store, const char* key, size_t key_size,
+                                   const holdfast_array* array) {
+  return guarded([&] {
+    const char* elements = elements_of(array);
+    holdfast_result result = result_of(HOLDFAST_OK);
+    result.version =
+        put_array(client_of(store), array_key(key, key_size), shape_of(*array), elements);
+    return result;
+  });
+}
+
+holdfast_result holdfast_get_array(holdfast_store* store, const char* key, size_t key_size,
+                                   const holdfast_slice* slices, size_t slice_count,
+                                   holdfast_array* array) {
+  return guarded([&] {
+    return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
+      return get_array(client_of(store), array_key(key, key_size), read);
+    });
+  });
+}
+
+holdfast_result holdfast_describe_array(holdfast_store* store, const char* key, size_t key_size,
+                                        holdfast_array* array) {
+  return guarded([&] {
+    required(array, "the array") = {};
+    const auto place = [&](const ArrayShape& shape) -> char* {
+      describe(shape, *array);
+      return nullptr;
+    };
+    return found_at(get_array(client_of(store), array_key(key, key_size), {{}, {}, place}));
+  });
+}
+
+void holdfast_free_array(holdfast_array* array) {
+  if (array != nullptr) std::free(std::exchange(array->data, nullptr));
+}
+
+holdfast_result holdfast_erase_array(holdfast_store* store, const char* key, size_t key_size) {
+  if (key == nullptr || key_size == 0 || key_size > kMaxNameBytes) {
+    return holdfast_erase(store, key, key_size);
+  }
+  return guarded([&] {
+    const std::string text(key, key_size);
+    const bool existed = erase_arrays(client_of(store), {&text, 1}) > 0;
+    return result_of(existed ? HOLDFAST_OK : HOLDFAST_NOT_FOUND);
+  });
+}
+
+holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name, size_t name_size,
+                                          int64_t parts, int64_t keep,
+                                          holdfast_checkpoints** checkpoints) {
+  return create(checkpoints, [&] {
+    return new holdfast_checkpoints{session_of(store),
+                                    {client_of(store), text_of(name, name_size), parts, keep}};
+  });
+}
+
+holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints, int64_t step,
+                                         int64_t part, const holdfast_array* array) {
+  return guarded([&] {
+    const char* elements = elements_of(array);
+    usable(checkpoints).checkpoints.put(step, part, shape_of(*array), elements);
+  });
+}
+
+holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
+  return guarded([&] {
+    const std::optional<int64_t> step = usable(checkpoints).checkpoints.latest();
+    return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
+  });
+}
+
+holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int64_t step,
+                                         int64_t part, const holdfast_slice* slices,
+                                         size_t slice_count, holdfast_array* array) {
+  return guarded([&] {
+    return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
+      return usable(checkpoints).checkpoints.get(step, part, read);
+    });
+  });
+}
+
+void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) { destroy(checkpoints); }

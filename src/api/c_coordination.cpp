@@ -1,0 +1,83 @@
+// The C API: the barrier and the ledger.
+#include "api/boundary.h"
+#include "api/translate.h"
+#include "holdfast/ensemble.h"
+#include "recipes/barrier.h"
+#include "recipes/ledger.h"
+
+using namespace holdfast::core;
+
+struct holdfast_ledger {
+  std::shared_ptr<Session> session;
+  Ledger ledger;
+};
+
+holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t name_size,
+                                 double timeout, int* ranks, size_t capacity) {
+  return guarded([&] {
+    const std::span<int> room = required(ranks, capacity, "the array of ranks");
+    Client& client = client_of(store);
+    const auto arrived =
+        barrier(client, text_of(name, name_size), client.now() + checked_timeout(timeout));
+    return arrived ? listed(*arrived, room) : result_of(HOLDFAST_TIMEOUT);
+  });
+}
+
+holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name, size_t name_size,
+                                     int64_t count, double lease, holdfast_ledger** ledger) {
+  return create(ledger, [&] {
+    const std::optional<Duration> length = duration_of(lease);
+    if (!length || lease == 0) throw std::invalid_argument("a lease must be above 0 seconds");
+    return new holdfast_ledger{session_of(store),
+                               {client_of(store), text_of(name, name_size), count, *length}};
+  });
+}
+
+holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim) {
+  return guarded([&] {
+    required(claim, "the place for the claim") = {};
+    const std::optional<TaskClaim> won = usable(ledger).ledger.claim();
+    if (!won) return result_of(HOLDFAST_NOT_FOUND, "no task is left");
+    *claim = {won->task, won->id};
+    return result_of(HOLDFAST_OK);
+  });
+}
+
+holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_claim* claim) {
+  return guarded([&] {
+    const auto [index, id] = required(claim, "the claim");
+    return numbered(id != 0 && usable(ledger).ledger.renew({index, id}) ? 1 : 0);
+  });
+}
+
+// A claim is used up only by an answer, so that a finish that failed can be repeated.
+holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
+                                       const void* result, size_t result_size) {
+  return guarded([&] {
+    const auto [index, id] = required(claim, "the claim");
+    const auto bytes = required(static_cast<const char*>(result), result_size, "the result");
+    const bool has_won =
+        id != 0 && usable(ledger).ledger.finish({index, id}, {bytes.data(), bytes.size()});
+    claim->id = 0;
+    return numbered(has_won ? 1 : 0);
+  });
+}
+
+holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index) {
+  return guarded([&] {
+    std::optional<Value> result = usable(ledger).ledger.pages().result(index);
+    if (!result) return result_of(HOLDFAST_NOT_FOUND, "the task is not finished, or is retired");
+    return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = std::move(*result)});
+  });
+}
+
+holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger) {
+  return guarded(
+      [&] { return numbered(static_cast<int64_t>(usable(ledger).ledger.pages().progress())); });
+}
+
+holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger) {
+  return guarded([&] { usable(ledger).ledger.pages().retire(); });
+}
+
+void holdfast_ledger_free(holdfast_ledger* ledger) { destroy(ledger); }

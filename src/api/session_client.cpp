@@ -1,0 +1,117 @@
+#include "api/session_client.h"
+
+#include <sodium.h>
+
+#include "api/failure.h"
+#include "api/scanner.h"
+#include "api/session.h"
+#include "peer/peer.h"
+
+namespace holdfast::core {
+namespace {
+
+// A guest is not sent views, and each that it fetches is large.
+constexpr Duration kGuestRosterLife = std::chrono::seconds(1);
+
+class SessionFlight final : public Client::Flight {
+ public:
+  explicit SessionFlight(Session& session) : session_(session) { session.check_not_forked(); }
+  ~SessionFlight() override {
+    if (has_waits_) session_.endpoint().cancel_waits(arrived_.get());
+  }
+
+  void start(size_t first_index, std::vector<Call> calls) override {
+    // Close lets calls finish, but a wait could hold it up for ever.
+    auto work = std::make_shared<Session::Work>(session_);
+    if (calls.front().op == Op::kWait) {
+      has_waits_ = true;
+      work.reset();
+    }
+    const Duration retry_for = session_.call_options().retry_for;
+    for (Call& call : calls) call.retry_for = retry_for;
+    const ReserveAccess access(Need::kVital);
+    with_source_of(calls, [&](CallSource source) {
+      source.owner = arrived_.get();
+      source.retry_for = retry_for;
+      session_.endpoint().start(source, [arrived = arrived_, first_index, left = calls.size(),
+                                         work](size_t index, Outcome&& outcome) mutable {
+        arrived->emplace_back(first_index + index, std::move(outcome));
+        if (--left == 0) work.reset();
+      });
+    });
+  }
+
+  Arrivals collect(Duration timeout) override {
+    Arrivals taken;
+    const auto take = [&] {
+      if (taken.empty()) taken.swap(*arrived_);
+      return !taken.empty();
+    };
+    if (session_.endpoint().drive(take, std::min(timeout, Session::kSlice))) return taken;
+    if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
+    if (!session_.is_interrupted()) return {};
+    session_.endpoint().stop_retrying(arrived_.get());
+    throw Failure(HOLDFAST_INTERRUPTED);
+  }
+
+ private:
+  Session& session_;
+  // Touched only under the endpoint's lock. Calls may end after this flight has.
+  std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
+  bool has_waits_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
+  return std::make_unique<SessionFlight>(session_);
+}
+
+std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
+  const Session::Work work(session_);
+  Scanner scanner(session_.endpoint(), session_.size(), prefix, session_.call_options().retry_for);
+  std::vector<std::string> keys;
+  std::vector<Item> items;
+  for (Status status{}; (status = scanner.step(items)) != Status::kNotFound;) {
+    if (status != Status::kOk) throw CallFailed({.status = status, .is_lost = scanner.is_lost()});
+    if (session_.is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);
+    for (Item& item : items) keys.push_back(std::move(item.key));
+  }
+  return keys;
+}
+
+RosterPtr SessionClient::roster() {
+  const Session::Work work(session_);
+  const std::scoped_lock lock(mutex_);
+  if (LocalRank* rank = session_.local()) {
+    rank->inspect([&](const Peer& peer) {
+      if (roster_ && roster_->epoch() == peer.view().epoch()) return;
+      roster_ = std::make_shared<const Roster>(peer.view());
+    });
+  } else if (!roster_ || now() - fetched_ > kGuestRosterLife) {
+    roster_ = std::make_shared<const Roster>(*session_.fetch_view());
+    fetched_ = now();
+  }
+  if (!roster_) throw Failure(HOLDFAST_CLOSED);
+  return roster_;
+}
+
+std::optional<Member> SessionClient::member() const {
+  return session_.local() != nullptr ? std::optional(session_.local()->self()) : std::nullopt;
+}
+
+bool SessionClient::is_guest() const {
+  return session_.local() == nullptr && !session_.call_options().is_snapshot;
+}
+
+Time SessionClient::now() {
+  return Time(std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch()));
+}
+
+uint64_t SessionClient::random() {
+  uint64_t number = 0;
+  randombytes_buf(&number, sizeof number);
+  return std::max<uint64_t>(number, 1);
+}
+
+}  // namespace holdfast::core

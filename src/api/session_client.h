@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+
+#include "recipes/client.h"
+
+namespace holdfast::core {
+
+class Session;
+
+// Gives the recipes a store's calls, with its retry_for and the user's interruptions.
+class SessionClient final : public Client {
+ public:
+  explicit SessionClient(Session& session) : session_(session) {}
+
+  std::unique_ptr<Flight> begin_flight() override;
+  std::vector<std::string> keys_with(const std::string& prefix) override;
+  RosterPtr roster() override;
+  [[nodiscard]] std::optional<Member> member() const override;
+  [[nodiscard]] bool is_guest() const override;
+  Time now() override;
+  uint64_t random() override;
+
+ private:
+  Session& session_;
+  std::mutex mutex_;
+  RosterPtr roster_;
+  Time fetched_;  // By a guest.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,50 @@
+#include "recipes/array_head.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <stdexcept>
+
+#include "recipes/hidden_keys.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+// The head follows the elements, which so keep their alignment. Then come its length and this.
+constexpr std::string_view kArrayMark = "holdfast array 1";
+using HeadLength = uint16_t;
+
+}  // namespace
+
+Value ArrayHead::with(std::string_view elements) const {
+  std::string tail = encode(*this);
+  const auto length = static_cast<HeadLength>(tail.size());
+  tail.append(reinterpret_cast<const char*>(&length), sizeof length).append(kArrayMark);
+  return Value::written_by(elements.size() + tail.size(), [&](char* out) {
+    std::ranges::copy(tail, std::ranges::copy(elements, out).out);
+  });
+}
+
+std::optional<ArrayHead> ArrayHead::of(const Value& value) {
+  std::string_view rest = value.bytes();
+  HeadLength length = 0;
+  if (!rest.ends_with(kArrayMark) || rest.size() < kArrayMark.size() + sizeof length) return {};
+  rest.remove_suffix(kArrayMark.size() + sizeof length);
+  std::memcpy(&length, rest.data() + rest.size(), sizeof length);
+  if (length > rest.size()) return {};
+  auto head = decode<ArrayHead>(rest.substr(rest.size() - length));
+  if (!head || head->shape.extents.size() > kMaxDimensions) return {};
+  const bool is_whole = head->upload == 0
+                            ? head->shape.bytes() == rest.size() - length
+                            : head->chunk_bytes > kChunkBytes / 2 &&
+                                  head->chunk_bytes <= kMaxValueBytes &&
+                                  head->chunk_bytes % head->shape.element_bytes() == 0;
+  return is_whole ? head : std::nullopt;
+}
+
+std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index) {
+  return hidden_key(array, fmt::format("chunk/{:x}/{}", upload, index));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/value.h"
+#include "recipes/array_shape.h"
+
+namespace holdfast::core {
+
+// The value under an array's own key. It holds a small array, and names the chunks of a large one.
+struct ArrayHead {
+  static constexpr uint64_t kMostInlineBytes = uint64_t{8} << 20;
+  static constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
+
+  ArrayShape shape;
+  uint64_t upload = 0;       // Names the chunks. 0 if the elements follow the head.
+  uint64_t chunk_bytes = 0;  // Whole elements.
+
+  [[nodiscard]] uint64_t chunks() const { return (shape.bytes() + chunk_bytes - 1) / chunk_bytes; }
+  [[nodiscard]] Value with(std::string_view elements) const;
+  // Nothing if the value is not an array.
+  static std::optional<ArrayHead> of(const Value& value);
+  HOLDFAST_FIELDS(shape, upload, chunk_bytes)
+};
+
+std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index);
+
+}  // namespace holdfast::core

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "recipes/array_head.h"
+#include "recipes/client.h"
+
+// Arrays of any size, each of which appears whole under its key or not at all.
+namespace holdfast::core {
+
+// Returns the key's new version, or that of a racing write which replaced this one at once.
+Version put_array(Client& client, const std::string& key, const ArrayShape& shape,
+                  const char* elements);
+
+// Erases any values, and with an array its chunks. Returns how many of the keys there were.
+size_t erase_arrays(Client& client, std::span<const std::string> keys);
+
+struct ArrayRead {
+  std::span<const AxisSlice> slices;
+  std::optional<bool> as_column_major;  // Otherwise as it was put.
+  // Returns room for what is selected, or null to read no elements. It is asked again if the array
+  // is replaced meanwhile.
+  absl::FunctionRef<char*(const ArrayShape& selected)> place;
+};
+
+// Returns the array's version, or 0 if there is none.
+Version get_array(Client& client, const std::string& key, const ArrayRead& read);
+
+}  // namespace holdfast::core

@@ -1,0 +1,161 @@
+// Ranks mark their arrival in counters that a few of them share. The lowest rank that works
+// gathers those and decides, and all wait for that one key. Any rank may decide, as a conditional
+// put picks the verdict, so the gatherer's death or pause only passes the work on.
+#include "recipes/barrier.h"
+
+#include <cstring>
+
+#include "recipes/hidden_keys.h"
+#include "recipes/shared_record.h"
+
+namespace holdfast::core {
+namespace {
+
+// A rank adds 1 to its own bits. An add of unknown outcome may be repeated, so it has several.
+constexpr uint32_t kBitsPerRank = 3;
+constexpr uint32_t kRanksPerCounter = 20;
+
+struct Verdict {
+  uint32_t size = 0;
+  std::vector<Rank> absent;  // Sorted.
+  HOLDFAST_FIELDS(size, absent)
+};
+
+uint64_t mark_of(Rank rank) { return uint64_t{1} << rank.value % kRanksPerCounter * kBitsPerRank; }
+
+bool has_arrived(const Outcome& counter, Rank rank) {
+  uint64_t bits = 0;
+  if (counter.value.size() == sizeof bits) {
+    std::memcpy(&bits, counter.value.bytes().data(), sizeof bits);
+  }
+  return bits / mark_of(rank) % (1U << kBitsPerRank) != 0;
+}
+
+class Barrier {
+ public:
+  Barrier(Client& client, const std::string& name, Rank self)
+      : client_(client), name_(name), self_(self), verdict_(client, hidden_key(name, "barrier")) {}
+
+  std::optional<std::vector<Rank>> pass(Time deadline) {
+    arrive();
+    while (!is_open()) {
+      if (gathers()) {
+        gather(deadline);
+      } else {
+        watch({}, deadline, [&] { return gathers(); });
+      }
+      if (!is_open() && client_.now() >= deadline) return std::nullopt;
+    }
+    std::vector<Rank> arrived;
+    for (Rank rank; rank.value < verdict_->size; rank = rank.next()) {
+      if (!std::ranges::binary_search(verdict_->absent, rank)) arrived.push_back(rank);
+    }
+    clean_up();
+    return arrived;
+  }
+
+ private:
+  [[nodiscard]] bool is_open() const { return verdict_.version() != 0; }
+  [[nodiscard]] std::string counter_key(uint32_t counter) const {
+    return hidden_key(name_, fmt::format("arrived/{}", counter));
+  }
+
+  void arrive() {
+    const std::string own = counter_key(self_.value / kRanksPerCounter);
+    bool is_marked = false;
+    client_.run_all(
+        2, 2,
+        [&](size_t index) {
+          return Call{Op::kGet, index == 0 ? own : verdict_.key()};
+        },
+        [&](size_t index, Outcome&& outcome) {
+          if (index == 0) is_marked = has_arrived(outcome, self_);
+          if (index == 1) verdict_.adopt(outcome);
+        });
+    if (is_open() || is_marked) return;
+    client_.run({Op::kAdd, own, {}, mark_of(self_)});
+    has_added_ = true;
+  }
+
+  [[nodiscard]] bool gathers() const {
+    const RosterPtr roster = client_.roster();
+    Rank lowest;
+    while (lowest < self_ && !roster->works(lowest)) lowest = lowest.next();
+    return lowest == self_ && roster->works(self_);
+  }
+
+  // Decides, or else waits until the first counter that lacks a rank changes, or the view does.
+  void gather(Time deadline) {
+    const RosterPtr roster = client_.roster();
+    counters_.resize((roster->size() + kRanksPerCounter - 1) / kRanksPerCounter);
+    std::vector<uint32_t> open = counters_that_lack([](Rank) { return true; });
+    client_.run_all(
+        open.size(), kSmallCallWindow,
+        [&](size_t index) {
+          return Call{Op::kGet, counter_key(open[index])};
+        },
+        [&](size_t index, Outcome&& outcome) { counters_[open[index]] = std::move(outcome); });
+    open = counters_that_lack([&](Rank rank) { return roster->works(rank); });
+    if (open.empty()) return decide(roster->size());
+    watch({{counter_key(open[0]), counters_[open[0]].version}}, deadline,
+          [&] { return client_.roster()->epoch() != roster->epoch(); });
+  }
+
+  std::vector<uint32_t> counters_that_lack(absl::FunctionRef<bool(Rank)> counts) const {
+    std::vector<uint32_t> lacking;
+    for (const Rank rank : absent_of(client_.roster()->size())) {
+      const uint32_t counter = rank.value / kRanksPerCounter;
+      if (counts(rank) && (lacking.empty() || lacking.back() != counter)) lacking.push_back(counter);
+    }
+    return lacking;
+  }
+
+  [[nodiscard]] std::vector<Rank> absent_of(uint32_t size) const {
+    std::vector<Rank> absent;
+    for (Rank rank; rank.value < size; rank = rank.next()) {
+      if (!has_arrived(counters_[rank.value / kRanksPerCounter], rank)) absent.push_back(rank);
+    }
+    return absent;
+  }
+
+  void decide(uint32_t size) {
+    has_decided_ = verdict_.replace({size, absent_of(size)});
+    if (!has_decided_) verdict_.read();
+  }
+
+  void watch(std::vector<Client::Watch> others, Time deadline, absl::FunctionRef<bool()> is_over) {
+    others.insert(others.begin(), {verdict_.key()});
+    const auto changed = client_.await(others, deadline, is_over);
+    if (changed && changed->first == 0) verdict_.adopt(changed->second);
+  }
+
+  // Only the verdict stays, for ranks that come late. Nobody waits for the rest to go.
+  void clean_up() {
+    const bool came_late = has_added_ && std::ranges::binary_search(verdict_->absent, self_);
+    std::vector<Call> erases;
+    for (uint32_t counter = 0; has_decided_ && counter < counters_.size(); ++counter) {
+      erases.push_back({Op::kErase, counter_key(counter)});
+    }
+    if (came_late) erases.push_back({Op::kErase, counter_key(self_.value / kRanksPerCounter)});
+    if (!erases.empty()) client_.begin_flight()->start(0, std::move(erases));
+  }
+
+  Client& client_;
+  const std::string& name_;
+  Rank self_;
+  SharedRecord<Verdict> verdict_;
+  std::vector<Outcome> counters_;  // As the gatherer last read them.
+  bool has_added_ = false;
+  bool has_decided_ = false;
+};
+
+}  // namespace
+
+std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name, Time deadline) {
+  check_name(name, "a barrier");
+  const std::optional<Member> self = client.member();
+  if (!self) throw std::invalid_argument("a barrier is for ranks, and this process is a guest");
+  return Barrier(client, name, self->rank).pass(deadline);
+}
+
+}  // namespace holdfast::core

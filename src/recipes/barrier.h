@@ -1,0 +1,11 @@
+#pragma once
+
+#include "recipes/client.h"
+
+namespace holdfast::core {
+
+// Waits until every rank has arrived or has stopped working, and returns those that arrived, sorted
+// and the same for all. Returns nothing at the deadline; this rank has then still arrived.
+std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name, Time deadline);
+
+}  // namespace holdfast::core

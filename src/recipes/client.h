@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "recipes/roster.h"
+#include "wire/call.h"
+
+namespace holdfast::core {
+
+// A call gave no answer, or was refused. The recipe has stopped, and may be repeated.
+class CallFailed : public std::runtime_error {
+ public:
+  explicit CallFailed(Outcome outcome, const std::string& message = "")
+      : std::runtime_error(message), outcome(std::move(outcome)) {}
+
+  Outcome outcome;
+};
+
+// Plain calls, on which arrays and the other recipes are built. A process's store and the simulator
+// each provide them. Every method blocks, and may be called by several threads.
+class Client {
+ public:
+  using Make = absl::FunctionRef<Call(size_t index)>;
+  using Take = absl::FunctionRef<void(size_t index, Outcome&&)>;
+
+  // Calls that were started together, and whose outcomes are taken as they come.
+  class Flight {
+   public:
+    using Arrivals = std::vector<std::pair<size_t, Outcome>>;
+
+    virtual ~Flight() = default;  // Cancels its waits.
+    virtual void start(size_t first_index, std::vector<Call> calls) = 0;
+    // Hands over the outcomes that have arrived, after waiting at most `timeout` for one.
+    virtual Arrivals collect(Duration timeout) = 0;
+  };
+
+  virtual ~Client() = default;
+
+  virtual std::unique_ptr<Flight> begin_flight() = 0;
+  virtual std::vector<std::string> keys_with(const std::string& prefix) = 0;
+  virtual RosterPtr roster() = 0;
+  [[nodiscard]] virtual std::optional<Member> member() const = 0;  // Only a rank has one.
+  [[nodiscard]] virtual bool is_guest() const = 0;
+  virtual Time now() = 0;
+  virtual uint64_t random() = 0;  // Not 0, and unlike that of any other process.
+
+  // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
+  Outcome run(Call call);
+  Outcome get(std::string key) { return run({.op = Op::kGet, .key = std::move(key)}); }
+  // Makes `count` calls, `window` at a time. After a failure, those under way are awaited.
+  void run_all(size_t count, size_t window, Make make, Take take);
+  void erase_all(size_t count, absl::FunctionRef<std::string(size_t index)> key_of);
+
+  struct Watch {
+    std::string key;
+    Version newer_than = 0;
+  };
+  // Returns the first watched key that is newer, with its place in `watches`. Returns nothing at
+  // the deadline, or once `is_over`, which is asked whenever a view may have changed.
+  std::optional<std::pair<size_t, Outcome>> await(std::span<const Watch> watches, Time deadline,
+                                                  absl::FunctionRef<bool()> is_over);
+  void sleep(Duration span) {
+    await({}, now() + span, [] { return false; });
+  }
+
+  Owner self();
+};
+
+inline constexpr size_t kSmallCallWindow = 1024;
+
+// Throws std::invalid_argument unless the user may call an array or a ledger so.
+void check_name(std::string_view name, std::string_view what);
+
+}  // namespace holdfast::core

@@ -1,0 +1,81 @@
+#include "recipes/done_tree.h"
+
+#include <bit>
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint64_t kFanOut = 32;
+
+}  // namespace
+
+DoneTree::DoneTree(Client& client, std::string prefix, uint64_t pages,
+                   std::function<void(const std::string&)> on_created)
+    : client_(client),
+      prefix_(std::move(prefix)),
+      widths_{pages},
+      on_created_(std::move(on_created)) {
+  do {
+    widths_.push_back((widths_.back() + kFanOut - 1) / kFanOut);
+  } while (widths_.back() > 1);
+}
+
+SharedRecord<DoneTree::Node> DoneTree::node(size_t level, uint64_t index) const {
+  return {client_, fmt::format("{}done/{}/{}", prefix_, level, index)};
+}
+
+uint32_t DoneTree::children_of(size_t level, uint64_t index) const {
+  return (uint64_t{1} << std::min(kFanOut, widths_[level - 1] - index * kFanOut)) - 1;
+}
+
+bool DoneTree::mark(size_t level, uint64_t index) {
+  if (level + 1 == widths_.size()) return true;
+  SharedRecord<Node> parent = node(level + 1, index / kFanOut);
+  const uint32_t bit = 1U << index % kFanOut;
+  parent.read();
+  const bool has_written = parent.update(
+      [&](Node& state) { return (std::exchange(state.marks, state.marks | bit) & bit) == 0; });
+  if (has_written && parent->marks == bit) on_created_(parent.key());
+  return parent->marks == children_of(level + 1, index / kFanOut) &&
+         mark(level + 1, index / kFanOut);
+}
+
+// It climbs only as far as it must, so the root is seldom read.
+std::optional<uint64_t> DoneTree::next_unmarked(size_t level, uint64_t index) {
+  for (bool was_sent_here = false; index < widths_[level]; was_sent_here = true) {
+    const uint64_t parent = index / kFanOut;
+    const uint32_t unmarked =
+        ~node(level + 1, parent).read().marks & children_of(level + 1, parent);
+    if (const uint32_t ahead = unmarked >> index % kFanOut; ahead != 0) {
+      return index + std::countr_zero(ahead);
+    }
+    if (level + 2 == widths_.size()) break;
+    if (was_sent_here) mark(level + 1, parent);  // Whoever filled it has not got that far.
+    const std::optional<uint64_t> next_parent = next_unmarked(level + 1, parent + 1);
+    if (!next_parent) break;
+    index = *next_parent * kFanOut;
+  }
+  return std::nullopt;
+}
+
+std::vector<uint64_t> DoneTree::all_unmarked() {
+  std::vector<uint64_t> unmarked(widths_.back(), 0);
+  for (size_t level = widths_.size() - 1; level > 0; --level) {
+    const std::vector<uint64_t> parents = std::exchange(unmarked, {});
+    client_.run_all(
+        parents.size(), kSmallCallWindow,
+        [&](size_t index) {
+          return Call{Op::kGet, node(level, parents[index]).key()};
+        },
+        [&](size_t index, Outcome&& outcome) {
+          const uint64_t parent = parents[index];
+          uint32_t rest = ~node(level, parent).adopt(outcome).marks & children_of(level, parent);
+          for (; rest != 0; rest &= rest - 1) {
+            unmarked.push_back(parent * kFanOut + std::countr_zero(rest));
+          }
+        });
+  }
+  return unmarked;
+}
+
+}  // namespace holdfast::core

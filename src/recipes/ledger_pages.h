@@ -1,0 +1,73 @@
+#pragma once
+
+#include "recipes/done_tree.h"
+
+namespace holdfast::core {
+
+// One task's place in a page.
+struct TaskSlot {
+  enum class Stage : uint8_t { kFree, kClaimed, kFinished, kFinishedApart, kLast = kFinishedApart };
+
+  Stage stage = Stage::kFree;
+  uint64_t claim = 0;  // The latest, or the one that finished the task.
+  Owner owner;
+  uint64_t lease_ms = 0;
+  uint64_t renewals = 0;
+  std::string result;  // Unless it is kept apart, under a key that names the claim.
+
+  [[nodiscard]] bool is_finished() const { return stage >= Stage::kFinished; }
+  HOLDFAST_FIELDS(stage, claim, owner, lease_ms, renewals, result)
+};
+
+// Some tasks under one key. Each claim and each finish is one conditional put of its page.
+struct TaskPage {
+  // Somebody has found the ledger in use after this key was made, so retiring it will erase the key
+  // and so end all that holders of its version can do. Until then the page takes no claim.
+  bool is_confirmed = false;
+  std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
+  HOLDFAST_FIELDS(is_confirmed, slots)
+};
+
+// The keys of a ledger, and what does not depend on who works on it. Thread-safe.
+class LedgerPages {
+ public:
+  using Page = SharedRecord<TaskPage>;
+  struct Header {
+    uint64_t tasks = 0;
+    uint64_t page_tasks = 0;
+    uint64_t seals = 0;  // Retiring writes so many keys, so that no one key is asked by all.
+    bool is_over = false;
+    std::optional<uint64_t> finished_when_retired;
+    HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired)
+  };
+
+  LedgerPages(Client& client, const std::string& name, int64_t tasks);
+
+  [[nodiscard]] uint64_t count() const { return (shape_.tasks + page_tasks() - 1) / page_tasks(); }
+  [[nodiscard]] uint64_t page_tasks() const { return shape_.page_tasks; }
+  [[nodiscard]] uint64_t tasks_in(uint64_t page) const;
+  [[nodiscard]] Page page(uint64_t number) const;
+  [[nodiscard]] std::string result_key(uint64_t task, uint64_t claim) const;
+  [[nodiscard]] SharedRecord<Header> header() const;
+  [[nodiscard]] DoneTree& done() { return done_; }
+  void check_task(int64_t task) const;
+
+  // Makes the page fit for claims, or returns false as the ledger is retired.
+  bool confirm(uint64_t number, Page& page);
+  std::optional<Value> result(int64_t task);
+  uint64_t progress();
+  void retire();
+
+ private:
+  static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
+  [[nodiscard]] std::string seal_key(uint64_t number) const;
+  bool erase_if_retired(const std::string& key, uint64_t number);
+
+  Client& client_;
+  const std::string name_;
+  const std::string prefix_;  // Of all that retiring erases.
+  const Header shape_;
+  DoneTree done_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "membership/view/view.h"
+
+namespace holdfast::core {
+
+// The process that holds a claim or has written a part. Records outlive their job in snapshots.
+struct Owner {
+  Generation job;  // A restored job begins at a later generation than the one that saved it.
+  bool is_rank = false;
+  Member member;  // Of a rank.
+  HOLDFAST_FIELDS(job, is_rank, member)
+};
+
+// What one view says about who still works.
+class Roster {
+ public:
+  explicit Roster(const View& view);
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] Generation job() const { return job_; }
+  [[nodiscard]] uint32_t size() const { return size_; }
+  // Whether the rank is up, and has called neither close nor leave.
+  [[nodiscard]] bool works(Rank rank) const;
+  // Whether it is down, replaced or of another job. Nothing is known of this job's guests.
+  [[nodiscard]] bool has_failed(const Owner& owner) const;
+  // The same, or it has closed.
+  [[nodiscard]] bool has_stopped(const Owner& owner) const;
+
+ private:
+  Epoch epoch_;
+  Generation job_{UINT32_MAX};
+  uint32_t size_;
+  // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.
+  std::vector<Rank> down_;
+  std::vector<Rank> finished_;
+  std::vector<Member> restarted_;
+};
+
+using RosterPtr = std::shared_ptr<const Roster>;
+
+}  // namespace holdfast::core

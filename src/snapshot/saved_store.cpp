@@ -1,0 +1,130 @@
+#include "snapshot/saved_store.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "snapshot/format.h"
+#include "snapshot/series.h"
+#include "wire/codec.h"
+#include "wire/view_image.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kKeysPerScanPage = 4096;
+
+class SavedStore final : public Endpoint {
+ public:
+  explicit SavedStore(std::filesystem::path directory)
+      : directory_(std::move(directory)),
+        parts_(read_manifest(directory_).parts),
+        indexes_(parts_.size()) {}
+
+  void run(std::span<Call> calls, std::span<Outcome> outcomes) override {
+    const std::scoped_lock lock(mutex_);
+    std::ranges::transform(calls, outcomes.begin(), [&](const Call& call) { return answer(call); });
+  }
+
+  void start(const CallSource& source, std::function<void(size_t, Outcome&&)> done) override {
+    const std::scoped_lock lock(mutex_);
+    std::vector<Outcome> outcomes(source.count);
+    for (size_t index = 0; index < source.count; ++index) {
+      outcomes[index] = answer(source.copy(index));
+    }
+    for (size_t index = 0; index < source.count; ++index) done(index, std::move(outcomes[index]));
+  }
+
+  void cancel_waits(const void* /*owner*/) override {}
+
+  // Every call has ended by the time that it has started.
+  bool drive(const std::function<bool()>& ready, Duration /*timeout*/) override {
+    const std::scoped_lock lock(mutex_);
+    return ready();
+  }
+
+  void shutdown() override {}
+
+ private:
+  struct Place {
+    std::string key;
+    Version version = 0;
+    uint64_t page = 0;  // Its offset in the file.
+  };
+  using Index = std::vector<Place>;  // By key.
+
+  Outcome answer(const Call& call) {
+    if (call.op == Op::kGet) return get(call.key);
+    if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);
+    if (call.op != Op::kView) {
+      throw std::invalid_argument(
+          "a snapshot can only be read and scanned; for other calls, restore it into a job");
+    }
+    ViewImage image;
+    image.ranks.resize(parts_.size());
+    return {.value = encode_value(image)};
+  }
+
+  // The format lets a key be in any file, but a job saves it in that of its range.
+  Outcome get(const std::string& key) {
+    for (size_t tried = 0; tried < parts_.size(); ++tried) {
+      const size_t file = (hash_of(key) % parts_.size() + tried) % parts_.size();
+      const Index& index = index_of(file);
+      const auto place = std::ranges::lower_bound(index, key, {}, &Place::key);
+      if (place == index.end() || place->key != key) continue;
+      if (last_read_ != std::pair(file, place->page)) {
+        last_page_ = read_page(directory_, parts_[file], place->page);
+        last_read_ = {file, place->page};
+      }
+      const auto item = std::ranges::find(last_page_, key, &Item::key);
+      if (item == last_page_.end()) {
+        throw SnapshotError(quoted_path(directory_) + " has changed since it was opened");
+      }
+      return {.version = item->version, .value = item->value};
+    }
+    return {Status::kNotFound};
+  }
+
+  Outcome scan(size_t file, const std::string& prefix, uint64_t from) {
+    const Index& index = index_of(file);
+    const auto first = std::ranges::lower_bound(index, prefix, {}, &Place::key);
+    Page page{.next = from + kKeysPerScanPage};
+    for (auto place = first + static_cast<ptrdiff_t>(from); page.items.size() < kKeysPerScanPage;
+         ++place) {
+      page.last = place == index.end() || !place->key.starts_with(prefix);
+      if (page.last) break;
+      page.items.push_back({place->key, place->version});
+    }
+    return {.value = encode_value(page)};
+  }
+
+  const Index& index_of(size_t file) {
+    if (indexes_[file]) return *indexes_[file];
+    Index index;
+    uint64_t offset = kFirstPageOffset;
+    read_part(directory_, parts_[file], [&](std::vector<Item>&& page) {
+      const uint64_t begin = std::exchange(offset, offset + saved_size(page));
+      for (Item& item : page) index.push_back({std::move(item.key), item.version, begin});
+    });
+    std::ranges::sort(index, {}, &Place::key);
+    return indexes_[file].emplace(std::move(index));
+  }
+
+  const std::filesystem::path directory_;
+  const std::vector<SnapshotPart> parts_;
+  std::mutex mutex_;
+  std::vector<std::optional<Index>> indexes_;
+  std::pair<size_t, uint64_t> last_read_;
+  std::vector<Item> last_page_;
+};
+
+}  // namespace
+
+std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path) {
+  const std::filesystem::path directory = std::filesystem::absolute(path);
+  const bool is_one = std::filesystem::exists(directory / kManifestName);
+  return std::make_unique<SavedStore>(is_one ? directory
+                                             : newest_in_series(directory).value_or(directory));
+}
+
+}  // namespace holdfast::core

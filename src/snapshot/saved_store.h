@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "runtime/endpoint.h"
+
+namespace holdfast::core {
+
+// Answers gets and scans from a snapshot's files, with no job. A file is read when it is first
+// needed, and only its keys are kept. Any other call throws std::invalid_argument, and a damaged
+// file SnapshotError. `path` may also be a directory of snapshots, whose newest is opened.
+std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path);
+
+}  // namespace holdfast::core
