@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/sim_ensemble.h"
 #include "sim/overload.h"
 #include "sim/repair_run.h"
 #include "sim/scale.h"
@@ -27,6 +28,7 @@ struct Options {
   sim::ScaleOptions scale;
   sim::OverloadOptions overload;
   sim::RepairOptions repair;
+  SimEnsemble ensemble;
   std::vector<std::string> faults;
   bool json = false;
   const CLI::App* overload_command = nullptr;
@@ -245,11 +247,13 @@ void declare(CLI::App& app, Options& options) {
 
   declare_trace(app, options)->needs(seed);
   declare_scale(app, options);
+  options.ensemble.declare(app);
   options.overload_command = declare_overload(app, options);
   options.repair_command = declare_repair(app, options);
 }
 
 int simulate(const Options& options) {
+  if (options.ensemble.is_chosen()) return options.ensemble.run();
   sim::OverloadOptions overload = options.overload;
   if (options.trace) overload.trace = options.filter;
   if (options.overload_command->parsed()) return measure(options, overload, sim::run_overload);

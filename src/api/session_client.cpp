@@ -11,7 +11,7 @@ namespace holdfast::core {
 namespace {
 
 // A guest is not sent views, and each that it fetches is large.
-constexpr Duration kGuestRosterLife = std::chrono::seconds(1);
+constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
 class SessionFlight final : public Client::Flight {
  public:
@@ -80,20 +80,20 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
   return keys;
 }
 
-RosterPtr SessionClient::roster() {
+CrewPtr SessionClient::crew() {
   const Session::Work work(session_);
   const std::scoped_lock lock(mutex_);
   if (LocalRank* rank = session_.local()) {
     rank->inspect([&](const Peer& peer) {
-      if (roster_ && roster_->epoch() == peer.view().epoch()) return;
-      roster_ = std::make_shared<const Roster>(peer.view());
+      if (crew_ && crew_->epoch() == peer.view().epoch()) return;
+      crew_ = std::make_shared<const Crew>(peer.view());
     });
-  } else if (!roster_ || now() - fetched_ > kGuestRosterLife) {
-    roster_ = std::make_shared<const Roster>(*session_.fetch_view());
+  } else if (!crew_ || now() - fetched_ > kGuestCrewLife) {
+    crew_ = std::make_shared<const Crew>(*session_.fetch_view());
     fetched_ = now();
   }
-  if (!roster_) throw Failure(HOLDFAST_CLOSED);
-  return roster_;
+  if (!crew_) throw Failure(HOLDFAST_CLOSED);
+  return crew_;
 }
 
 std::optional<Member> SessionClient::member() const {

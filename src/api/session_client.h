@@ -15,7 +15,7 @@ class SessionClient final : public Client {
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
-  RosterPtr roster() override;
+  CrewPtr crew() override;
   [[nodiscard]] std::optional<Member> member() const override;
   [[nodiscard]] bool is_guest() const override;
   Time now() override;
@@ -24,7 +24,7 @@ class SessionClient final : public Client {
  private:
   Session& session_;
   std::mutex mutex_;
-  RosterPtr roster_;
+  CrewPtr crew_;
   Time fetched_;  // By a guest.
 };
 

@@ -1,6 +1,6 @@
 // Ranks mark their arrival in counters that a few of them share. The lowest rank that works
 // gathers those and decides, and all wait for that one key. Any rank may decide, as a conditional
-// put picks the verdict, so the gatherer's death or pause only passes the work on.
+// put picks the attendance, so the gatherer's death or pause only passes the work on.
 #include "recipes/barrier.h"
 
 #include <cstring>
@@ -15,7 +15,7 @@ namespace {
 constexpr uint32_t kBitsPerRank = 3;
 constexpr uint32_t kRanksPerCounter = 20;
 
-struct Verdict {
+struct Attendance {
   uint32_t size = 0;
   std::vector<Rank> absent;  // Sorted.
   HOLDFAST_FIELDS(size, absent)
@@ -34,7 +34,7 @@ bool has_arrived(const Outcome& counter, Rank rank) {
 class Barrier {
  public:
   Barrier(Client& client, const std::string& name, Rank self)
-      : client_(client), name_(name), self_(self), verdict_(client, hidden_key(name, "barrier")) {}
+      : client_(client), name_(name), self_(self), attendance_(client, hidden_key(name, "barrier")) {}
 
   std::optional<std::vector<Rank>> pass(Time deadline) {
     arrive();
@@ -47,15 +47,15 @@ class Barrier {
       if (!is_open() && client_.now() >= deadline) return std::nullopt;
     }
     std::vector<Rank> arrived;
-    for (Rank rank; rank.value < verdict_->size; rank = rank.next()) {
-      if (!std::ranges::binary_search(verdict_->absent, rank)) arrived.push_back(rank);
+    for (Rank rank; rank.value < attendance_->size; rank = rank.next()) {
+      if (!std::ranges::binary_search(attendance_->absent, rank)) arrived.push_back(rank);
     }
     clean_up();
     return arrived;
   }
 
  private:
-  [[nodiscard]] bool is_open() const { return verdict_.version() != 0; }
+  [[nodiscard]] bool is_open() const { return attendance_.version() != 0; }
   [[nodiscard]] std::string counter_key(uint32_t counter) const {
     return hidden_key(name_, fmt::format("arrived/{}", counter));
   }
@@ -66,11 +66,11 @@ class Barrier {
     client_.run_all(
         2, 2,
         [&](size_t index) {
-          return Call{Op::kGet, index == 0 ? own : verdict_.key()};
+          return Call{Op::kGet, index == 0 ? own : attendance_.key()};
         },
         [&](size_t index, Outcome&& outcome) {
           if (index == 0) is_marked = has_arrived(outcome, self_);
-          if (index == 1) verdict_.adopt(outcome);
+          if (index == 1) attendance_.adopt(outcome);
         });
     if (is_open() || is_marked) return;
     client_.run({Op::kAdd, own, {}, mark_of(self_)});
@@ -78,16 +78,16 @@ class Barrier {
   }
 
   [[nodiscard]] bool gathers() const {
-    const RosterPtr roster = client_.roster();
+    const CrewPtr crew = client_.crew();
     Rank lowest;
-    while (lowest < self_ && !roster->works(lowest)) lowest = lowest.next();
-    return lowest == self_ && roster->works(self_);
+    while (lowest < self_ && !crew->works(lowest)) lowest = lowest.next();
+    return lowest == self_ && crew->works(self_);
   }
 
   // Decides, or else waits until the first counter that lacks a rank changes, or the view does.
   void gather(Time deadline) {
-    const RosterPtr roster = client_.roster();
-    counters_.resize((roster->size() + kRanksPerCounter - 1) / kRanksPerCounter);
+    const CrewPtr crew = client_.crew();
+    counters_.resize((crew->size() + kRanksPerCounter - 1) / kRanksPerCounter);
     std::vector<uint32_t> open = counters_that_lack([](Rank) { return true; });
     client_.run_all(
         open.size(), kSmallCallWindow,
@@ -95,15 +95,15 @@ class Barrier {
           return Call{Op::kGet, counter_key(open[index])};
         },
         [&](size_t index, Outcome&& outcome) { counters_[open[index]] = std::move(outcome); });
-    open = counters_that_lack([&](Rank rank) { return roster->works(rank); });
-    if (open.empty()) return decide(roster->size());
+    open = counters_that_lack([&](Rank rank) { return crew->works(rank); });
+    if (open.empty()) return decide(crew->size());
     watch({{counter_key(open[0]), counters_[open[0]].version}}, deadline,
-          [&] { return client_.roster()->epoch() != roster->epoch(); });
+          [&] { return client_.crew()->epoch() != crew->epoch(); });
   }
 
   std::vector<uint32_t> counters_that_lack(absl::FunctionRef<bool(Rank)> counts) const {
     std::vector<uint32_t> lacking;
-    for (const Rank rank : absent_of(client_.roster()->size())) {
+    for (const Rank rank : absent_of(client_.crew()->size())) {
       const uint32_t counter = rank.value / kRanksPerCounter;
       if (counts(rank) && (lacking.empty() || lacking.back() != counter)) lacking.push_back(counter);
     }
@@ -119,19 +119,19 @@ class Barrier {
   }
 
   void decide(uint32_t size) {
-    has_decided_ = verdict_.replace({size, absent_of(size)});
-    if (!has_decided_) verdict_.read();
+    has_decided_ = attendance_.replace({size, absent_of(size)});
+    if (!has_decided_) attendance_.read();
   }
 
   void watch(std::vector<Client::Watch> others, Time deadline, absl::FunctionRef<bool()> is_over) {
-    others.insert(others.begin(), {verdict_.key()});
+    others.insert(others.begin(), {attendance_.key()});
     const auto changed = client_.await(others, deadline, is_over);
-    if (changed && changed->first == 0) verdict_.adopt(changed->second);
+    if (changed && changed->first == 0) attendance_.adopt(changed->second);
   }
 
-  // Only the verdict stays, for ranks that come late. Nobody waits for the rest to go.
+  // Only the attendance stays, for ranks that come late. Nobody waits for the rest to go.
   void clean_up() {
-    const bool came_late = has_added_ && std::ranges::binary_search(verdict_->absent, self_);
+    const bool came_late = has_added_ && std::ranges::binary_search(attendance_->absent, self_);
     std::vector<Call> erases;
     for (uint32_t counter = 0; has_decided_ && counter < counters_.size(); ++counter) {
       erases.push_back({Op::kErase, counter_key(counter)});
@@ -143,7 +143,7 @@ class Barrier {
   Client& client_;
   const std::string& name_;
   Rank self_;
-  SharedRecord<Verdict> verdict_;
+  SharedRecord<Attendance> attendance_;
   std::vector<Outcome> counters_;  // As the gatherer last read them.
   bool has_added_ = false;
   bool has_decided_ = false;

@@ -147,10 +147,12 @@ bool Checkpoints::join(State& state, uint32_t part) {
 bool Checkpoints::shows_restart(const State& state) const {
   if (state.run == 0) return true;
   if (seen_run_ != state.run) return false;
-  const RosterPtr roster = client_.roster();
+  const CrewPtr crew = client_.crew();
+  const bool is_restarted = client_.member().value_or(Member{}).incarnation != Incarnation{};
+  if (is_restarted && crew->restarts() > state.restarts_before) return true;
   return std::ranges::any_of(state.writers, [&](const Writer& writer) {
     // The job does not know when a guest dies, but a run has no more processes than parts.
-    return roster->has_failed(writer.owner) ||
+    return crew->has_failed(writer.owner) ||
            (!writer.owner.is_rank && ticket_ > state.tickets_before + parts_);
   });
 }
@@ -163,6 +165,7 @@ void Checkpoints::begin_run(State& state) const {
     state.tickets_before = std::max(state.tickets_before, writer.ticket);
   }
   ++state.run;
+  state.restarts_before = client_.crew()->restarts();
   state.writers.clear();
   drop(state, [](const Step& step) { return !step.is_whole; });
 }

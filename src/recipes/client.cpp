@@ -80,7 +80,7 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
 }
 
 Owner Client::self() {
-  return {roster()->job(), member().has_value(), member().value_or(Member{})};
+  return {crew()->job(), member().has_value(), member().value_or(Member{})};
 }
 
 void check_name(std::string_view name, std::string_view what) {

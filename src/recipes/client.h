@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "recipes/roster.h"
+#include "recipes/crew.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -43,7 +43,7 @@ class Client {
 
   virtual std::unique_ptr<Flight> begin_flight() = 0;
   virtual std::vector<std::string> keys_with(const std::string& prefix) = 0;
-  virtual RosterPtr roster() = 0;
+  virtual CrewPtr crew() = 0;
   [[nodiscard]] virtual std::optional<Member> member() const = 0;  // Only a rank has one.
   [[nodiscard]] virtual bool is_guest() const = 0;
   virtual Time now() = 0;

@@ -25,7 +25,7 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       is_over_(tasks == 0 || header_.read().is_over),
       page_(pages_.page(0)) {
   if (is_over_) return;
-  here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.roster()->size()
+  here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
                         : client.random() % pages_.count();
   page_ = pages_.page(here_);
 }
@@ -114,7 +114,7 @@ std::optional<size_t> Ledger::pick(const TaskPage& page) {
 }
 
 bool Ledger::is_abandoned(uint64_t task, const TaskSlot& slot) {
-  if (client_.roster()->has_stopped(slot.owner)) return true;
+  if (client_.crew()->has_stopped(slot.owner)) return true;
   if (sightings_.size() >= kMostSightings) sightings_.clear();
   Sighting& seen = sightings_[task];
   const Time now = client_.now();

@@ -35,7 +35,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   header.update([&](Header& state) {
     if (state.page_tasks != 0) return false;
     state.tasks = tasks;
-    state.page_tasks = std::clamp<uint64_t>(state.tasks / client.roster()->size() / kPagesPerRank,
+    state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank,
                                             1, kMostPageTasks);
     state.seals =
         std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);

@@ -55,7 +55,7 @@ bool Uploads::judge(List& list) {
     if (upload.stage == Stage::kGivenUp) continue;
     const bool is_useless =
         upload.stage == Stage::kCommitted || upload.replaces != current.version ||
-        (upload.stage == Stage::kWriting && client_.roster()->has_stopped(upload.owner));
+        (upload.stage == Stage::kWriting && client_.crew()->has_stopped(upload.owner));
     Stage stage = is_useless ? Stage::kGivenUp : upload.stage;
     if (upload.id == in_use) stage = Stage::kCommitted;
     has_changed |= std::exchange(upload.stage, stage) != stage;

@@ -9,13 +9,23 @@ if(NOT HOLDFAST_PYTHON OR NOT TARGET holdfast_fortran)
   return()
 endif()
 
-add_executable(fortran_calls fortran_calls.f90)
-target_link_libraries(fortran_calls PRIVATE holdfast_fortran)
+foreach(program fortran_calls fortran_ensemble)
+  add_executable(${program} ${program}.f90)
+  target_link_libraries(${program} PRIVATE holdfast_fortran)
+endforeach()
+
+# The python3 on the PATH need not be the one for which the system's NumPy is installed.
+execute_process(COMMAND ${Python3_EXECUTABLE} -c "import numpy" RESULT_VARIABLE lacks_numpy
+  ERROR_QUIET)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 foreach(script IN LISTS scripts)
   string(REGEX REPLACE "^test_|\\.py$" "" name ${script})
-  add_test(NAME users.${name} COMMAND ${Python3_EXECUTABLE} -B -m unittest --verbose ${script}
+  set(python ${Python3_EXECUTABLE})
+  if(lacks_numpy AND name MATCHES "^(arrays|ensemble)$")
+    set(python /usr/bin/python3)
+  endif()
+  add_test(NAME users.${name} COMMAND ${python} -B -m unittest --verbose ${script}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(users.${name} PROPERTIES ${real_properties} TIMEOUT 1800
     ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)

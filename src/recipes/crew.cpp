@@ -1,10 +1,10 @@
-#include "recipes/roster.h"
+#include "recipes/crew.h"
 
 #include <algorithm>
 
 namespace holdfast::core {
 
-Roster::Roster(const View& view) : epoch_(view.epoch()), size_(view.layout().size()) {
+Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size()) {
   for (Rank rank; rank.value < size_; rank = rank.next()) {
     const RankState& state = view.state(rank);
     if (state.is_down()) down_.push_back(rank);
@@ -14,11 +14,17 @@ Roster::Roster(const View& view) : epoch_(view.epoch()), size_(view.layout().siz
   }
 }
 
-bool Roster::works(Rank rank) const {
+uint64_t Crew::restarts() const {
+  uint64_t sum = 0;
+  for (const Member member : restarted_) sum += member.incarnation.value;
+  return sum;
+}
+
+bool Crew::works(Rank rank) const {
   return !std::ranges::binary_search(down_, rank) && !std::ranges::binary_search(finished_, rank);
 }
 
-bool Roster::has_failed(const Owner& owner) const {
+bool Crew::has_failed(const Owner& owner) const {
   if (owner.job != job_) return true;
   if (!owner.is_rank) return false;
   const auto restart = std::ranges::lower_bound(restarted_, owner.member.rank, {}, &Member::rank);
@@ -29,7 +35,7 @@ bool Roster::has_failed(const Owner& owner) const {
   return std::ranges::binary_search(down_, owner.member.rank);
 }
 
-bool Roster::has_stopped(const Owner& owner) const {
+bool Crew::has_stopped(const Owner& owner) const {
   return has_failed(owner) || (owner.is_rank && std::ranges::binary_search(finished_, owner.member.rank));
 }
 

@@ -17,13 +17,14 @@ struct Owner {
 };
 
 // What one view says about who still works.
-class Roster {
+class Crew {
  public:
-  explicit Roster(const View& view);
+  explicit Crew(const View& view);
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] Generation job() const { return job_; }
   [[nodiscard]] uint32_t size() const { return size_; }
+  [[nodiscard]] uint64_t restarts() const;  // Rises with each.
   // Whether the rank is up, and has called neither close nor leave.
   [[nodiscard]] bool works(Rank rank) const;
   // Whether it is down, replaced or of another job. Nothing is known of this job's guests.
@@ -41,6 +42,6 @@ class Roster {
   std::vector<Member> restarted_;
 };
 
-using RosterPtr = std::shared_ptr<const Roster>;
+using CrewPtr = std::shared_ptr<const Crew>;
 
 }  // namespace holdfast::core

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "sim/dice.h"
+
+namespace holdfast::sim {
+
+struct EnsembleCosts {
+  Span barrier{};  // From all ranks' arrival, at one instant, until the last has its list.
+  uint64_t finished = 0;
+  Span ledger{};
+  uint64_t calls = 0;              // That the ledger made,
+  uint64_t busiest_key_calls = 0;  // and the most on one key after it had been opened.
+};
+
+// A barrier, and then a ledger of which each rank finishes up to `tasks_per_rank`, in a calm job of
+// 8 ranks a node on the scale runs' hardware.
+EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank);
+
+}  // namespace holdfast::sim

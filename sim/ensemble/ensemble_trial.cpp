@@ -1,0 +1,306 @@
+#include "sim/ensemble/ensemble_trial.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <list>
+
+#include "recipes/barrier.h"
+#include "recipes/checkpoints.h"
+#include "recipes/hidden_keys.h"
+#include "recipes/ledger.h"
+#include "sim/ensemble/program.h"
+#include "sim/injector.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr int kCycles = 4;
+constexpr Span kFaultsEnd = 12s;
+
+// As an application would: every recipe may be repeated after an error.
+template <class Step>
+auto surely(const Step& step) {
+  while (true) {
+    try {
+      return step();
+    } catch (const CallFailed& failed) {
+      const Status status = failed.outcome.status;
+      if (status != Status::kUnavailable && status != Status::kUnknown) throw;
+    }
+  }
+}
+
+void require(bool holds, std::string_view property, const std::string& detail) {
+  if (!holds) throw Violation(property, detail);
+}
+
+// Every element of an array is its stamp, so a torn one shows.
+struct Stamped {
+  uint64_t stamp = 0;
+  Version version = 0;
+};
+
+Stamped read_stamped(absl::FunctionRef<Version(const ArrayRead&)> get) {
+  std::vector<uint64_t> elements;
+  const auto place = [&](const ArrayShape& shape) {
+    elements.assign(shape.extents.at(0), 0);
+    return reinterpret_cast<char*>(elements.data());
+  };
+  const Version version = surely([&] { return get({{}, {}, place}); });
+  if (version == 0) return {};
+  require(std::ranges::count(elements, elements[0]) == std::ssize(elements), "array", "it is torn");
+  return {elements[0], version};
+}
+
+class Ensemble : Observer {
+ public:
+  Ensemble(uint64_t seed, std::map<std::string_view, uint64_t>& counts)
+      : dice_(seed),
+        counts_(counts),
+        cluster_({.sites = uniform_sites(dice_.between(7, 12), dice_.between(1, 3), 1),
+                  .copies = 4,
+                  .model = {.latency = dice_.magnitude(20us, 2ms)}},
+                 seed),
+        faults_(cluster_, history_, seed) {
+    cluster_.watch(*this);
+  }
+
+  void run() {
+    for (Span at = dice_.magnitude(1ms, 1s); at < kFaultsEnd; at += dice_.magnitude(50ms, 3s)) {
+      cluster_.agenda().after(at, [this] { strike(); });
+    }
+    const auto have_ended = [&] {
+      launch_programs();
+      return std::ranges::all_of(programs_, &Program::has_ended);
+    };
+    while (cluster_.now() < kFaultsEnd + 10s || !have_ended()) {
+      require(cluster_.now() < 5min, "ensemble", "it never ends");
+      launch_programs();
+      cluster_.agenda().run_for(20ms);
+    }
+    Program& auditor = start(cluster_.process({0}), [this](Program& self) { audit(self); });
+    require(cluster_.agenda().run_until([&] { return auditor.has_ended(); }, 1min), "ensemble",
+            "its audit never ends");
+  }
+
+ private:
+  struct Cycle {
+    std::map<int64_t, uint64_t> winners;  // By task, the claim that was told so.
+    std::optional<std::vector<Rank>> arrived;
+    std::set<Rank> entered;
+    bool is_retiring = false;
+    Instant retired = Instant::max();
+  };
+  struct Part {
+    Instant opened;  // When its writer did.
+    bool is_of_restart = false;
+    Instant saved = Instant::max();
+  };
+
+  void on_view(const Process& process) override {
+    for (const Rank rank : process.peer().view().suspended()) ever_down_.insert(rank);
+  }
+
+  // At most two nodes ever lose their memory, so no key is lost.
+  void strike() {
+    const NodeId node{static_cast<uint32_t>(dice_.below(cluster_.layout().node_count()))};
+    const Ranks victims = faults_.ranks_of({&node, 1});
+    const bool dies = deaths_ < 2 && dice_.chance(0.3);
+    deaths_ += dies ? 1 : 0;
+    const FaultKind kind = dice_.chance(0.5) ? (dies ? FaultKind::kKill : FaultKind::kPause)
+                           : dies            ? FaultKind::kPowerLoss
+                                             : FaultKind::kPartition;
+    faults_.apply(kind, victims, dice_.magnitude(100ms, 5s));
+  }
+
+  Program& start(Process& process, std::function<void(Program&)> body) {
+    return programs_.emplace_back(cluster_, process, crews_, dice_.chance(0.5) ? 0s : 60s,
+                                  dice_.next(), std::move(body));
+  }
+
+  void launch_programs() {
+    for (Process& process : cluster_.processes()) {
+      if (process.live() && launched_.insert(process.index()).second) {
+        start(process, [this](Program& self) { work(self); });
+      }
+    }
+  }
+
+  void work(Program& self) {
+    const Instant opened = cluster_.now();
+    const auto saved = surely([&] { return open_checkpoints(self); });
+    for (int cycle = 0; cycle < kCycles; ++cycle) {
+      work_off_ledger(self, cycle);
+      if (self.dice().chance(0.25)) use_array(self);
+      save(self, *saved, cycle, opened);
+      pass_barrier(self, cycle);
+      if (self.dice().chance(0.3)) check_checkpoint(*saved);
+    }
+  }
+
+  [[nodiscard]] std::unique_ptr<Ledger> open_ledger(Program& self, int cycle) const {
+    return surely(
+        [&] { return std::make_unique<Ledger>(self, fmt::format("l{}", cycle), tasks_, lease_); });
+  }
+
+  void work_off_ledger(Program& self, int number) {
+    Cycle& cycle = cycles_[number];
+    const std::unique_ptr<Ledger> ledger = open_ledger(self, number);
+    for (Instant asked = cluster_.now(); const auto claim = surely([&] { return ledger->claim(); });
+         asked = cluster_.now()) {
+      require(asked <= cycle.retired, "ledger", "a task was claimed after retiring");
+      self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(100us, 6s / (tasks_ + 1))));
+      if (self.dice().chance(0.1)) surely([&] { return ledger->renew(*claim); });
+      if (self.dice().chance(0.02)) continue;  // It is left to its lease.
+      const std::string result = result_of(claim->id);
+      const Instant began = cluster_.now();
+      if (!surely([&] { return ledger->finish(*claim, result); })) {
+        ++counts_["finish_lost"];
+        continue;
+      }
+      require(began <= cycle.retired, "ledger", "a task was finished after retiring");
+      require(cycle.winners.emplace(claim->task, claim->id).second, "ledger",
+              fmt::format("task {} was finished twice", claim->task));
+      ++counts_["task_finished"];
+    }
+    const uint64_t finished = surely([&] { return ledger->pages().progress(); });
+    require(std::cmp_equal(finished, tasks_), "ledger",
+            fmt::format("it ended with {} of {} tasks finished", finished, tasks_));
+    if (number % 2 == 0 || !self.dice().chance(0.3)) return;
+    cycle.is_retiring = true;
+    surely([&] { ledger->pages().retire(); });
+    cycle.retired = std::min(cycle.retired, cluster_.now());
+    ++counts_["ledger_retired"];
+  }
+
+  // Half of them are too long for a page.
+  static std::string result_of(uint64_t claim) {
+    return fmt::format("{:{}}", claim, claim % 4 == 1 ? 100 : 1);
+  }
+
+  void pass_barrier(Program& self, int number) {
+    Cycle& cycle = cycles_[number];
+    cycle.entered.insert(self.process().rank());
+    const std::vector<Rank> arrived =
+        surely([&] { return barrier(self, fmt::format("b{}", number), kNever); }).value();
+    if (!cycle.arrived) cycle.arrived = arrived;
+    require(arrived == cycle.arrived, "barrier", "two ranks got different lists");
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      const bool is_listed = std::ranges::binary_search(arrived, rank);
+      require((is_listed ? cycle.entered : ever_down_).contains(rank), "barrier",
+              fmt::format("rank {} is wrongly {}", rank.value, is_listed ? "in" : "left out"));
+      counts_["barrier_without_a_rank"] += is_listed ? 0 : 1;
+    }
+  }
+
+  void use_array(Program& self) {
+    if (self.dice().chance(0.6)) {
+      const bool is_large = self.dice().chance(0.6);
+      const std::vector<uint64_t> elements(is_large ? ArrayHead::kMostInlineBytes / 8 + 1 : 10,
+                                           self.random());
+      array_stamps_.insert(elements[0]);
+      const Version version = surely([&] { return put(self, elements); });
+      array_version_ = std::max(array_version_, version);
+      ++counts_[is_large ? "array_in_chunks" : "array_in_one"];
+    }
+    const Version at_least = array_version_;
+    const Stamped read = read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
+    require(read.version >= at_least, "array", "an old one was read");
+    require(read.version == 0 || array_stamps_.contains(read.stamp), "array", "nobody wrote it");
+    array_version_ = std::max(array_version_, read.version);
+  }
+
+  static Version put(Program& self, const std::vector<uint64_t>& elements) {
+    return put_array(self, "a", {"u8", false, {elements.size()}},
+                     reinterpret_cast<const char*>(elements.data()));
+  }
+
+  [[nodiscard]] std::unique_ptr<Checkpoints> open_checkpoints(Program& self) const {
+    return std::make_unique<Checkpoints>(self, "c", cluster_.layout().size(), 2);
+  }
+
+  void save(Program& self, Checkpoints& saved, int step, Instant opened) {
+    const uint64_t stamp = self.random();
+    Part& part = parts_[stamp] = {opened, self.process().member().incarnation.value > 0};
+    try {
+      surely([&] {
+        saved.put(step, self.process().rank().value, {"u8", false, {1}},
+                  reinterpret_cast<const char*>(&stamp));
+      });
+      part.saved = cluster_.now();
+    } catch (const CallFailed& failed) {
+      if (failed.outcome.status != Status::kConflict) throw;
+      require(deaths_ > 0 || !ever_down_.empty(), "checkpoint", "a healthy model was refused");
+      ++counts_["checkpoint_refused"];
+      surely([&] { return saved.latest(); });
+    }
+  }
+
+  void check_checkpoint(Checkpoints& saved) {
+    const std::optional<int64_t> before = latest_step_;
+    const std::optional<int64_t> step = surely([&] { return saved.latest(); });
+    require(step >= before, "checkpoint", "the latest step went back");
+    latest_step_ = std::max(latest_step_, step);
+    if (!step) return;
+    Instant first_saved = Instant::max();
+    Instant last_restart{};
+    for (uint32_t index = 0; index < cluster_.layout().size(); ++index) {
+      const Stamped read = read_stamped([&](const ArrayRead& how) { return saved.get(*step, index, how); });
+      if (read.version == 0) {
+        require(surely([&] { return saved.latest(); }) > step, "checkpoint", "it lacks a part");
+        return;
+      }
+      const Part& part = parts_.at(read.stamp);
+      first_saved = std::min(first_saved, part.saved);
+      if (part.is_of_restart) last_restart = std::max(last_restart, part.opened);
+    }
+    require(first_saved >= last_restart, "checkpoint", "it has parts from both sides of a restart");
+    ++counts_["checkpoint_read"];
+  }
+
+  void audit(Program& self) {
+    for (int number = 0; number < kCycles; ++number) {
+      if (cycles_[number].is_retiring) continue;
+      const std::unique_ptr<Ledger> ledger = open_ledger(self, number);
+      const auto& winners = cycles_[number].winners;
+      require(deaths_ > 0 || std::ssize(winners) == tasks_, "ledger", "a task has no winner");
+      for (const auto& [task, claim] : winners) {
+        const auto result = surely([&, task = task] { return ledger->pages().result(task); });
+        require(result && result->bytes() == result_of(claim), "ledger", "a result is wrong");
+      }
+    }
+    check_checkpoint(*open_checkpoints(self));
+    surely([&] { return put(self, {1}); });
+    // A writer that dies after another has freed its upload may have put more chunks since.
+    const size_t left = surely([&] { return self.keys_with(hidden_key("a", "")); }).size();
+    require(left == 0 || deaths_ > 0, "array", fmt::format("{} of its keys were not freed", left));
+    counts_["array_keys_left"] += left;
+  }
+
+  Dice dice_;
+  std::map<std::string_view, uint64_t>& counts_;
+  const int64_t tasks_ = dice_.between(0, dice_.chance(0.3) ? 1500 : 60);
+  const Duration lease_ = std::chrono::ceil<Duration>(dice_.magnitude(5ms, 3s));
+  harness::History history_;
+  Cluster cluster_;
+  Injector faults_;
+  uint32_t deaths_ = 0;
+  std::set<Rank> ever_down_;
+  std::array<Cycle, kCycles> cycles_;
+  std::set<uint64_t> array_stamps_;
+  Version array_version_ = 0;  // The highest that any call has returned.
+  std::map<uint64_t, Part> parts_;
+  std::optional<int64_t> latest_step_;
+  std::set<uint32_t> launched_;
+  Program::CrewByEpoch crews_;
+  std::list<Program> programs_;
+};
+
+}  // namespace
+
+void try_ensemble(uint64_t seed, std::map<std::string_view, uint64_t>& counts) {
+  Ensemble(seed, counts).run();
+}
+
+}  // namespace holdfast::sim

@@ -1,0 +1,57 @@
+! Reads the arrays that test_arrays.py has put, and puts some for it to read.
+program fortran_ensemble
+  use, intrinsic :: iso_fortran_env, only: int64, real32, real64
+  use holdfast
+  implicit none
+  type(holdfast_store) :: store
+  type(holdfast_checkpoints) :: saved
+  type(holdfast_result) :: got
+  real(real64) :: grid(3, 4), corner(2, 2), turned(4, 3)
+  real(real32) :: narrow(3, 4)
+  integer(int64), allocatable :: extents(:)
+  integer, allocatable :: ranks(:)
+  integer :: row, column
+  character(5) :: order
+
+  call holdfast_check(store%attach())
+  do row = 1, 2
+    order = merge("rows ", "cols ", row == 1)
+    grid = 0
+    call holdfast_check(store%get_array(order, grid))
+    do column = 1, 4
+      if (any(nint(grid(:, column)) /= [0, 4, 8] + column - 1)) error stop "wrong elements"
+    end do
+    call holdfast_check(store%get_array(order, corner, start=[2, 3]))
+    if (any(nint(corner) /= nint(grid(2:3, 3:4)))) error stop "wrong section"
+  end do
+  call holdfast_check(store%array_shape("rows", extents))
+  if (any(extents /= [3, 4])) error stop "wrong shape"
+  call refused(store%get_array("rows", narrow))
+  call refused(store%get_array("rows", turned))
+  call refused(store%get_array("rows", corner, start=[3, 3]))
+  call refused(store%get_array("rows", corner, start=[0, 1]))
+  call refused(store%barrier("guests", ranks))
+
+  call holdfast_check(store%put_array("section", grid(:, 2::2)))
+  call holdfast_check(store%put_array("integers", [1, 2, 3]))
+  call holdfast_check(store%put_array("complex", [(1.0_real32, 2.0_real32)]))
+  call holdfast_check(store%erase_array("cols"))
+  call holdfast_check(store%checkpoints("model", 1, saved))
+  call holdfast_check(saved%put(7, 0, grid))
+  got = saved%latest()
+  if (got%number /= 7) error stop "wrong step"
+  call holdfast_check(saved%get(7, 0, corner, start=[1, 1]))
+  if (any(nint(corner) /= nint(grid(:2, :2)))) error stop "wrong checkpoint"
+  call saved%free()
+  got = store%status()
+  if (index(got%value, '"ranges"') == 0) error stop "wrong status"
+  call holdfast_check(store%close())
+
+contains
+
+  subroutine refused(outcome)
+    type(holdfast_result), intent(in) :: outcome
+    if (outcome%status /= HOLDFAST_INVALID_ARGUMENT) error stop "not refused"
+  end subroutine
+
+end program
