@@ -27,7 +27,8 @@ holdfast_array array_of(const Description& description) {
   return array;
 }
 
-// The description of what was read, and the owner of its elements if the library made room; or None.
+// The description of what was read, and the owner of its elements if the library made room; or
+// None.
 template <class Get>
 py::object read(const Slices& given, const Description& into, const Get& get) {
   std::vector<holdfast_slice> slices;
@@ -99,8 +100,8 @@ std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle t
 
 struct Checkpoints {
   static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
-    return {
-        open_handle(holdfast_checkpoints_free, holdfast_checkpoints_open, store, name, parts, keep)};
+    return {open_handle(holdfast_checkpoints_free, holdfast_checkpoints_open, store, name, parts,
+                        keep)};
   }
 
   void put(int64_t step, int64_t part, const Description& description) const {

@@ -155,8 +155,9 @@ struct Store {
   }
 
   static Store open_snapshot(const std::string& path) {
-    return {create(holdfast_free,
-                   [&](holdfast_store** out) { return holdfast_open_snapshot(path.c_str(), out); })};
+    return {create(holdfast_free, [&](holdfast_store** out) {
+      return holdfast_open_snapshot(path.c_str(), out);
+    })};
   }
 
   [[nodiscard]] py::object status(py::handle interval) const {

@@ -12,8 +12,9 @@
 namespace holdfast::sim {
 
 EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank) {
-  Cluster cluster({.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})},
-                  1);
+  Cluster cluster(
+      {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})},
+      1);
   cluster.agenda().run_for(3s);
   Program::CrewByEpoch crews;
   // A program outlives its end, since the agenda may still name it.

@@ -205,7 +205,8 @@ class Ensemble : Observer {
       ++counts_[is_large ? "array_in_chunks" : "array_in_one"];
     }
     const Version at_least = array_version_;
-    const Stamped read = read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
+    const Stamped read =
+        read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
     require(read.version >= at_least, "array", "an old one was read");
     require(read.version == 0 || array_stamps_.contains(read.stamp), "array", "nobody wrote it");
     array_version_ = std::max(array_version_, read.version);
@@ -246,7 +247,8 @@ class Ensemble : Observer {
     Instant first_saved = Instant::max();
     Instant last_restart{};
     for (uint32_t index = 0; index < cluster_.layout().size(); ++index) {
-      const Stamped read = read_stamped([&](const ArrayRead& how) { return saved.get(*step, index, how); });
+      const Stamped read =
+          read_stamped([&](const ArrayRead& how) { return saved.get(*step, index, how); });
       if (read.version == 0) {
         require(surely([&] { return saved.latest(); }) > step, "checkpoint", "it lacks a part");
         return;

@@ -79,7 +79,8 @@ holdfast_result result_of_exception() noexcept {
     return remembered(failure.status, failure);
   } catch (const CallFailed& failed) {
     if (*failed.what() != '\0') return remembered(translate(failed.outcome.status), failed);
-    holdfast_result result = translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
+    holdfast_result result =
+        translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
     if (result.status == HOLDFAST_UNKNOWN) {
       result.message = "a write of this call may or may not have happened; repeat the call";
     }

@@ -11,7 +11,6 @@
 namespace holdfast::core {
 namespace {
 
-
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
 
@@ -66,8 +65,7 @@ HealthReport assess_ranks(const Reading& now) {
     std::vector<uint32_t> dead;
     std::set<NodeId> node_ids;
     for (const Rank rank : ranks) {
-      (now.view->state(rank).standing == Standing::kDead ? dead : silent)
-          .push_back(rank.value);
+      (now.view->state(rank).standing == Standing::kDead ? dead : silent).push_back(rank.value);
       node_ids.insert(layout.node_of(rank));
     }
     std::vector<std::string> nodes;
@@ -141,8 +139,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   const auto node_count = static_cast<uint32_t>(nodes_up.size());
   const uint32_t five_percent = five_percent_of(node_count);
   double chance = 0;
-  for (const auto& set : replica_sets)
-    chance += chance_of_hits(node_count, set.size(), set.size());
+  for (const auto& set : replica_sets) chance += chance_of_hits(node_count, set.size(), set.size());
 
   health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain);
   health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},

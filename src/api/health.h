@@ -17,8 +17,7 @@ using HealthReport = nlohmann::ordered_json;
 // A job at one moment.
 struct Reading {
   ViewPtr view;
-  std::vector<std::optional<Stats>>
-      ranks;  // Empty for those that are down or did not answer.
+  std::vector<std::optional<Stats>> ranks;  // Empty for those that are down or did not answer.
   std::chrono::steady_clock::time_point time;
 };
 

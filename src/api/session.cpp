@@ -59,7 +59,8 @@ std::vector<Rank> Session::down_ranks() {
 }
 
 ViewPtr Session::fetch_view() {
-  if (call_options_.is_snapshot) throw std::invalid_argument("a snapshot is no job, and has no ranks");
+  if (call_options_.is_snapshot)
+    throw std::invalid_argument("a snapshot is no job, and has no ranks");
   return View::from_image(view_from(*endpoint_, call_options_.retry_for));
 }
 

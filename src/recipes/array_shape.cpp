@@ -80,9 +80,10 @@ uint64_t ArrayShape::element_bytes() const {
     std::from_chars(type.data() + 1, type.data() + type.size(), size);
   }
   if (size == 0 || size > kMostElementBytes) {
-    throw std::invalid_argument(fmt::format(
-        "{:?} is no type of array; give integers, reals or complex numbers, in C as \"i4\" or \"f8\"",
-        type));
+    throw std::invalid_argument(
+        fmt::format("{:?} is no type of array; give integers, reals or complex numbers, in C as "
+                    "\"i4\" or \"f8\"",
+                    type));
   }
   return size;
 }

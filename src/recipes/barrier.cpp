@@ -34,7 +34,10 @@ bool has_arrived(const Outcome& counter, Rank rank) {
 class Barrier {
  public:
   Barrier(Client& client, const std::string& name, Rank self)
-      : client_(client), name_(name), self_(self), attendance_(client, hidden_key(name, "barrier")) {}
+      : client_(client),
+        name_(name),
+        self_(self),
+        attendance_(client, hidden_key(name, "barrier")) {}
 
   std::optional<std::vector<Rank>> pass(Time deadline) {
     arrive();
@@ -105,7 +108,8 @@ class Barrier {
     std::vector<uint32_t> lacking;
     for (const Rank rank : absent_of(client_.crew()->size())) {
       const uint32_t counter = rank.value / kRanksPerCounter;
-      if (counts(rank) && (lacking.empty() || lacking.back() != counter)) lacking.push_back(counter);
+      if (counts(rank) && (lacking.empty() || lacking.back() != counter))
+        lacking.push_back(counter);
     }
     return lacking;
   }

@@ -39,9 +39,9 @@ class Checkpoints {
   struct State {
     uint32_t parts = 0;
     uint64_t run = 0;
-    uint64_t tickets_before = 0;  // So many were taken by processes of earlier runs.
+    uint64_t tickets_before = 0;   // So many were taken by processes of earlier runs.
     uint64_t restarts_before = 0;  // Of the job's ranks, when this run began.
-    std::vector<Writer> writers;  // Of this run.
+    std::vector<Writer> writers;   // Of this run.
     std::vector<Step> steps;
     std::vector<Step> dropped;  // Their parts have yet to be erased.
     HOLDFAST_FIELDS(parts, run, tickets_before, restarts_before, writers, steps, dropped)

@@ -79,9 +79,7 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
   return std::nullopt;
 }
 
-Owner Client::self() {
-  return {crew()->job(), member().has_value(), member().value_or(Member{})};
-}
+Owner Client::self() { return {crew()->job(), member().has_value(), member().value_or(Member{})}; }
 
 void check_name(std::string_view name, std::string_view what) {
   if (name.empty() || name.size() > kMaxNameBytes) {

@@ -36,7 +36,8 @@ bool Crew::has_failed(const Owner& owner) const {
 }
 
 bool Crew::has_stopped(const Owner& owner) const {
-  return has_failed(owner) || (owner.is_rank && std::ranges::binary_search(finished_, owner.member.rank));
+  return has_failed(owner) ||
+         (owner.is_rank && std::ranges::binary_search(finished_, owner.member.rank));
 }
 
 }  // namespace holdfast::core

@@ -36,8 +36,9 @@ std::optional<TaskClaim> Ledger::claim() {
     if (const auto found = search(); found || is_over_) return found;
     const Client::Watch end{header_.key(), header_.version()};
     lock.unlock();
-    const auto changed = client_.await(
-        {&end, 1}, client_.now() + doubled(kFirstPause, pauses, kLongestPause), [] { return false; });
+    const auto changed =
+        client_.await({&end, 1}, client_.now() + doubled(kFirstPause, pauses, kLongestPause),
+                      [] { return false; });
     lock.lock();
     if (changed) is_over_ |= header_.adopt(changed->second).is_over;
     if (!is_over_) page_.read();
@@ -132,7 +133,8 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit) {
   LedgerPages::Page elsewhere = pages_.page(number);
   LedgerPages::Page& page = number == here_ ? page_ : elsewhere;
   if (place >= page->slots.size()) page.read();
-  page.update([&](TaskPage& state) { return place < state.slots.size() && edit(state.slots[place]); });
+  page.update(
+      [&](TaskPage& state) { return place < state.slots.size() && edit(state.slots[place]); });
   return place < page->slots.size() ? page->slots[place] : TaskSlot{};
 }
 

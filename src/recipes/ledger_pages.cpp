@@ -35,16 +35,16 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   header.update([&](Header& state) {
     if (state.page_tasks != 0) return false;
     state.tasks = tasks;
-    state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank,
-                                            1, kMostPageTasks);
+    state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
+                                            kMostPageTasks);
     state.seals =
         std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);
     return true;
   });
   if (std::cmp_not_equal(header->tasks, tasks)) {
-    throw std::invalid_argument(fmt::format(
-        "the ledger {:?} has {} tasks, not {}; give a new ledger a new name", name, header->tasks,
-        tasks));
+    throw std::invalid_argument(
+        fmt::format("the ledger {:?} has {} tasks, not {}; give a new ledger a new name", name,
+                    header->tasks, tasks));
   }
   return *header;
 }

@@ -158,7 +158,9 @@ class Arrays(ArrayTest):
         file.write_bytes(file.read_bytes()[:-1])
         with self.assertRaisesRegex(holdfast.Error, "damaged"):
             list(holdfast.open_snapshot(self.scratch / "saved"))
-        self.assertRaisesRegex(holdfast.Error, "none", holdfast.open_snapshot, self.scratch / "none")
+        self.assertRaisesRegex(
+            holdfast.Error, "none", holdfast.open_snapshot, self.scratch / "none"
+        )
 
 
 class Checkpoints(ArrayTest):
@@ -216,5 +218,3 @@ class Checkpoints(ArrayTest):
         self.assertIsNone(saved.latest())
         save(again, 0)
         self.assertEqual(saved.latest(), 1)
-
-

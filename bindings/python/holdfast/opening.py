@@ -86,7 +86,12 @@ def _options(**texts: Path | None) -> _native.Options:
 
 
 def _start(
-    options: _native.Options, timeout: float | None, retry_for: float | None, *, guest: bool, comm: Any = None
+    options: _native.Options,
+    timeout: float | None,
+    retry_for: float | None,
+    *,
+    guest: bool,
+    comm: Any = None,
 ) -> Store:
     if retry_for is not None:
         if not isinstance(retry_for, numbers.Real) or not retry_for >= 0:
