@@ -54,6 +54,8 @@ With four copies in four domains, every range wants a copy in each. One spare in
 | Bound the walk | Lopsided launches rely on long walks |
 | **A domain under two thirds of its size takes only its ranks' launch ranges** | Mends the lost chassis too: the lone rank holds at most 6 ranges of 24. It yields if a range needs that domain for the floor |
 
+Nodes have the same fault in a job with no more nodes than copies. There, sparing the lone rank costs its dead mates' ranges a copy, as leaving it dead would, so that begins only below half.
+
 Two thirds bounds a rank's load at 1.5 times its share. Leaving one chassis of four dead costs the others 1.33.
 We first compared a domain with the largest one, then with the median. Each made some uneven launch treat healthy domains as depleted, so it is
 compared with its own size at launch.

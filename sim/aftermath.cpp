@@ -22,7 +22,11 @@ bool is_in_place(const View& view, RangeId range) {
   for (const Rank rank : view.placement(range, [&](Rank rank) { return view.is_up(rank); })) {
     wanted.push_back(view.member(rank));
   }
-  return view.range(range).holders == wanted;
+  const Members& holders = view.range(range).holders;
+  if (wanted.size() == view.layout().copies()) return holders == wanted;
+  // A holder that is not wanted stays while nobody takes its place.
+  return std::ranges::all_of(wanted, [&](Member who) { return contains(holders, who); }) &&
+         std::ranges::all_of(holders, [&](Member who) { return view.is_up(who); });
 }
 
 }  // namespace

@@ -69,6 +69,20 @@ void check_one_domain_a_node(const std::vector<Site>& sites) {
   }
 }
 
+template <class Unit>  // A node or a domain.
+void take_usual_sizes(std::vector<Unit>& units, const std::vector<Unit>& at_launch) {
+  absl::flat_hash_map<std::string_view, uint32_t> by_name;
+  std::vector<uint32_t> sizes;
+  for (const Unit& unit : at_launch) {
+    by_name[unit.name] = unit.usual_ranks;
+    sizes.push_back(unit.usual_ranks);
+  }
+  std::ranges::sort(sizes);
+  for (Unit& unit : units) {
+    unit.usual_ranks = by_name.try_emplace(unit.name, sizes[sizes.size() / 2]).first->second;
+  }
+}
+
 // The place nearest the middle that cuts no section, else no group, else the middle itself.
 uint32_t fork_between(const IdOrder& order, uint32_t begin, uint32_t end) {
   const uint32_t middle = begin + (end - begin + 1) / 2;
@@ -107,24 +121,12 @@ std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Lay
   if (!moved->launch_) moved->launch_ = layout;
   moved->moves_ = std::move(moves);
   moved->number_hardware();
-  moved->take_usual_sizes(*moved->launch_);
+  take_usual_sizes(moved->domains_, moved->launch_->domains_);
+  take_usual_sizes(moved->nodes_, moved->launch_->nodes_);
   moved->domain_share_ =
       std::max(moved->launch_->domain_share_,
                domain_share_for(*moved, std::min(moved->copies_, moved->node_count())));
   return moved;
-}
-
-void Layout::take_usual_sizes(const Layout& launch) {
-  absl::flat_hash_map<std::string_view, uint32_t> by_name;
-  std::vector<uint32_t> sizes;
-  for (const Domain& domain : launch.domains_) {
-    by_name[domain.name] = domain.usual_ranks;
-    sizes.push_back(domain.usual_ranks);
-  }
-  std::ranges::sort(sizes);
-  for (Domain& domain : domains_) {
-    domain.usual_ranks = by_name.try_emplace(domain.name, sizes[sizes.size() / 2]).first->second;
-  }
 }
 
 const Site& Layout::site_of(Rank rank) const {
@@ -144,12 +146,13 @@ void Layout::number_hardware() {
     }
     last_domain = machine.domain;
     ++domains_.back().nodes;
-    domains_.back().usual_ranks += static_cast<uint32_t>(machine.ranks.size());
+    const auto ranks = static_cast<uint32_t>(machine.ranks.size());
+    domains_.back().usual_ranks += ranks;
     for (const Rank rank : machine.ranks) {
       ranks_[rank.value].node = {node_count()};
       ranks_[rank.value].domain = {domain_count() - 1};
     }
-    nodes_.push_back({std::move(machine.name), std::move(machine.ranks)});
+    nodes_.push_back({std::move(machine.name), std::move(machine.ranks), ranks});
   }
 }
 

@@ -64,9 +64,12 @@ class Layout {
     return nodes_[node.value].ranks;
   }
   [[nodiscard]] uint32_t nodes_in(DomainId domain) const { return domains_[domain.value].nodes; }
-  // Its ranks at launch. For a domain that is new since then, those of the median domain.
+  // Its ranks at launch. For one that is new since then, those of the median domain or node.
   [[nodiscard]] uint32_t usual_ranks_in(DomainId domain) const {
     return domains_[domain.value].usual_ranks;
+  }
+  [[nodiscard]] uint32_t usual_ranks_in(NodeId node) const {
+    return nodes_[node.value].usual_ranks;
   }
 
   [[nodiscard]] KademliaId id_of(Rank rank) const { return ranks_[rank.value].id; }
@@ -106,6 +109,7 @@ class Layout {
   struct Node {
     std::string name;
     std::vector<Rank> ranks;
+    uint32_t usual_ranks = 0;
   };
   struct Domain {
     std::string name;
@@ -114,7 +118,6 @@ class Layout {
   };
 
   void number_hardware();
-  void take_usual_sizes(const Layout& launch);
   uint32_t assign_ids(const IdOrder& order, uint32_t begin, uint32_t end, uint64_t prefix,
                       uint32_t bits);
 

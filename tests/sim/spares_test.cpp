@@ -45,6 +45,16 @@ TEST(Spares, OneRankDoesNotStandInForALostChassis) {
   }
 }
 
+TEST(Spares, OneRankDoesNotStandInForALostNodeOfFour) {
+  for (const uint32_t nodes_per_chassis : {0U, 2U, 4U}) {
+    Job shape = Script::job(4, 4);
+    shape.sites = uniform_sites(4, 6, nodes_per_chassis);
+    Script job(shape);
+    restart_first_of(job, 6, shape.sites[0]);
+    EXPECT_THAT(ranges_on(job, {0}), testing::AllOf(testing::Gt(0U), testing::Le(6U)));
+  }
+}
+
 TEST(Spares, TheLastRankOfAChassisHoldsEveryRangeIfTheFloorNeedsIt) {
   Script job(in_chassis(12, 6));
   for (const uint32_t rank : {1U, 2U, 3U, 4U, 5U}) {

@@ -92,8 +92,8 @@ class View {
   // was launched on that kernel alone, and so its nodes stand in for machines.
   [[nodiscard]] std::optional<Rank> rank_on(Kernel kernel) const;
 
-  // Where a range belongs now: place() among the `eligible`, but a rank of a depleted domain takes
-  // only the ranges that it had at launch, unless the floor or the number of copies needs it.
+  // Where a range belongs now: place() among the `eligible`, but a rank of a depleted domain or
+  // node takes only the ranges that it had at launch, unless the floor needs it.
   [[nodiscard]] Placement placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const;
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
@@ -115,6 +115,9 @@ class View {
   [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;
 
  private:
+  // What a rank is one of too few in.
+  enum class Depleted : uint8_t { kNothing, kDomain, kNode };
+
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
@@ -130,7 +133,7 @@ class View {
   void reset_lost();
   void index_suspended();
   void index_departures();
-  void index_domains();
+  void index_depleted();
   void remember(const Change& change);
   [[nodiscard]] bool holds_last_copy(Member who) const;
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
@@ -146,8 +149,8 @@ class View {
   std::vector<Rank> suspended_;
   std::vector<Member> council_;
   Floor floor_;
-  std::optional<Floor> staying_;  // What the others span, if any rank's departure is confirmed.
-  std::vector<bool> depleted_;    // By domain; empty if none is.
+  std::optional<Floor> staying_;    // What the others span, if any rank's departure is confirmed.
+  std::vector<Depleted> depleted_;  // By rank; empty if nothing is.
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
   RestoreState restore_;

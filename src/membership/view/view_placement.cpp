@@ -1,8 +1,9 @@
-// Keeps a few ranks from standing in for a whole domain.
+// Keeps a few ranks from standing in for a whole domain or node.
 //
 // The placement rule wants a copy of every range in every domain if there are no more domains than
 // copies. So the first rank of a lost chassis to come back, or one spare in another chassis, would
 // be given every key. It would fill up, and then every write would be refused.
+// The same goes for nodes, in a job with no more nodes than copies.
 
 #include <algorithm>
 
@@ -11,35 +12,45 @@
 namespace holdfast::core {
 
 // A domain is depleted below two thirds of its usual size, so its ranks carry at most 1.5 times
-// their share.
-void View::index_domains() {
-  std::vector<uint32_t> present(layout_->domain_count());
+// their share. Sparing a node can cost a range a copy, so that begins only below half.
+void View::index_depleted() {
+  std::vector<uint32_t> in_domain(layout_->domain_count());
+  std::vector<uint32_t> in_node(layout_->node_count());
   for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
-    if (takes_roles(rank)) ++present[layout_->domain_of(rank).value];
+    if (!takes_roles(rank)) continue;
+    ++in_domain[layout_->domain_of(rank).value];
+    ++in_node[layout_->node_of(rank).value];
   }
   depleted_.clear();
-  for (DomainId domain; domain.value < present.size(); domain = domain.next()) {
-    const uint32_t ranks = present[domain.value];
-    if (ranks == 0 || 3 * ranks >= 2 * layout_->usual_ranks_in(domain)) continue;
-    depleted_.resize(present.size());
-    depleted_[domain.value] = true;
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!takes_roles(rank)) continue;
+    const DomainId domain = layout_->domain_of(rank);
+    const NodeId node = layout_->node_of(rank);
+    if (2 * in_node[node.value] < layout_->usual_ranks_in(node)) {
+      depleted_.resize(ranks_.size());
+      depleted_[rank.value] = Depleted::kNode;
+    } else if (3 * in_domain[domain.value] < 2 * layout_->usual_ranks_in(domain)) {
+      depleted_.resize(ranks_.size());
+      depleted_[rank.value] = Depleted::kDomain;
+    }
   }
 }
 
 Placement View::placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const {
-  if (!depleted_.empty()) {
-    const Placement at_launch = place(layout_->at_launch(), id, [](Rank) { return true; });
-    Placement sparing = place(*layout_, id, [&](Rank rank) {
-      const bool spared = depleted_[layout_->domain_of(rank).value] && is_up(rank) &&
-                          std::ranges::count(at_launch, rank) == 0;
-      return !spared && eligible(rank);
+  if (depleted_.empty()) return place(*layout_, id, eligible);
+  const Placement at_launch = place(layout_->at_launch(), id, [](Rank) { return true; });
+  for (const Depleted spared : {Depleted::kDomain, Depleted::kNode}) {
+    Placement chosen = place(*layout_, id, [&](Rank rank) {
+      return (depleted_[rank.value] < spared || std::ranges::count(at_launch, rank) > 0) &&
+             eligible(rank);
     });
     // Places that are kept for silent ranks do not help a list to meet the floor.
     Members up;
-    for (const Rank rank : sparing) {
+    for (const Rank rank : chosen) {
       if (is_up(rank)) up.push_back(member(rank));
     }
-    if (sparing.size() == layout_->copies() && meets_floor(up)) return sparing;
+    const bool is_enough = chosen.size() == layout_->copies() || spared == Depleted::kNode;
+    if (is_enough && meets_floor(up)) return chosen;
   }
   return place(*layout_, id, eligible);
 }

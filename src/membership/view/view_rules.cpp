@@ -234,7 +234,7 @@ void View::index_suspended() {
     if (!is_up(rank)) suspended_.push_back(rank);
   }
   index_departures();
-  index_domains();
+  index_depleted();
 }
 
 // The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list
