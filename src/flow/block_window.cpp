@@ -28,6 +28,7 @@ Time BlockWindow::room_at(uint64_t bytes) const {
 BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now) {
   const uint64_t charge = std::min(bytes, size_ / 2);
   used_ += charge;
+  most_used_ = flights_ == 0 ? used_ : std::max(most_used_, used_);
   ++flights_;
   last_began_ = now;
   return {charge, now};
@@ -38,7 +39,7 @@ void BlockWindow::on_done(Flight& flight, Time now) {
   delay_ = std::max(now - flight.began, Duration(1));
   const double ratio = std::min(std::chrono::duration<double>(kBlockTarget) / delay_, kMostGrowth);
   // A window that is not filled proves nothing.
-  if (ratio < 1 || kMostGrowth * used_ >= size_) {
+  if (ratio < 1 || kMostGrowth * most_used_ >= size_) {
     const double size = static_cast<double>(size_) + flight.charge * (ratio - 1);
     size_ = static_cast<uint64_t>(std::clamp<double>(size, kLeastBlockBytes, kMostBlockBytes));
   }

@@ -37,6 +37,7 @@ class BlockWindow {
   std::minstd_rand random_;
   uint64_t size_;
   uint64_t used_ = 0;
+  uint64_t most_used_ = 0;  // Since it was last empty.
   uint32_t flights_ = 0;
   Duration delay_{};
   Time last_began_;

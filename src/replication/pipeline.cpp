@@ -10,7 +10,6 @@ constexpr size_t kAppendBytes = size_t{256} << 10;
 constexpr Sequence kEntriesWorthOwnRound = 256;
 // Followers learn of a commit with the next round. An idle range tells them after this.
 constexpr Duration kAnnounceDelay = milliseconds(250);
-constexpr Duration kRestageAfterLinkLoss = milliseconds(100);
 
 }  // namespace
 
@@ -119,7 +118,6 @@ void Pipeline::on(Member from, const Appended& appended) {
   link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
   link->room = appended.room_kib << 10;
   link->rest = appended.rest;
-  if (appended.lack == Lack::kValue) restage(*link);
   link->lacks_value = appended.lack == Lack::kValue;
   if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
@@ -136,7 +134,6 @@ void Pipeline::on_value_restaged(Member from) {
 
 void Pipeline::on_link_lost(Member peer) {
   if (Link* link = link_to(peer); link != nullptr && owes(*link)) {
-    link->restage_at = std::min(link->restage_at, services_.context.now + kRestageAfterLinkLoss);
     chaser_.on_link_lost();
   }
 }
@@ -146,18 +143,6 @@ void Pipeline::rewind(Link& link) {
   link.sent = link.matched;
   link.rewound = round_;
   begin_round();
-}
-
-void Pipeline::restage(Link& link) {
-  const Context& context = services_.context;
-  if (context.now < link.restage_at) return;
-  link.restage_at = context.now + wait_before_repeat(link.restages++);
-  for (Sequence sequence = link.matched + 1; sequence <= replica_.last(); ++sequence) {
-    const Entry& entry = replica_.at(sequence);
-    if (entry.effect != Effect::kStoreStaged) continue;
-    context.count("value_restaged");
-    services_.blocks.send(link.member, Stage{term_, entry.id, entry.value}, 0, kNever);
-  }
 }
 
 bool Pipeline::owes(const Link& link) const {

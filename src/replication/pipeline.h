@@ -24,8 +24,6 @@ class Pipeline {
     uint64_t rewound = 0;  // Complaints from rounds up to this one are dealt with.
     uint64_t room = 0;
     bool lacks_value = false;
-    Time restage_at = Time::min();
-    uint32_t restages = 0;
     Time awaited_since;  // To confirm another round, if it owes one.
     Duration rest{};
   };
@@ -75,7 +73,6 @@ class Pipeline {
   void begin_round();
   void ship(Link& link);
   void rewind(Link& link);
-  void restage(Link& link);
 
   const Services& services_;
   const Replica& replica_;

@@ -20,7 +20,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       serves_(services.context.view->serves(term.range)),
       pipeline_(services, replica, term),
       writes_(services, replica, pipeline_, term.generation),
-      staging_(services, pipeline_, term),
+      staging_(services, replica, pipeline_, term),
       reads_(services, replica, term.generation),
       repair_(services, replica, pipeline_, term, awaited),
       leases_end_(leases_end) {}
@@ -101,7 +101,10 @@ void Primary::await_round(std::deque<Unconfirmed>& queue, uint64_t round, Reques
   queue.push_back({round, std::move(request)});
 }
 
-void Primary::on(Member from, const Appended& appended) { pipeline_.on(from, appended); }
+void Primary::on(Member from, const Appended& appended) {
+  pipeline_.on(from, appended);
+  if (appended.lack == Lack::kValue) staging_.on_lacking(from);
+}
 
 void Primary::on(Member from, const Staged& staged) {
   if (!staging_.on(from, staged) && staged.result == StageResult::kKept)

@@ -13,13 +13,28 @@ void Staging::add(Request&& request, bool is_whole) {
   pending.is_whole = is_whole;
 }
 
-void Staging::erase(absl::btree_map<WriteId, Pending>::iterator& entry) {
-  entry = pending_.erase(entry);
+void Staging::on_missed(WriteId id) {
+  const auto entry = pending_.find(id);
+  if (entry != pending_.end() && !entry->second.is_whole) pending_.erase(entry);
 }
 
-void Staging::on_missed(WriteId id) {
-  auto entry = pending_.find(id);
-  if (entry != pending_.end() && !entry->second.is_whole) erase(entry);
+void Staging::on_lacking(Member follower) {
+  const Pipeline::Link* link = pipeline_.find(follower);
+  if (link == nullptr || !link->lacks_value) return;
+  const Sequence first = std::max(link->matched, replica_.committed()) + 1;
+  for (Sequence sequence = first; sequence <= replica_.last(); ++sequence) {
+    const Entry& entry = replica_.at(sequence);
+    if (entry.effect != Effect::kStoreStaged) continue;
+    Pending& pending = pending_[entry.id];
+    if (pending.ordered == 0) {
+      pending = {.request = {.value = entry.value}, .ordered = sequence, .is_whole = true};
+    }
+    // It may have kept the later ones, but has certainly lost this one if it ever had it.
+    if (sequence == first && contains(pending.kept_by, follower)) {
+      pending.kept_by.erase(std::ranges::find(pending.kept_by, follower));
+      pending.send_again_at = services_.context.now;
+    }
+  }
 }
 
 bool Staging::on(Member from, const Staged& staged) {
@@ -29,11 +44,11 @@ bool Staging::on(Member from, const Staged& staged) {
   Request& request = pending.request;
   if (staged.result == StageResult::kKept) {
     if (!contains(pending.kept_by, from)) pending.kept_by.push_back(from);
-  } else if (!std::exchange(pending.has_failed, true)) {
+  } else if (pending.ordered == 0 && !std::exchange(pending.has_failed, true)) {
     request.value = Value::refused(request.value.size());
     if (staged.result == StageResult::kTooLate) request.expires = services_.context.now;
   }
-  return true;
+  return pending.ordered == 0;
 }
 
 void Staging::on_link_lost(Member peer) {
@@ -47,6 +62,10 @@ std::vector<Request> Staging::take_ready() {
   std::vector<Request> ready;
   for (auto entry = pending_.begin(); entry != pending_.end();) {
     Pending& pending = entry->second;
+    if (pending.ordered != 0) {
+      entry = pending.ordered <= replica_.committed() ? pending_.erase(entry) : std::next(entry);
+      continue;
+    }
     const bool is_everywhere =
         pending.is_whole && std::ranges::all_of(pipeline_.links(), [&](const Pipeline::Link& link) {
           return contains(pending.kept_by, link.member);
@@ -59,30 +78,34 @@ std::vector<Request> Staging::take_ready() {
     }
     ready.push_back(pending.request);
     if (is_late) ready.back().cancel();
-    erase(entry);
+    entry = pending_.erase(entry);
   }
   return ready;
 }
 
 // A learner would drop a value that overtook its CopyStart, so it gets none until it has answered.
-void Staging::send(Pending& pending) {
+void Staging::send(WriteId id, Pending& pending) {
   const Context& context = services_.context;
   const Request& request = pending.request;
-  Stage stage{term_, request.write_id()};
+  Stage stage{term_, id};
   for (const Pipeline::Link& link : pipeline_.links()) {
-    if ((link.copy == 0 || link.round > 0) && !contains(pending.sent_to, link.member)) {
+    const bool needs_it = pending.ordered == 0 ? link.copy == 0 || link.round > 0
+                                               : link.lacks_value && link.matched < pending.ordered;
+    if (needs_it && !contains(pending.sent_to, link.member)) {
       stage.onward.push_back(link.member);
       pending.sent_to.push_back(link.member);
     }
   }
   if (stage.onward.empty()) return;
+  if (pending.ordered != 0) context.count("value_restaged");
   stage.value = request.value;
   stage.time_left = TimeLeft::until(request.expires, context.now);
   pending.send_again_at = std::min(pending.send_again_at, context.now + context.backstop());
   std::vector<Member> chain;
   for (const Member follower : std::exchange(stage.onward, {})) {
-    // The origin still has the value, and its port is busy with the first link of the chain.
-    if (follower != request.path.origin) {
+    // The origin still has the value, and its port is busy with the first link of the chain. A
+    // follower that has a value of the log already would not pass it on.
+    if (follower != request.path.origin && pending.ordered == 0) {
       chain.push_back(follower);
     } else {
       services_.blocks.send(follower, Stage(stage), 0, request.expires);
@@ -108,7 +131,7 @@ Time Staging::tick() {
       pending.send_again_at = kNever;
     }
     if (services_.context.now >= pending.doubt_at) doubt_followers(pending);
-    send(pending);
+    send(id, pending);
     next = std::min({next, pending.doubt_at, pending.send_again_at, pending.request.expires});
   }
   return next;

@@ -8,20 +8,22 @@
 
 namespace holdfast::core {
 
-// Sends large values to the followers before their writes are ordered. The log then carries only
-// small entries, and a small write never waits behind a block.
+// Sends blocks to the followers before their writes are ordered, so that a small write never waits
+// behind one. A block goes through them in a chain, from the moment that it begins to arrive here.
 //
-// A value that the origin's credit covers goes to all followers at once. Any other goes through
-// them in a chain, piece by piece, from the moment that it begins to arrive here.
+// It offers a block again until every follower has it. That includes one whose write is in the log
+// already, which a learner or a follower of a new primary may lack.
 class Staging {
  public:
-  Staging(const Services& services, const Pipeline& pipeline, Term term)
-      : services_(services), pipeline_(pipeline), term_(term) {}
+  Staging(const Services& services, const Replica& replica, const Pipeline& pipeline, Term term)
+      : services_(services), replica_(replica), pipeline_(pipeline), term_(term) {}
 
   void add(Request&& request, bool is_whole);
   // The write's value will not arrive whole.
   void on_missed(WriteId id);
-  // Returns whether a write was waiting for this.
+  // The follower cannot take its next entry, for want of the value.
+  void on_lacking(Member follower);
+  // Returns whether a write that is yet to be ordered was waiting for this.
   bool on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
   // Takes out the writes whose values every follower has, or one had no memory for. Those whose
@@ -32,6 +34,7 @@ class Staging {
  private:
   struct Pending {
     Request request;
+    Sequence ordered = 0;  // Its place in the log, if it has one.
     bool is_whole = false;
     bool has_failed = false;
     Members sent_to;  // Since send_again_at last came.
@@ -40,11 +43,11 @@ class Staging {
     Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.
   };
 
-  void send(Pending& pending);
+  void send(WriteId id, Pending& pending);
   void doubt_followers(Pending& pending);
-  void erase(absl::btree_map<WriteId, Pending>::iterator& entry);
 
   const Services& services_;
+  const Replica& replica_;
   const Pipeline& pipeline_;
   Term term_;
   absl::btree_map<WriteId, Pending> pending_;

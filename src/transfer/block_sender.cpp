@@ -42,6 +42,7 @@ BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& va
   const std::optional<Member> source = block->second.readers.add(reader);
   if (!source) return offer(reader.member, value);
   host_.count("reader_referred");
+  keep(block->first);
   BlockHandle handle = handle_of(block);
   handle.source = *source;
   handle.ready = 0;
@@ -104,6 +105,12 @@ void BlockSender::on_abandoned(BlockId id, bool may_resume) {
   forget(block);
 }
 
+void BlockSender::keep(BlockId id) {
+  auto place = std::ranges::find(kept_, id, &Kept::first);
+  if (place == kept_.end()) place = std::ranges::min_element(kept_, {}, &Kept::second);
+  *place = {id, host_.now() + kResumeWithin};
+}
+
 void BlockSender::note_ended(BlockId id) { ended_[endings_++ % ended_.size()] = id; }
 
 void BlockSender::on(Member from, const Pull& pull) {
@@ -132,9 +139,7 @@ void BlockSender::on(Member from, const Release& release) {
   const auto receiver = block.receivers.find(from);
   if (receiver == block.receivers.end()) return;
   // Only the first sender's name for the value has to last.
-  if (release.may_resume && release.block.first_sender == host_.self()) {
-    block.kept_until = host_.now() + kResumeWithin;
-  }
+  if (release.may_resume && release.block.first_sender == host_.self()) keep(release.block);
   receiver->second.offers -= std::min(receiver->second.offers, release.offers);
   if (receiver->second.offers == 0) block.receivers.erase(receiver);
   if (block.readers.is_headed_by(from)) block.readers.clear();
@@ -191,8 +196,10 @@ BlockSender::Blocks::iterator BlockSender::forget(Blocks::iterator block) {
 // Returns the next block.
 BlockSender::Blocks::iterator BlockSender::forget_if_unused(Blocks::iterator found) {
   const Block& block = found->second;
-  const bool is_used =
-      !block.receivers.empty() || block.state == State::kArriving || host_.now() < block.kept_until;
+  const bool is_used = !block.receivers.empty() || block.state == State::kArriving ||
+                       std::ranges::any_of(kept_, [&](const auto& kept) {
+                         return kept.first == found->first && host_.now() < kept.second;
+                       });
   return is_used ? std::next(found) : forget(found);
 }
 

@@ -58,13 +58,14 @@ class BlockSender {
     uint32_t sent = 0;  // To the receiver that is furthest.
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
-    Time kept_until = Time::min();  // For a reader that ran out of time, and may resume.
   };
+  using Kept = std::pair<BlockId, Time>;
   using Blocks = absl::btree_map<BlockId, Block>;
 
   Blocks::iterator block_for(const Value& value);
   [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
   void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
+  void keep(BlockId id);
   void note_ended(BlockId id);
   Blocks::iterator forget(Blocks::iterator block);
   Blocks::iterator forget_if_unused(Blocks::iterator block);
@@ -72,6 +73,8 @@ class BlockSender {
   TransferHost& host_;
   Blocks blocks_;
   absl::flat_hash_map<const char*, BlockId> ids_;  // By where the bytes are.
+  // These keep their names until then, for readers that ask again and go on from what they have.
+  std::array<Kept, 4> kept_{};
   // The last that were pulled here. A reader that is referred here for one of them is too late.
   std::array<BlockId, 32> ended_{};
   size_t endings_ = 0;

@@ -69,6 +69,25 @@ TEST(LateBlock, ItIsForgottenAfterAQuietMinute) {
   }
 }
 
+TEST(LateBlock, PutsAreServedAtOnceAfterTheNetworkHasStoodStill) {
+  const std::string block(size_t{4} << 20, 'b');
+  for (const Span stall : {1000ms, 1350ms, 2000ms}) {
+    Script job(fast_job());
+    ASSERT_EQ(job.put(block).status, Status::kOk);
+    const Script::Pending caught = job.start(job.client(), Op::kPut, block);
+    job.pass(1ms);
+    const Ranks all = job.faults.all_but({});
+    job.faults.apply(FaultKind::kPause, all, stall);
+    job.pass(stall);
+    job.finish(caught);
+    for (int index = 0; index < 3; ++index) {
+      const Instant began = job.cluster.now();
+      EXPECT_EQ(job.put(block).status, Status::kOk) << stall.count();
+      EXPECT_LT(job.cluster.now() - began, 50ms) << stall.count();
+    }
+  }
+}
+
 // A follower may pull a value before it has the view that the value was staged in.
 TEST(LateBlock, AFollowerThatIsAViewBehindStillPassesItOn) {
   const std::string block(size_t{8} << 20, 'b');

@@ -82,6 +82,83 @@ TEST(Transfer, APutDoesNotFailForALearnerThatHasJustBeenAdded) {
   }
 }
 
+struct Stampede {
+  size_t failed = 0;
+  Span took;
+  double transfers = 0;  // All that crossed the network, in blocks.
+};
+
+Stampede get_from_all(Script& job, size_t bytes) {
+  job.cluster.network().counts() = {};
+  const Instant began = job.cluster.now();
+  std::vector<Script::Pending> gets;
+  for (Rank rank; rank.value < job.cluster.layout().size(); rank = rank.next()) {
+    gets.push_back(job.start(rank, Op::kGet));
+  }
+  Stampede stampede;
+  for (const Script::Pending& get : gets) stampede.failed += job.finish(get).value.size() != bytes;
+  stampede.took = job.cluster.now() - began;
+  stampede.transfers =
+      static_cast<double>(job.cluster.network().counts().bytes) / static_cast<double>(bytes);
+  return stampede;
+}
+
+TEST(Transfer, EightReadersOfOneBlockTakeLessThanTwoTransfers) {
+  Script job(slow_job(0.2));
+  const std::string block = block_of(size_t{16} << 20);
+  ASSERT_EQ(job.put(block).status, Status::kOk);
+  const Stampede stampede = get_from_all(job, block.size());
+  EXPECT_EQ(stampede.failed, 0);
+  EXPECT_LT(stampede.took, 1200ms);  // One transfer takes 700 ms.
+}
+
+TEST(Transfer, ABlockThatAllWantEntersEachNodeOnce) {
+  constexpr uint32_t kNodes = 24;
+  for (const size_t link_budget : {1, 256}) {
+    Job shape = slow_job(1);
+    shape.sites = uniform_sites(kNodes, 4, 6);
+    shape.settings.link_budget = link_budget;  // With 1, reads are merged at hops.
+    Script job(shape);
+    const std::string block = block_of(size_t{8} << 20);
+    ASSERT_EQ(job.put(block).status, Status::kOk);
+    const Stampede stampede = get_from_all(job, block.size());
+    EXPECT_EQ(stampede.failed, 0);
+    EXPECT_LT(stampede.transfers, 1.2 * kNodes) << link_budget;
+    EXPECT_LT(stampede.took, 300ms) << link_budget;  // One transfer takes 70 ms.
+  }
+}
+
+TEST(Transfer, ReadersOutliveAnyOfThoseThatTheyPullFrom) {
+  const std::string block = block_of(size_t{4} << 20);
+  for (const FaultKind fault : {FaultKind::kKill, FaultKind::kPowerLoss, FaultKind::kPause}) {
+    for (size_t lost = 0; lost < 4; ++lost) {
+      Script job(slow_job(0.2));
+      ASSERT_EQ(job.put(block).status, Status::kOk);
+      std::vector<Script::Pending> gets;
+      for (size_t place = 0; place < 5; ++place) {
+        gets.push_back(job.start(job.outsider(place), Op::kGet));
+        job.pass(1ms);
+      }
+      job.pass(100ms);
+      job.faults.apply(fault, {job.outsider(lost)}, 3s);
+      for (size_t place = 0; place < gets.size(); ++place) {
+        if (place == lost) continue;
+        EXPECT_TRUE(job.finish(gets[place]).value.bytes() == block) << lost << " " << place;
+      }
+      EXPECT_GT(job.count("block_resumed"), 0);
+    }
+  }
+}
+
+TEST(Transfer, ARepeatedGetGoesOnFromThePiecesThatHaveArrived) {
+  Script job(slow_job(1));
+  const std::string block = block_of(size_t{16} << 20);
+  ASSERT_EQ(job.put(block).status, Status::kOk);
+  job.faults.slow_links(job.faults.all_but({}), 20, 1min);  // One transfer now takes 2.8 s.
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kUnavailable);
+  EXPECT_TRUE(job.get(job.client()) == block);
+}
+
 // Copies once waited for two seconds after each suspension, while many ranks were suspended.
 TEST(Transfer, RanksThatKeepPausingDoNotDelayTheCopyThatARangeAwaits) {
   Script job(Script::job(40, 3));

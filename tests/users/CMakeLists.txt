@@ -37,3 +37,17 @@ set_tests_properties(users.install PROPERTIES RUN_SERIAL ON)
 add_test(NAME promises.quick COMMAND ${Python3_EXECUTABLE} -B
   ${PROJECT_SOURCE_DIR}/tests/promises/run.py --quick --build ${PROJECT_BINARY_DIR})
 set_tests_properties(promises.quick PROPERTIES ${real_properties})
+
+# These two shape or delay links, in networks of their own.
+execute_process(COMMAND unshare --net true RESULT_VARIABLE no_namespaces OUTPUT_QUIET ERROR_QUIET)
+if(NOT no_namespaces)
+  add_test(NAME promises.wanted_block COMMAND ${Python3_EXECUTABLE} -B
+    ${PROJECT_SOURCE_DIR}/tests/promises/run.py wanted_block --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(promises.wanted_block PROPERTIES ${real_properties})
+endif()
+if(TARGET overload_stage)
+  add_test(NAME users.calm_jobs COMMAND ${Python3_EXECUTABLE} -B ${PROJECT_SOURCE_DIR}/bench/calm.py
+    --build ${PROJECT_BINARY_DIR} --round-trips 0 2 --cores idle
+    --loads 64K 256K all-sizes threads-64K threads-1M)
+  set_tests_properties(users.calm_jobs PROPERTIES ${real_properties} SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+endif()
