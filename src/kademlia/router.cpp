@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLostLinkMemory = std::chrono::seconds(1);
 constexpr size_t kMaxLostLinks = 64;
 constexpr size_t kDetours = 8;
+// By then the links to the next contacts have been opened.
+constexpr Duration kFailoverLength = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -50,6 +52,24 @@ Rank Router::next_hop(Rank target, uint32_t choice) const {
     usual = best_contact(bucket).value_or(target);
   }
   return choice == 0 || target == self_ ? usual : other_hop(target, usual, choice);
+}
+
+Rank Router::first_hop(Rank target, uint32_t choice) const {
+  const Rank usual = next_hop(target, choice);
+  if (choice > 0 || host_.now() >= last_down_ + kFailoverLength || host_.is_linked(usual) ||
+      buckets_.index_of(target) == buckets_.count()) {
+    return usual;
+  }
+  const auto home = buckets_.home();
+  const uint32_t first = scatter((uint64_t{self_.value} << 32) | target.value, home.size());
+  for (size_t i = 0; i < std::min(home.size(), kDetours); ++i) {
+    const Rank rank = home[(first + i) % home.size()];
+    if (rank != self_ && is_usable(rank) && host_.is_linked(rank) &&
+        host_.is_up(buckets_.digits().preferred_hop(layout_, rank, target))) {
+      return rank;
+    }
+  }
+  return usual;
 }
 
 Rank Router::other_hop(Rank target, Rank usual, uint32_t choice) const {

@@ -32,6 +32,9 @@ class Router {
   // open. Higher choices are other first hops, a detour if need be, so that a retry avoids whatever
   // lost the last try. With no better contact this is `target` itself.
   [[nodiscard]] Rank next_hop(Rank target, uint32_t choice = 0) const;
+  // The same for a call that starts here. Just after a failure it rather takes one more hop over
+  // links that are open than wait for a dial. No later hop may, or routes could loop.
+  [[nodiscard]] Rank first_hop(Rank target, uint32_t choice) const;
   // Hops on a route while nothing has failed.
   [[nodiscard]] uint32_t hops() const { return buckets_.digits().hops(); }
   // The first contact of each bucket, which are the links worth opening ahead of use.
@@ -88,6 +91,8 @@ class Router {
   RouterHost& host_;
   Buckets buckets_;
   std::vector<LostLink> lost_links_;  // Oldest first.
+
+  Time last_down_ = Time::min();
 
   std::map<uint64_t, Search> searches_;
   uint64_t last_search_ = 0;

@@ -86,6 +86,7 @@ bool Router::runs_short(uint32_t bucket) const {
 }
 
 void Router::on_down(Rank rank) {
+  last_down_ = host_.now();
   const uint32_t bucket = buckets_.index_of(rank);
   if (bucket == buckets_.count()) return;
   if (std::ranges::count(buckets_.contacts(bucket), rank) == 0 || !runs_short(bucket)) return;

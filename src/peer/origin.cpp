@@ -190,7 +190,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   const bool is_own = pending.target == context_.self.rank;
   pending.first_hop = is_own || (call.value.large() && pending.detours == 0)
                           ? pending.target
-                          : router_.next_hop(pending.target, pending.detours);
+                          : router_.first_hop(pending.target, pending.detours);
   if (is_own) {
     own.push_back(std::move(request));
   } else if (call.value.large()) {
