@@ -54,6 +54,19 @@ void Load::make_call(Process& process, Answer counted) {
   }
 }
 
+void Load::retry_failing(absl::FunctionRef<std::string(RangeId)> key_in) {
+  const uint32_t size = cluster_.layout().size();
+  for (RangeId range; range.value < size; range = range.next()) {
+    if (failing_since_[range.value] == Instant::max()) continue;
+    const Rank caller{retries_++ % size};
+    if (is_excused(caller)) continue;
+    cluster_.process(caller).call({Op::kGet, key_in(range)},
+                                  [this, range, began = cluster_.now()](auto outcome) {
+                                    if (outcome) on_answer(range, began, *outcome);
+                                  });
+  }
+}
+
 void Load::on_answer(RangeId range, Instant began, const Outcome& outcome) {
   ++experience_.calls;
   experience_.latencies.add(cluster_.now() - began);

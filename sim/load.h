@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "harness/load/histogram.h"
@@ -28,6 +30,9 @@ class Load {
   void set_rate(double calls_per_second) { flood_.pour(calls_per_second); }
   // The rank has been struck by a fault, so its own calls no longer count.
   void excuse(Rank rank) { excused_[rank.value] = true; }
+  // Reads a key of each range whose last call failed. When calls are few, its stall would
+  // otherwise be counted until the next one happens to come.
+  void retry_failing(absl::FunctionRef<std::string(RangeId)> key_in);
   // Since this was last called.
   Experience take_experience() { return std::exchange(experience_, {}); }
   // The longest stall and the errors since this was last called, whatever take_experience took.
@@ -47,6 +52,7 @@ class Load {
   harness::Workload workload_;
   std::vector<bool> excused_;
   std::vector<Instant> failing_since_;  // By range.
+  uint32_t retries_ = 0;
   Experience experience_;
   std::pair<Span, uint64_t> latest_;
   Instant last_troubled_{};  // When the latest call began that failed or was slow.

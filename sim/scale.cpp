@@ -122,6 +122,7 @@ class ScaleRun {
     if (probes_ > 0) peak_until_ = std::max(peak_until_, cluster_.now() + 2 * kScalePollInterval);
     if (cluster_.now() < peak_until_) return;
     load_.set_rate(options_.peak_calls * size_ * options_.calm_share);
+    load_.retry_failing([this](RangeId range) { return aftermath_.probe_key(range); });
   }
 
   void strike(const harness::Fault& fault) {
@@ -143,12 +144,22 @@ class ScaleRun {
     });
     injector_.apply(fault.kind, victims, fault.length);
     struck_at_ = cluster_.now();
+    await_suspension(victims, index, struck_at_);
     repairing_ = true;
     for (RangeId range; range.value < size_; range = range.next()) {
       const auto stopped = [&](Member holder) { return load_.is_excused(holder.rank); };
       if (std::ranges::any_of(cluster_.view().range(range).holders, stopped)) {
         probe(range, index, struck_at_);
       }
+    }
+  }
+
+  void await_suspension(const Ranks& victims, size_t fault, Instant struck_at) {
+    const Span waited = cluster_.now() - struck_at;
+    if (std::ranges::none_of(victims, [&](Rank rank) { return cluster_.view().is_up(rank); })) {
+      report_["faults"][fault]["suspended_ms"] = milliseconds_of(waited);
+    } else if (waited < kPromisedRecovery) {
+      cluster_.agenda().after(1ms, [=, this] { await_suspension(victims, fault, struck_at); });
     }
   }
 

@@ -45,13 +45,14 @@ TEST_P(Congested, ASilentChassisStartsNoStorm) {
   const Report report = run_at_scale({.nodes = 32,
                                       .ranks_per_node = 16,
                                       .nodes_per_domain = 4,
-                                      .link = {.packets = 5000, .packet_bytes = 60'000},
+                                      .link = {.packets = 3000, .packet_bytes = 60'000},
                                       .block_megabytes = 1,
                                       .ledger_entries = 10,
                                       .faults = {harness::parse_fault("power:domain=1@0.5")},
                                       .seed = static_cast<uint64_t>(GetParam())});
   ASSERT_EQ(report["ok"], true) << report.dump(2);
   EXPECT_EQ(report["end"]["healthy_ranks_suspended"], 0);
+  EXPECT_LT(report["faults"][0].at("suspended_ms"), 1500);
   EXPECT_LT(report["through_faults"]["requests_a_call"], 1.5);
   EXPECT_LT(report["through_faults"]["stall_ms"], 3000);
 }
