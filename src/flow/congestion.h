@@ -4,21 +4,54 @@
 
 namespace holdfast::core {
 
-// The longest that this rank has lately waited for an answer that did come: a fading peak of round
-// trips. On a congested network, or among starved peers, a fixed timeout would take slowness for
-// failure, and every repeat or suspension that followed would slow the job further. A mean learns
-// too late, and hides the answers that waited for TCP to resend a packet.
-class Congestion {
+// The longest of some round trips lately. A mean learns too late, and hides the answers that waited
+// for TCP to resend a packet.
+class FadingPeak {
  public:
   void note(Duration round_trip, Time now) {
-    const Duration before = peak(now);
+    const Duration before = at(now);
     if (round_trip <= before) return;
     // One answer from a rank that was paused says little about the others.
-    peak_ = std::min({round_trip, 2 * before + kLargestStep, kHighestPeak});
+    peak_ = std::min({round_trip, 2 * before + kLargestStep, kHighest});
     noted_at_ = now;
   }
+  [[nodiscard]] Duration at(Time now) const { return faded(peak_, now - noted_at_, kHalfLife); }
 
-  [[nodiscard]] Duration peak(Time now) const { return faded(peak_, now - noted_at_, kHalfLife); }
+ private:
+  static constexpr Duration kLargestStep = milliseconds(150);
+  static constexpr Duration kHighest = seconds(2);
+
+  Duration peak_{};
+  Time noted_at_;
+};
+
+// How long this rank has lately waited for answers that did come. On a congested network, or among
+// starved peers, a fixed timeout would take slowness for failure, and every repeat or suspension
+// that followed would slow the job further.
+class Congestion {
+ public:
+  void note(Duration round_trip, Time now) { any_.note(round_trip, now); }
+  // The first answer to a message that went to several nodes. If even that is slow, the cause is
+  // this rank's own node, and not one slow partner.
+  void note_quickest(Duration round_trip, Time now) {
+    own_.note(round_trip, now);
+    if (round_trip < kSlow || now > quickest_at_ + kHalfLife) {
+      slow_since_ = now;
+      least_since_ = Duration::max();
+    } else {
+      least_since_ = std::min(least_since_, round_trip);
+    }
+    quickest_at_ = now;
+  }
+
+  [[nodiscard]] Duration peak(Time now) const { return any_.at(now); }
+  [[nodiscard]] Duration own_peak(Time now) const { return own_.at(now); }
+  // The least that any round trip has taken, if none has been prompt for a while. Otherwise zero.
+  [[nodiscard]] Duration standing_queue(Time now) const {
+    const bool stands =
+        quickest_at_ >= slow_since_ + kStandsAfter && now < quickest_at_ + kHalfLife;
+    return stands ? least_since_ : Duration::zero();
+  }
   // What to add to a timeout that covers one round trip. Nothing, while answers are prompt.
   [[nodiscard]] Duration slack(Time now) const {
     return std::max(peak(now) - kOrdinary, Duration::zero());
@@ -26,11 +59,14 @@ class Congestion {
 
  private:
   static constexpr Duration kOrdinary = milliseconds(20);
-  static constexpr Duration kLargestStep = milliseconds(150);
-  static constexpr Duration kHighestPeak = seconds(2);
+  static constexpr Duration kSlow = 2 * kOrdinary;
+  static constexpr Duration kStandsAfter = milliseconds(400);
 
-  Duration peak_{};
-  Time noted_at_;
+  FadingPeak any_;
+  FadingPeak own_;
+  Time quickest_at_;
+  Time slow_since_;
+  Duration least_since_ = Duration::max();
 };
 
 }  // namespace holdfast::core

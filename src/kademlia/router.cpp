@@ -36,12 +36,31 @@ bool Router::is_usable(Rank rank) const {
 // as its links open, and no call waits for those dials.
 std::optional<Rank> Router::best_contact(uint32_t bucket) const {
   std::optional<Rank> first;
+  std::optional<Rank> slow;
   for (const Rank rank : buckets_.contacts(bucket)) {
     if (!is_usable(rank)) continue;
-    if (host_.is_linked(rank)) return rank;
-    if (!first) first = rank;
+    if (is_avoided(rank)) {
+      if (!slow) slow = rank;
+    } else if (host_.is_linked(rank)) {
+      return rank;
+    } else if (!first) {
+      first = rank;
+    }
   }
-  return first;
+  return first ? first : slow;
+}
+
+bool Router::is_avoided(Rank rank) const {
+  const auto found = avoided_until_.find(rank);
+  return found != avoided_until_.end() && host_.now() < found->second;
+}
+
+void Router::avoid(Rank rank, Time until) {
+  std::erase_if(avoided_until_, [&](const auto& each) { return each.second <= host_.now(); });
+  const uint32_t bucket = buckets_.index_of(rank);
+  if (bucket != buckets_.count() && std::ranges::count(buckets_.contacts(bucket), rank) > 0) {
+    avoided_until_[rank] = until;
+  }
 }
 
 // Every contact of the target's bucket shares one more digit with it, so routes cannot loop,

@@ -53,6 +53,8 @@ class Router {
   void on_up(Rank rank);    // The view has taken it back.
   // Its link broke. Routes avoid such a contact for a while, before any view says so.
   void on_link_lost(Rank rank);
+  // Its node is slow. Until then, routes take another contact of its bucket if there is one.
+  void avoid(Rank rank, Time until);
   void on_message(Rank from, const RoutingMessage& message);
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   Time tick();
@@ -71,6 +73,7 @@ class Router {
 
   // Choosing hops: router.cpp.
   [[nodiscard]] bool is_usable(Rank rank) const;
+  [[nodiscard]] bool is_avoided(Rank rank) const;
   [[nodiscard]] std::optional<Rank> best_contact(uint32_t bucket) const;
   [[nodiscard]] Rank other_hop(Rank target, Rank usual, uint32_t choice) const;
   [[nodiscard]] bool route_avoids(Rank first, Rank target, Rank avoided) const;
@@ -92,6 +95,7 @@ class Router {
   Buckets buckets_;
   std::vector<LostLink> lost_links_;  // Oldest first.
 
+  std::map<Rank, Time> avoided_until_;  // Contacts only.
   Time last_down_ = Time::min();
 
   std::map<uint64_t, Search> searches_;

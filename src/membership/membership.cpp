@@ -7,6 +7,7 @@
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/lasting_links.h"
 #include "membership/detector/path_tests.h"
+#include "membership/detector/slow_hops.h"
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
@@ -146,6 +147,10 @@ class Membership::Roles {
     if (Proof* proof = readmission_.proof()) proof->on_path_works();
   }
 
+  void handle(Member from, Epoch /*epoch*/, Congested&& notice) {
+    slow_hops_.on_congested(from, notice);
+  }
+
   void handle(Member from, Epoch epoch, Petition&& petition) {
     broadcast_.inform(from, epoch);
     // Requests of different eras are never merged: those of an abandoned view could not be told
@@ -268,6 +273,7 @@ class Membership::Roles {
   }
 
   Time tick_detector() {
+    slow_hops_.tick();
     const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
                                 suspicions_.tick(), witness_.tick()});
     return isolation_.is_cut_off() ? next : std::min(next, lasting_links_.tick());
@@ -293,7 +299,7 @@ class Membership::Roles {
   const Context& context_;
   Congestion& congestion_;
   Lateness& lateness_;
-  const Router& router_;
+  Router& router_;
   SilenceClock& silence_clock_;
   bool& told_of_end_;
   std::function<void(const ViewNews&)> tell_owner_;
@@ -307,6 +313,7 @@ class Membership::Roles {
   CouncilClient council_client_;
   Heartbeats heartbeats_{context_, timeouts_, suspicions_};
   Isolation isolation_{context_, router_};
+  SlowHops slow_hops_{context_, router_};
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};

@@ -108,6 +108,7 @@ void Pipeline::on(Member from, const Appended& appended) {
       link->round < round_ && appended.round == round_) {
     services_.congestion.note(context.now - round_began_, context.now);
     if (!std::exchange(round_answered_, true)) {
+      services_.congestion.note_quickest(context.now - round_began_, context.now);
       context.precedence.on_quickest_answer(context.now - round_began_, context.lateness,
                                             context.now);
     }

@@ -68,6 +68,12 @@ struct PathWorks {
   HOLDFAST_FIELDS()
 };
 
+// The sender's node has a standing queue of this length, and would rather not pass calls on.
+struct Congested {
+  uint16_t queue_ms = 0;
+  HOLDFAST_FIELDS(queue_ms)
+};
+
 // Requests to the council. An `epoch` is the view in which the request arose.
 
 struct Accusation {
@@ -234,6 +240,6 @@ struct Roll {
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
                  PathWorks, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
-                 Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate, Farewell, Roll>;
+                 Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate, Farewell, Roll, Congested>;
 
 }  // namespace holdfast::core

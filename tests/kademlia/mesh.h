@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -87,6 +88,10 @@ class Mesh {
     return ranks;
   }
 
+  [[nodiscard]] Time now() const { return now_; }
+
+  std::function<bool(Rank from, Rank to)> linked;  // If unset, all are.
+
  private:
   struct Packet {
     Rank from;
@@ -99,6 +104,9 @@ class Mesh {
         : mesh(mesh), self(self), router(mesh.layout_, self, budget, *this) {}
     [[nodiscard]] Time now() const override { return mesh.now_; }
     [[nodiscard]] bool is_up(Rank rank) const override { return mesh.is_up(rank); }
+    [[nodiscard]] bool is_linked(Rank rank) const override {
+      return !mesh.linked || mesh.linked(self, rank);
+    }
     void send_routing(Rank to, RoutingMessage message) override {
       if (to == self) throw std::runtime_error("a router wrote to itself");
       ++mesh.messages_;

@@ -17,13 +17,18 @@ class DetectorTimeouts {
 
   // What this rank asks its watchers to allow it.
   [[nodiscard]] Duration own_slack() const {
-    return beyond_allowance(std::max(context_.congestion.peak(context_.now), lateness()));
+    return beyond_allowance(std::max(own_peak(), lateness()));
   }
 
   // What to add to each step of an inquiry into a rank that has `asked` for so much.
   [[nodiscard]] Duration slack(Duration asked = {}) const {
-    return std::max({asked, beyond_allowance(context_.congestion.peak(context_.now)),
-                     lateness() - kOrdinaryLateness});
+    return std::max({asked, beyond_allowance(own_peak()), lateness() - kOrdinaryLateness});
+  }
+
+  // The same where few probes vouch for the silence. On a network that is slow anywhere, they may
+  // all be waiting for TCP to resend a packet.
+  [[nodiscard]] Duration slack_for_few_probes(Duration asked) const {
+    return 3 * slack(std::max(asked, beyond_allowance(context_.congestion.peak(context_.now))));
   }
 
  private:
@@ -34,6 +39,7 @@ class DetectorTimeouts {
   static Duration beyond_allowance(Duration delay) {
     return std::max(delay - kAllowance, Duration::zero());
   }
+  [[nodiscard]] Duration own_peak() const { return context_.congestion.own_peak(context_.now); }
   [[nodiscard]] Duration lateness() const {
     return std::min(context_.lateness.at(context_.now), kMostLateness);
   }

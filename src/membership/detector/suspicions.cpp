@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
-constexpr int kSlacksForFewProbes = 3;
 // A rank that runs, on a node that answers, has only bad connections. By then TCP has resent what
 // they held, or they have been replaced.
 constexpr Duration kRunningRankWait = seconds(2);
@@ -266,11 +265,11 @@ Time Suspicions::judge(Suspicion& suspicion) {
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
   if (suspicion.only_blocks()) wait = kFollowerWait;
   if (suspicion.may_run) wait = kRunningRankWait;
-  // On a network that is slow, a few connections may all be waiting for TCP to resend a packet.
-  // Those to a whole node of ranks are not.
-  const int slacks = node && node->is_silent() && node->is_broad() ? 1 : kSlacksForFewProbes;
+  const Duration asked = heartbeats_.slack_asked_by(suspicion.suspect);
+  wait += node && node->is_silent() && node->is_broad() ? timeouts_.slack(asked)
+                                                        : timeouts_.slack_for_few_probes(asked);
   const Time began = node ? node->began() : suspicion.first_asked;
-  const Time due = began + wait + slacks * slack_for(suspicion.suspect);
+  const Time due = began + wait;
   if (context_.now < due) return due;
   accuse(suspicion, suspicion.suspect, false, node && node->is_silent());
   return kNever;
