@@ -56,6 +56,10 @@ bool Copy::is_complete() const {
   return link.round >= last_round_ && link.matched >= pipeline_.inherited();
 }
 
+Time Copy::stuck_since() const {
+  return losses_ > 1 ? std::min(first_lost_at_, silent_since_) : silent_since_;
+}
+
 void Copy::on_link_lost() {
   services_.repair.pages.abandon(page_);
   start_again_at_ = std::min(start_again_at_, services_.context.now + kSetbackPause);
@@ -69,8 +73,15 @@ void Copy::on(CopyAsk&& ask) {
   const auto order = std::tuple(ask.step, Cursor::at(ask.from), ask.first) <=>
                      std::tuple(step_, Cursor::at(from_), first_);
   if (order < 0) return;
+  // A block may take long to arrive, and its learner asks again meanwhile.
+  if (order == 0 && page_bytes_ > 0 && !ask_ && (!was_offered_ || ask.follows_loss)) {
+    first_lost_at_ = std::min(first_lost_at_, context.now);
+    ++losses_;
+  }
   if (order > 0) {
     was_offered_ = false;
+    losses_ = 0;
+    first_lost_at_ = kNever;
     services_.repair.pages.on_answer(page_, context.now);
     context.precedence.on_copied(std::exchange(page_bytes_, 0), context.now);
   }
@@ -91,7 +102,7 @@ Time Copy::tick() {
     start_again_at_ = silent_since_ = kNever;
   }
   if (context.now >= start_again_at_) start();
-  claim_.set(need_of(!done() && context.now < contends_until_, is_urgent_));
+  claim_.set(need_of(!done() && context.now >= contends_from_ && context.now < contends_until_, is_urgent_));
   if (!ask_) return start_again_at_;
   if (const Time send_at = may_send_at(); send_at > context.now) {
     return std::min(send_at, start_again_at_);
@@ -106,7 +117,10 @@ Time Copy::tick() {
                                           is_urgent_ ? kUrgentPageBytes : kPacedPageBytes);
   Time room_at = window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit);
   if (room_at != kNever) room_at = std::min(room_at, overdue_at_);
-  if (!is_urgent_ && room_at > context.now) return std::min({room_at, review_at, start_again_at_});
+  if (!is_urgent_ && room_at > context.now) {
+    has_waited_for_rate_ = false;
+    return std::min({room_at, review_at, start_again_at_});
+  }
   send_page(limit);
   return start_again_at_;
 }
@@ -127,8 +141,8 @@ void Copy::send_page(size_t byte_limit) {
   CopyPage page = source_.page_for(*std::exchange(ask_, std::nullopt), byte_limit);
   page.is_urgent = is_urgent_;
   page.is_at_rate = std::exchange(has_waited_for_rate_, false);
-  contends_until_ =
-      page.is_at_rate ? Time::min() : context.now + kSilentBackstops * kResendBackstop;
+  contends_from_ = context.now + (page.is_at_rate ? kWayBack : Duration{});
+  contends_until_ = context.now + kSilentBackstops * kResendBackstop;
   if (page.step == CopyStep::kChanges && page.next == 0 &&
       source_.relies_on_log(term_.generation)) {
     last_round_ = pipeline_.want_round();

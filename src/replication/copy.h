@@ -24,8 +24,9 @@ class Copy {
   [[nodiscard]] bool done() const { return step_ == CopyStep::kDone; }
   // Whether the learner has all that a holder has, in its table or its tail.
   [[nodiscard]] bool is_complete() const;
-  // Since when the learner has not answered a CopyStart, or kNever.
-  [[nodiscard]] Time silent_since() const { return silent_since_; }
+  // Since when the learner has not answered a CopyStart, or one page has been lost again and again.
+  // Otherwise kNever.
+  [[nodiscard]] Time stuck_since() const;
 
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   void pause_until(Time time) { paused_until_ = time; }
@@ -52,6 +53,8 @@ class Copy {
   bool has_joined_ = false;  // It has confirmed a round since.
   Time start_again_at_ = kNever;
   Time silent_since_ = kNever;
+  Time first_lost_at_ = kNever;  // Both of the current page.
+  uint32_t losses_ = 0;
 
   // The furthest ask so far, and the whole of it if it is unanswered.
   CopyStep step_ = CopyStep::kRows;
@@ -66,7 +69,9 @@ class Copy {
   Window::Ticket page_ = Window::kNoTicket;
   uint64_t page_bytes_ = 0;
   Precedence::Claim claim_{services_.context.precedence};
-  Time contends_until_ = Time::min();  // With calls, for the link.
+  // When the page contends with calls for the link. One that kept to the rate does once it is late.
+  Time contends_from_ = kNever;
+  Time contends_until_ = kNever;
   // Once the learner confirms this round, it has applied the writes that the pages left out.
   uint64_t last_round_ = 0;
 };

@@ -122,7 +122,7 @@ void Learner::on(CopyPage&& page) {
   context.stats.repair_bytes_received += bytes;
   context.precedence.on_copied(bytes, context.now);
   is_urgent_ = page.is_urgent;
-  is_at_rate_ = page.is_at_rate;
+  contends_from_ = context.now + (page.is_at_rate ? kWayBack : Duration{});
   ask_at_ = context.now;
   asks_ = 0;
   written_.clear();
@@ -155,17 +155,21 @@ void Learner::on_link_lost(Member peer) {
   if (peer == primary_) on_page_lost();
 }
 
-void Learner::on_page_lost() { ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause); }
+void Learner::on_page_lost() {
+  ask_.follows_loss = true;
+  ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause);
+}
 
 Time Learner::tick() {
   const Context& context = services_.context;
   if (context.now >= ask_at_) {
     context.stats.repair_bytes_sent += repair_bytes(ask_);
     context.send(primary_, ask_);
+    ask_.follows_loss = false;
     ask_at_ = context.now + wait_before_repeat(is_copying() ? asks_++ : 0);
   }
   // A primary that leaves several asks unanswered is not sending.
-  claim_.set(need_of(is_copying() && !is_at_rate_ && asks_ <= 2, is_urgent_));
+  claim_.set(need_of(is_copying() && context.now >= contends_from_ && asks_ <= 2, is_urgent_));
   return ask_at_;
 }
 

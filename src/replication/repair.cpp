@@ -235,7 +235,7 @@ Time Repair::drop_if_slow(const Copy& copy) {
   const auto after = [](Time since, Duration wait) {
     return since == kNever ? since : since + wait;
   };
-  const Time silent_at = after(copy.silent_since(), 2 * context.backstop());
+  const Time stuck_at = after(copy.stuck_since(), 2 * context.backstop());
   Time slow_at = kNever;
   if (context.view->serves(term_.range)) {
     const auto tries = tries_.find(learner.rank);
@@ -243,9 +243,9 @@ Time Repair::drop_if_slow(const Copy& copy) {
     slow_at = after(pipeline_.waits_only_for(learner),
                     doubled(kLearnerPatience, earlier, kResendBackstop) + context.slack());
   }
-  if (context.now < std::min(silent_at, slow_at)) return std::min(silent_at, slow_at);
+  if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");
-  if (context.now >= silent_at || ++tries_[learner.rank] >= kLearnerTries) {
+  if (context.now >= stuck_at || ++tries_[learner.rank] >= kLearnerTries) {
     slow_[learner.rank] = context.now + kSkipRank;
   }
   stop(learner);

@@ -132,7 +132,8 @@ struct CopyAsk {
   std::string to;
   std::vector<Fingerprint> manifest;  // In that order.
   uint64_t first = 0;                 // For changes: the place in their list.
-  HOLDFAST_FIELDS(term, copy, step, from, to, manifest, first)
+  bool follows_loss = false;          // It is repeated as the page may have been lost.
+  HOLDFAST_FIELDS(term, copy, step, from, to, manifest, first, follows_loss)
 };
 
 // What differs from the manifest from the key `from` until before `to`, or the changes from the

@@ -79,6 +79,25 @@ TEST(Learner, AValueThatIsWrittenBeforeItsPageIsSentOnce) {
   EXPECT_TRUE(job.get(job.client()) == newer);
 }
 
+// It answers every small message, and an idle job has no write that would show the fault.
+TEST(Learner, OneThatLosesLargePacketsIsPassedOver) {
+  for (const size_t bytes : {10'000, 300'000}) {
+    Job shape = Script::job(9, 3);
+    shape.model.stall_limit = 2s;
+    Script job(shape);
+    const std::string value(bytes, 'x');
+    job.put(value);
+    job.faults.drop_large_packets({job.holder(0)}, {job.outsider()}, kForGood);
+    job.faults.apply(FaultKind::kKill, {job.holder(2)}, kForGood);
+    job.until([&] { return !job.serves(); });
+    const Instant began = job.cluster.now();
+    job.until([&] { return job.serves(); });
+    EXPECT_LT(job.cluster.now() - began, 10s) << bytes;
+    EXPECT_FALSE(job.is_listed(job.outsider()));
+    EXPECT_TRUE(job.get(job.client()) == value);
+  }
+}
+
 // Simulated time does not depend on the machine, so these limits are safe in a test.
 Report repaired(RepairOptions options, double load) {
   options.job.load = load;
