@@ -102,7 +102,9 @@ Time Copy::tick() {
     start_again_at_ = silent_since_ = kNever;
   }
   if (context.now >= start_again_at_) start();
-  claim_.set(need_of(!done() && context.now >= contends_from_ && context.now < contends_until_, is_urgent_));
+  claim_.set(need_of(
+      !done() && context.now >= contends_from_ && context.now - kLongestPage < contends_from_,
+      is_urgent_));
   if (!ask_) return start_again_at_;
   if (const Time send_at = may_send_at(); send_at > context.now) {
     return std::min(send_at, start_again_at_);
@@ -142,7 +144,6 @@ void Copy::send_page(size_t byte_limit) {
   page.is_urgent = is_urgent_;
   page.is_at_rate = std::exchange(has_waited_for_rate_, false);
   contends_from_ = context.now + (page.is_at_rate ? kWayBack : Duration{});
-  contends_until_ = context.now + kSilentBackstops * kResendBackstop;
   if (page.step == CopyStep::kChanges && page.next == 0 &&
       source_.relies_on_log(term_.generation)) {
     last_round_ = pipeline_.want_round();

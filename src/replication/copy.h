@@ -71,7 +71,6 @@ class Copy {
   Precedence::Claim claim_{services_.context.precedence};
   // When the page contends with calls for the link. One that kept to the rate does once it is late.
   Time contends_from_ = kNever;
-  Time contends_until_ = kNever;
   // Once the learner confirms this round, it has applied the writes that the pages left out.
   uint64_t last_round_ = 0;
 };

@@ -40,7 +40,8 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
       whole_bytes_(start.memory_bytes),
       ask_{start.term, start.copy},
       ask_at_(services.context.now),
-      is_urgent_(start.is_urgent) {
+      is_urgent_(start.is_urgent),
+      contends_from_(services.context.now) {
   prepare_ask({});
   services_.repair.learners.push_back(this);
   give_up_if_over();
@@ -157,6 +158,7 @@ void Learner::on_link_lost(Member peer) {
 
 void Learner::on_page_lost() {
   ask_.follows_loss = true;
+  asks_ = 0;  // They are not waiting in a queue.
   ask_at_ = std::min(ask_at_, services_.context.now + kSetbackPause);
 }
 
@@ -168,8 +170,10 @@ Time Learner::tick() {
     ask_.follows_loss = false;
     ask_at_ = context.now + wait_before_repeat(is_copying() ? asks_++ : 0);
   }
-  // A primary that leaves several asks unanswered is not sending.
-  claim_.set(need_of(is_copying() && context.now >= contends_from_ && asks_ <= 2, is_urgent_));
+  // A primary that has sent nothing for so long is cut off, or has other things to send.
+  const bool contends =
+      context.now >= contends_from_ && context.now < contends_from_ + kLongestPage;
+  claim_.set(need_of(is_copying() && contends, is_urgent_));
   return ask_at_;
 }
 

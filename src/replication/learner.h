@@ -42,9 +42,9 @@ class Learner {
   uint64_t whole_bytes_;  // What the range took at the primary.
   CopyAsk ask_;
   Time ask_at_;
-  uint32_t asks_ = 0;  // For this page.
-  bool is_urgent_;     // As the primary last said.
-  Time contends_from_ = Time::min();  // A copy that kept to its rate does so once its page is late.
+  uint32_t asks_ = 0;   // For this page.
+  bool is_urgent_;      // As the primary last said.
+  Time contends_from_;  // A copy that kept to its rate does so once its page is late.
   Precedence::Claim claim_{services_.context.precedence};
   // Keys that the log has written since the ask was made. The page may be older than that
   // write, so for these keys the log decides.

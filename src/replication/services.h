@@ -29,6 +29,9 @@ constexpr Duration wait_before_repeat(uint32_t repeats) {
   return doubled(2 * kResendBackstop, repeats, 16 * kResendBackstop);
 }
 
+// Calls yield to a page for so long at most.
+inline constexpr Duration kLongestPage = 2 * kSilentBackstops * kResendBackstop;
+
 constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
   using enum Precedence::Need;
   if (!waits_for_network) return kNothing;
