@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/script.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -62,6 +63,22 @@ TEST(Spares, TheLastRankOfAChassisHoldsEveryRangeIfTheFloorNeedsIt) {
     job.pass(3s);
   }
   EXPECT_EQ(ranges_on(job, {0}), 12U);
+}
+
+TEST(Spares, AfterARecoveryRangesSpanTwoDomainsOnceMostRanksAreBack) {
+  Script job(in_chassis(12, 6));
+  const Ranks lost{{0}, {1}, {2}, {3}, {4}, {5}};
+  job.faults.apply(FaultKind::kPowerLoss, lost, kForGood);
+  job.finish(job.start({6}, Op::kRecover, encode(Recovery{lost, false, true})));
+  job.pass(3s);
+  job.cluster.restart({0}, {Site{"spare", "spares"}});
+  job.pass(5s);
+  EXPECT_LE(ranges_on(job, {0}), 6U);
+  EXPECT_EQ(job.view().floor().domains, 1U);
+  for (const Rank rank : std::span(lost).subspan(1)) {
+    job.cluster.restart(rank, {Site{"spare" + std::to_string(rank.value), "chassis1"}});
+  }
+  job.until([&] { return job.view().floor().domains == 2; });
 }
 
 TEST(Spares, OneDoesNotRaiseTheFloorOfAJobInOneChassis) {

@@ -34,11 +34,15 @@ void View::index_depleted() {
       depleted_[rank.value] = Depleted::kDomain;
     }
   }
+  // `recover` lowers the floor only until most of the missing ranks are back, wherever they run.
+  const auto others = static_cast<size_t>(std::ranges::count(depleted_, Depleted::kNothing));
+  wants_full_floor_ = suspended_.size() <= depleted_.size() - others;
 }
 
 Placement View::placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const {
   if (depleted_.empty()) return place(*layout_, id, eligible);
   const Placement at_launch = place(layout_->at_launch(), id, [](Rank) { return true; });
+  const Floor full = full_floor(*layout_);
   for (const Depleted spared : {Depleted::kDomain, Depleted::kNode}) {
     Placement chosen = place(*layout_, id, [&](Rank rank) {
       return (depleted_[rank.value] < spared || std::ranges::count(at_launch, rank) > 0) &&
@@ -50,7 +54,8 @@ Placement View::placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) co
       if (is_up(rank)) up.push_back(member(rank));
     }
     const bool is_enough = chosen.size() == layout_->copies() || spared == Depleted::kNode;
-    if (is_enough && meets_floor(up)) return chosen;
+    const bool is_wide = wants_full_floor_ ? lower_of(span_of(up), full) == full : meets_floor(up);
+    if (is_enough && is_wide) return chosen;
   }
   return place(*layout_, id, eligible);
 }
