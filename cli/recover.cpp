@@ -68,6 +68,8 @@ std::vector<core::Restart> unseen_restarts(const core::Recovery& recovery, const
   std::ranges::copy_if(recovery.restarts, std::back_inserter(unseen),
                        [&](const core::Restart& each) { return core::is_unseen(each, view); });
   std::ranges::sort(unseen, {}, &core::Restart::member);
+  const auto repeats = std::ranges::unique(unseen, {}, &core::Restart::member);
+  unseen.erase(repeats.begin(), repeats.end());
   return unseen;
 }
 

@@ -60,6 +60,9 @@ Two thirds bounds a rank's load at 1.5 times its share. Leaving one chassis of f
 We first compared a domain with the largest one, then with the median. Each made some uneven launch treat healthy domains as depleted, so it is
 compared with its own size at launch.
 
+At first the floor that sparing had to meet was the current one. A fresh seed then lost a range to two crashes: `recover` had lowered the floor, every rank was back but two were alone on spares, and lists stayed on two nodes for good.
+Sparing now yields to the floor at launch once no more ranks are missing than are spared.
+
 A wrong guess: that only repair asks where a range belongs. So does a rank that decides whether to keep an unlisted copy, and 20 of 1,000 seeds kept a spare one until both used `View::placement`.
 
 ## One seat of two
@@ -74,7 +77,7 @@ The same hole had a second exit. The cut-off seat can force a join too, and then
 | A shared directory | A restart notes itself, and then looks for a note that replaces the other seat. Of two rivals, at least one sees the other |
 | A rendezvous | A join is forced only from the old process's own host |
 
-A forced join takes effect in its first step. If that answer was lost, the restart ran without ever leaving its note. It now leaves one on every path.
+A forced join takes effect in its first step. If that answer was lost, the restart ran without ever leaving its note. It now leaves a second note once it has joined, on every path. Only those count as rivals: with the first kind too, a restart that gave up between its steps kept the other rank out for good, in 4 of 24,000 seeds.
 
 ## What `recover` must be told
 

@@ -115,6 +115,7 @@ void Cluster::join(Process& joiner, bool presumes_death) {
 void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_death) {
   const Rank rank = joiner.rank();
   const View& known = sponsor.peer().view();
+  const bool moved = joiner.site() != known.layout().site_of(rank);
   const auto joined = [=, this, &joiner](std::optional<Outcome> outcome) {
     if (joiner.dead()) return;
     if (!outcome || outcome->status != Status::kOk) return join(joiner, presumes_death);
@@ -123,9 +124,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
     ViewPtr view = View::from_image(std::move(*image), layout_);
     if (view->state(rank).address != joiner.address()) return join(joiner, presumes_death);
     const Member self = view->member(rank);
-    if (std::ranges::count(restarts_, self, &Restart::member) == 0) {
-      restarts_.push_back({self, joiner.site() != layout_->site_of(rank), {}, joiner.address()});
-    }
+    restarts_.push_back({self, moved, {}, joiner.address(), true});
     joiner.start(self, std::move(view), settings_of(rank));
     note(joiner, "joined");
   };

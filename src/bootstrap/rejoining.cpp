@@ -16,8 +16,11 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   // An earlier attempt may have been the one that worked, and other steps of start-up may have
   // changed the identity since.
   become(job.secret, view->member(rank_));
-  // A forced join takes effect in its first step, so the note may still be missing.
-  note(job.secret, view->member(rank_), view->layout().site_of(rank_), view->state(rank_).address);
+  // A forced join takes effect in its first step, so this may be its only note.
+  const Site& site = view->layout().site_of(rank_);
+  note_restart(
+      start_.directory.path(), job.secret,
+      {view->member(rank_), site != old_site_, site.node, view->state(rank_).address, true});
   if (has_rival_half(job.secret, *view)) throw StartError(start_.obstacle);
   return view;
 }
@@ -69,7 +72,8 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   // From now on ranks may dial the new incarnation, and a refusal would tell them that it is dead.
   become(secret, {rank_, join.incarnation});
   if (!claim(gateway, join) || start_.expired()) return nullptr;
-  note(secret, {rank_, join.incarnation}, join.site, join.address);
+  note_restart(start_.directory.path(), secret,
+               {{rank_, join.incarnation}, join.site != old_site_, join.site.node, join.address});
   join.confirmed = true;
   return ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
 }
@@ -77,11 +81,6 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
 void Rejoining::become(const Secret& secret, Member self) {
   start_.net.identity.secret = secret;
   start_.net.identity.self = self;
-}
-
-void Rejoining::note(const Secret& secret, Member self, const Site& site,
-                     const Address& address) const {
-  note_restart(start_.directory.path(), secret, {self, site != old_site_, site.node, address});
 }
 
 // Each seat of two can replace the other, so a firewall between them could yield two jobs. Each

@@ -18,7 +18,6 @@ class Rejoining {
  private:
   ViewPtr join(const JobRecord& job, Channel& gateway);
   void become(const Secret& secret, Member self);
-  void note(const Secret& secret, Member self, const Site& site, const Address& address) const;
   bool has_rival_half(const Secret& secret, const View& view);
   ViewPtr ask(Channel& gateway, Call call);
   void check_same_job(const View& view) const;

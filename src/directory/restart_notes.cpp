@@ -28,8 +28,9 @@ fs::path folder_of(const std::string& directory, const Secret& job) {
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart) {
   const auto [rank, incarnation] = restart.member;
   const fs::path path =
-      folder_of(directory, job) /
-      fmt::format("{}.{}.{}", rank.value, incarnation.value, restart.moved ? "moved" : "stayed");
+      folder_of(directory, job) / fmt::format("{}.{}.{}{}", rank.value, incarnation.value,
+                                              restart.moved ? "moved" : "stayed",
+                                              restart.joined ? ".joined" : "");
   std::error_code ignored;  // Creating the file gives the reason.
   fs::create_directory(path.parent_path(), ignored);
   // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
@@ -48,12 +49,13 @@ std::vector<Restart> restarts_in(const std::string& directory, const Secret& job
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
     const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
     Member member;
-    if (words.size() == 3 && absl::SimpleAtoi(words[0], &member.rank.value) &&
+    if (words.size() >= 3 && absl::SimpleAtoi(words[0], &member.rank.value) &&
         absl::SimpleAtoi(words[1], &member.incarnation.value)) {
       std::string bytes(kMaxNoteBytes, '\0');
       bytes.resize(std::ifstream(entry.path()).read(bytes.data(), kMaxNoteBytes).gcount());
       Restart details = decode<Restart>(bytes).value_or(Restart{});
-      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address});
+      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address,
+                          words.size() > 3});
     }
   }
   if (!error || error == std::errc::no_such_file_or_directory) return restarts;

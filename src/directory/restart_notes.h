@@ -6,9 +6,9 @@
 #include "runtime/handshake.h"
 #include "wire/view_image.h"
 
-// A restarted process leaves a small file in the job's directory before it confirms its Join. So
-// `holdfast recover` knows of restarts that only ranks which have since died ever heard of.
-// Both functions throw StartError.
+// A restarted process leaves a small file in the job's directory before it confirms its Join, and
+// another once it has joined. So `holdfast recover` knows of restarts that only ranks which have
+// since died ever heard of. Both functions throw StartError.
 namespace holdfast::core {
 
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart);

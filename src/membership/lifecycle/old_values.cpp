@@ -55,7 +55,8 @@ std::optional<Restart> replaced_seat(std::span<const Restart> restarts, const Vi
                                      Rank own) {
   for (const Restart& restart : restarts) {
     const Rank rank = restart.member.rank;
-    if (rank != own && is_unseen(restart, view) && view.is_seated(view.member(rank)))
+    if (restart.joined && rank != own && is_unseen(restart, view) &&
+        view.is_seated(view.member(rank)))
       return restart;
   }
   return std::nullopt;

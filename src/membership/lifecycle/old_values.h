@@ -13,7 +13,7 @@ bool may_force(const Join& join, const View& view, bool restarts_on_record);
 
 // Whether `restart` is on record for this era, but is not in `view`.
 bool is_unseen(const Restart& restart, const View& view);
-// An unseen restart of a seat other than `own`.
+// An unseen restart that has replaced a seat other than `own`.
 std::optional<Restart> replaced_seat(std::span<const Restart> restarts, const View& view, Rank own);
 
 // Whether the ranks that `recovery` declares dead hold most seats.

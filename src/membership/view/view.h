@@ -151,7 +151,7 @@ class View {
   Floor floor_;
   std::optional<Floor> staying_;    // What the others span, if any rank's departure is confirmed.
   std::vector<Depleted> depleted_;  // By rank; empty if nothing is.
-  bool wants_full_floor_ = false;  // Even if that takes more copies on the depleted.
+  bool wants_full_floor_ = false;   // Even if that takes more copies on the depleted.
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
   RestoreState restore_;
