@@ -1,3 +1,4 @@
 # Read by ctest once it has listed the tests. Calls are timed, so tests must not starve each other.
 # The demo sizes its job to the whole machine.
 set_tests_properties(command.Demo.Passes PROPERTIES RUN_SERIAL ON)
+set_tests_properties(chaos.ManyRanks.OpenBurstRestartAChassisAndClose PROPERTIES RUN_SERIAL ON)

@@ -46,6 +46,22 @@ class DroppedPackets : public testing::Test {
   }
 };
 
+// Each rank is a process with sockets of its own, so this shows what grows with the job: dials on
+// cold links, a chassis's joins all at once, and closing. Storing and auditing are its bursts.
+TEST(ManyRanks, OpenBurstRestartAChassisAndClose) {
+  if (kLargestBlock < size_t{8} << 20) GTEST_SKIP() << "the sanitizers' memory would not fit";
+  const Report report = survive({.shape = {.nodes = 128, .ranks_per_node = 8, .nodes_per_domain = 16},
+                                 .faults = {"kill:domain=1@1+3"},
+                                 .seconds = 20,
+                                 .ledger_per_rank = 20,
+                                 .rate = 0.5,
+                                 .block_bytes = 0,
+                                 .probe_rate = 0.5,
+                                 .sample = 10});
+  EXPECT_TRUE(report.closing()) << to_text(report);
+  EXPECT_EQ(report.timeline.views.back().suspended, 0) << to_text(report);
+}
+
 TEST(Detection, APausedNodeStopsReadingAndReturnsByItself) {
   expect_failover_and_repair(survive(small_plan({"pause:rank=0@1+3"}, 9)));
 }

@@ -1,12 +1,11 @@
-"""The two ledger recipes, when ranks die, pause, restart, close early or come from a snapshot."""
+"""The two ledger examples, when ranks die, pause, restart, close early or come from a snapshot."""
 
-import json
 import re
 import signal
 import sys
 
 import holdfast
-from jobs import BUILD, SERVE, SOURCE, JobTest, PageTest, eventually, run_job
+from jobs import BUILD, SERVE, SOURCE, JobTest, eventually, run_job
 
 TOTAL = f"add up to {sum(task * task for task in range(100))}"
 RECIPE = f"""
@@ -30,7 +29,6 @@ def wait_for(name):
     while not os.path.exists(os.environ["HOLDFAST_DIR"] + "/" + name): time.sleep(0.01)
 """
 NO_LEASE = "ledger.LEASE = 3600"
-SHORT_LEASE = "ledger.LEASE = 1"
 # Says that it has all results, and keeps the job open until the file "end" is there.
 STAY = """
 def stay():
@@ -53,13 +51,6 @@ def state_of(process):
         return stat.read().rpartition(")")[2].split()[0]
 
 
-class Page(PageTest):
-    def test_ledger(self):
-        output = self.follow("ledger.md")
-        self.assertEqual(finished(output), list(range(100)))
-        self.assertEqual(output.count(TOTAL), 6)
-
-
 class Ranks(JobTest):
     """A job that the test only attaches to."""
 
@@ -79,7 +70,7 @@ class Ranks(JobTest):
 class Python(Ranks):
     def start(self, faults, *changes):
         """The ranks without a fault begin once those with one have stopped."""
-        wait = "before(ledger, 'try_task', lambda: wait_for('go'))"
+        wait = "before(ledger, 'work', lambda: wait_for('go'))"
         programs = {rank: recipe(fault) for rank, fault in faults.items()}
         super().start(programs, recipe(wait, *changes))
         eventually(lambda: all(state_of(self.ranks[rank]) in "TZ" for rank in faults))
@@ -88,8 +79,7 @@ class Python(Ranks):
         (self.scratch / "go").touch()
 
     def await_results(self, guest):
-        keys = [f"task/{task}" for task in range(100)]
-        eventually(lambda: all((item := guest.get(k)) and b"result" in item.value for k in keys))
+        eventually(lambda: guest.ledger("squares", 100).progress() == 100)
 
     def assert_once(self, output, totals, tasks=range(100)):
         self.assertEqual(finished(output), list(tasks), output)
@@ -103,34 +93,23 @@ class Python(Ranks):
         self.signal(signal.SIGCONT, 2)
         self.assert_once(self.output(), totals=5)
 
-    def test_ranks_that_wake_after_the_tasks_were_erased_finish_none(self):
-        # One holds a claim. The other has found its task absent, and is about to claim it.
-        claim_next = "before(holdfast.Store, 'put_if', pause)"
+    def test_ranks_that_wake_after_the_ledger_was_retired_finish_none(self):
+        # One holds a claim. The other has opened the ledger, and is about to claim.
+        claim_next = "before(holdfast.Ledger, '__next__', pause)"
         self.start({1: "before(ledger, 'compute', pause)", 2: claim_next}, NO_LEASE, STAY)
         self.go()
         guest = self.attach()
         eventually(lambda: len(list(self.scratch.glob("done-*"))) == 4)
-        self.assertEqual(guest.erase_prefix("task/").wait(), 100)
+        guest.ledger("squares", 100).retire()
         self.signal(signal.SIGCONT, 1, 2)
         late = "".join(self.ranks[rank].stdout.readline() for rank in (1, 2))
-        self.assert_once(late, totals=2, tasks=[])
-        self.assertEqual(list(guest.scan("task/")), [])
+        self.assertEqual((finished(late), late.count("add up to 0")), ([], 2))
+        eventually(lambda: guest.status()["data"]["keys"] == 2)
         (self.scratch / "end").touch()
         self.assert_once(self.output(), totals=4)
 
-    def test_a_late_result_does_not_replace_a_late_claim(self):
-        self.start({1: "before(ledger, 'compute', pause)"}, NO_LEASE, STAY)
-        self.go()
-        guest = self.attach()
-        eventually(lambda: len(list(self.scratch.glob("done-*"))) == 5)
-        guest.erase_prefix("task/").wait()
-        guest.put("task/16", b'{"owner": 2}')  # As if rank 2 had woken too, and claimed it.
-        self.signal(signal.SIGCONT, 1)
-        (self.scratch / "end").touch()
-        self.assert_once(self.output(), totals=6)
-
     def test_an_owner_that_was_restarted_and_only_serves(self):
-        self.start({1: "before(ledger, 'compute', die)"}, SHORT_LEASE)
+        self.start({1: "before(ledger, 'compute', die)"}, NO_LEASE)
         self.ranks[1] = self.start_rank(
             1, "import holdfast; s = holdfast.open(); print(); s.close()"
         )
@@ -142,16 +121,17 @@ class Python(Ranks):
 
     def test_owners_that_close_or_leave_with_a_claim(self):
         quits = """
-def quit_with_a_claim(store, *_):
-    store.put(f"task/{{store.rank}}", b'{{"owner": %d}}' % store.rank)
+def quit_with_a_claim(store):
+    next(store.ledger("squares", 100, lease=3600))
+    store.put(f"claimed/{{store.rank}}", b"")
     store.{}()
     os._exit(0)
-ledger.try_task = quit_with_a_claim"""
-        wait = "before(ledger, 'try_task', lambda: wait_for('go'))"
+ledger.work = quit_with_a_claim"""
+        wait = "before(ledger, 'work', lambda: wait_for('go'))"
         programs = {1: recipe(quits.format("close")), 2: recipe(quits.format("leave"))}
-        Ranks.start(self, programs, recipe(wait, SHORT_LEASE))
+        Ranks.start(self, programs, recipe(wait, NO_LEASE))
         guest = self.attach()
-        eventually(lambda: guest.get("task/1") and guest.get("task/2"))
+        eventually(lambda: guest.get("claimed/1") and guest.get("claimed/2"))
         self.go()
         self.assert_once(self.output(), totals=4)
 
@@ -162,13 +142,13 @@ ledger.try_task = quit_with_a_claim"""
 
     def test_a_process_that_a_restart_replaced_stops_and_says_so(self):
         wakes_replaced = """
-def finish_once_closed(store, *arguments, finish=ledger.finish):
+def finish_once_closed(task, result, finish=holdfast.Claim.finish):
     pause()
     try:
-        while True: ledger.surely(store, store.get, "any")
+        while True: task._ledger.progress()
     except holdfast.Closed:
-        return finish(store, *arguments)
-ledger.finish = finish_once_closed"""
+        return finish(task, result)
+holdfast.Claim.finish = finish_once_closed"""
         self.start({1: wakes_replaced}, NO_LEASE, STAY)
         guest = self.attach()
         eventually(lambda: guest.down_ranks() == [1])
@@ -184,11 +164,12 @@ ledger.finish = finish_once_closed"""
         self.assert_once(first + rest + self.output(), totals=6)
 
     def save_with_claims(self):
-        """A snapshot of six ranks, in which rank N has claimed task N and the rest are finished."""
+        """A snapshot of six ranks, in which tasks 0 to 5 are claimed and the rest are finished."""
         store = self.open()
-        for task in range(100):
-            entry = {"owner": task} if task < 6 else {"result": task * task}
-            store.put(f"task/{task}", json.dumps(entry).encode())
+        ledger = store.ledger("squares", 100, lease=3600)
+        for task in [next(ledger) for _ in range(100)]:
+            if task.index >= 6:
+                task.finish(b"%d" % task.index**2)
         store.snapshot(self.scratch / "saved").wait()
         store.close()
         return {"HOLDFAST_RESTORE": self.scratch / "saved"}
@@ -201,7 +182,7 @@ ledger.finish = finish_once_closed"""
     def test_a_job_of_the_same_size_from_a_snapshot_in_which_an_owner_only_serves(self):
         env = self.save_with_claims()
         idle = f"if os.environ['HOLDFAST_RANK'] == '4': {SERVE}; sys.exit()"
-        output = run_job(sys.executable, "-c", recipe(SHORT_LEASE, idle), env=env, timeout=60)
+        output = run_job(sys.executable, "-c", recipe(NO_LEASE, idle), env=env, timeout=60)
         self.assert_once(output, totals=5, tasks=range(6))
 
 

@@ -76,6 +76,14 @@ class Mpi(Test):
         (log,) = self.scratch.glob("*.log")
         eventually(lambda: log.read_text().count("found 6 blocks") == 5)
 
+    def test_python_opens_from_a_communicator_with_no_directory(self):
+        program = (
+            "import holdfast; from mpi4py import MPI\n"
+            "with holdfast.open(comm=MPI.COMM_WORLD) as store: print(store.barrier('all'))"
+        )
+        output = self.launch("openmpi", "/usr/bin/python3", "-c", program)
+        self.assertEqual(output.count("[0, 1, 2, 3, 4]"), 5, output)
+
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)
         output = self.build_and_launch("mpicxx", "mpich", "-std=c++20", "bad.cpp")

@@ -1,0 +1,62 @@
+// The C++ forms of arrays, checkpoints, the barrier and the ledger.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "tests/support/test_job.h"
+
+namespace holdfast {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Ensemble : public testing::Test {
+ protected:
+  void on_all_ranks(const std::function<void(Store&)>& work) {
+    std::vector<std::jthread> threads;
+    for (Store& store : stores_) threads.emplace_back([&] { work(store); });
+  }
+  void TearDown() override {
+    on_all_ranks([](Store& store) { EXPECT_TRUE(store.close()); });
+  }
+
+  core::TestJob job_{4};
+  std::vector<Store> stores_ =
+      job_.open_stores([](Options& options) { options.retry_for = Seconds(60); });
+};
+
+TEST_F(Ensemble, AnArrayIsReadInEitherOrderAndOnlyAsItsType) {
+  const std::vector<float> grid{0, 1, 2, 3, 4, 5};
+  ASSERT_TRUE(stores_[0].put_array("grid", ArrayView(grid, {2, 3})));
+  const Array<float> turned = stores_[1].get_array<float>("grid", {}, Order::kFortran).value();
+  EXPECT_THAT(turned.shape(), ElementsAre(2, 3));
+  EXPECT_THAT(turned.elements(), ElementsAre(0, 3, 1, 4, 2, 5));
+
+  std::array<float, 2> column{};
+  ASSERT_TRUE(stores_[2].get_array("grid", ArrayView(column), {Slice::all(), Slice::index(-1)}));
+  EXPECT_THAT(column, ElementsAre(2, 5));
+  EXPECT_THAT(stores_[2].get_array<int>("grid").message(), HasSubstr("f4 (2, 3)"));
+  EXPECT_EQ(stores_[2].put_array("grid", ArrayView(grid, {7})).status(), Status::kInvalidArgument);
+  ASSERT_TRUE(stores_[3].erase_array("grid"));
+  EXPECT_EQ(stores_[0].get_array<float>("grid").status(), Status::kNotFound);
+}
+
+TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
+  std::atomic<int> finished = 0;
+  on_all_ranks([&](Store& store) {
+    Checkpoints saved = store.checkpoints("model", store.size()).value();
+    Ledger ledger = store.ledger("tasks", 500).value();
+    for (Claim& task : ledger) finished += task.finish(std::to_string(task.index())).value();
+    const std::array part{store.rank()};
+    EXPECT_TRUE(saved.put(3, store.rank(), ArrayView(part)));
+    EXPECT_THAT(store.barrier("saved").value(), ElementsAre(0, 1, 2, 3));
+    EXPECT_EQ(saved.latest().number(), 3);
+    EXPECT_THAT(saved.get<int>(3, 2)->elements(), ElementsAre(2));
+    EXPECT_EQ(ledger.result(499).value(), "499");
+  });
+  EXPECT_EQ(finished, 500);
+}
+
+}  // namespace
+}  // namespace holdfast
