@@ -4,6 +4,7 @@
 
 #include "harness/chaos/report/report.h"
 #include "harness/chaos/run.h"
+#include "harness/load/resources.h"
 #include "tests/support/blocks.h"
 
 namespace holdfast::harness {
@@ -50,14 +51,17 @@ class DroppedPackets : public testing::Test {
 // cold links, a chassis's joins all at once, and closing. Storing and auditing are its bursts.
 TEST(ManyRanks, OpenBurstRestartAChassisAndClose) {
   if (kLargestBlock < size_t{8} << 20) GTEST_SKIP() << "the sanitizers' memory would not fit";
-  const Report report = survive({.shape = {.nodes = 128, .ranks_per_node = 8, .nodes_per_domain = 16},
-                                 .faults = {"kill:domain=1@1+3"},
-                                 .seconds = 20,
-                                 .ledger_per_rank = 20,
-                                 .rate = 0.5,
-                                 .block_bytes = 0,
-                                 .probe_rate = 0.5,
-                                 .sample = 10});
+  // 1,024 ranks on 16 cores or more. With hundreds on one core, the heartbeats alone would fill it.
+  const auto chassis = static_cast<uint32_t>(std::clamp<size_t>(allowed_cores().size(), 2, 16));
+  const Report report =
+      survive({.shape = {.nodes = 8 * chassis, .ranks_per_node = 8, .nodes_per_domain = chassis},
+               .faults = {"kill:domain=1@1+3"},
+               .seconds = 20,
+               .ledger_per_rank = 20,
+               .rate = 0.5,
+               .block_bytes = 0,
+               .probe_rate = 0.5,
+               .sample = 10});
   EXPECT_TRUE(report.closing()) << to_text(report);
   EXPECT_EQ(report.timeline.views.back().suspended, 0) << to_text(report);
 }

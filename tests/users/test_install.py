@@ -34,7 +34,8 @@ class Install(PageTest):
     def test_only_the_c_api_is_exported(self):
         symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")
         header = "".join(
-            (SOURCE / "include/holdfast" / name).read_text() for name in ("holdfast.h", "binding.h", "ensemble.h")
+            (SOURCE / "include/holdfast" / name).read_text()
+            for name in ("holdfast.h", "binding.h", "ensemble.h")
         )
         self.assertEqual(
             set(symbols.split()), set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))

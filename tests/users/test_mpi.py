@@ -82,7 +82,7 @@ class Mpi(Test):
             "with holdfast.open(comm=MPI.COMM_WORLD) as store: print(store.barrier('all'))"
         )
         output = self.launch("openmpi", "/usr/bin/python3", "-c", program)
-        self.assertEqual(output.count("[0, 1, 2, 3, 4]"), 5, output)
+        self.assertEqual(output.count("[0, 1, 2, 3, 4, 5]"), 6, output)
 
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)
