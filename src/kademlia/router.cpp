@@ -146,9 +146,8 @@ std::vector<Rank> Router::neighbours() const {
 
 // A level counts the leading ID bits that the sender has dealt with, and not digits, so that ranks
 // with different link budgets still divide the job between them.
-void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visit) const {
-  constexpr uint32_t kIdBits = 64;
-  if (level >= kIdBits) return;
+void Router::spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted, absl::FunctionRef<void(Rank, uint32_t)> visit) const {
+  if (level >= kLastLevel) return;
   const auto is_covered = [&](Rank rank) {
     const uint64_t apart = distance(layout_.id_of(rank), layout_.id_of(self_));
     return std::cmp_greater_equal(std::countl_zero(apart), level);
@@ -157,6 +156,7 @@ void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visi
   for (uint32_t bucket = buckets_.first_at(level / bits); bucket < buckets_.count(); ++bucket) {
     const auto contacts = buckets_.contacts(bucket);
     if (contacts.empty() || !is_covered(contacts.front())) continue;
+    if (std::ranges::none_of(buckets_.population(bucket), wanted)) continue;
     std::optional<Rank> contact = best_contact(bucket);
     if (!contact) {
       // The view that empties a bucket is itself spread from here, before any refill can run.
@@ -167,7 +167,7 @@ void Router::spread(uint32_t level, absl::FunctionRef<void(Rank, uint32_t)> visi
     if (contact) visit(*contact, (buckets_.level_of(bucket) + 1) * bits);
   }
   for (const Rank rank : buckets_.home()) {
-    if (rank != self_ && is_covered(rank) && host_.is_up(rank)) visit(rank, kIdBits);
+    if (rank != self_ && is_covered(rank) && host_.is_up(rank) && wanted(rank)) visit(rank, kLastLevel);
   }
 }
 

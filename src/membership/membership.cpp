@@ -74,6 +74,8 @@ class Membership::Roles {
 
   void dispatch(Member from, Epoch epoch, MembershipMessage&& message) {
     if (from.rank.value >= context_.layout().size() || context_.stranded) return;
+    // Whoever was sent a first page gets the rest, whatever has become of either end.
+    if (auto* fetch = std::get_if<FetchPage>(&message)) return handle(from, epoch, std::move(*fetch));
     if (context_.view->has_abandoned(epoch)) return tell_stranded(from, epoch, message);
     // A process may have decided the very view that replaced it, and be the only one to know.
     if (replaced() && !std::holds_alternative<Heartbeat>(message)) {
@@ -216,9 +218,11 @@ class Membership::Roles {
     if (view.is_current(from)) broadcast_.update(from, view.state(from.rank).address, epoch);
   }
 
+  void handle(Member from, Epoch /*epoch*/, FetchPage&& fetch) { broadcast_.on_fetch(from, fetch); }
+
   void handle(Member from, Epoch epoch, ViewUpdate&& update) {
     // A view that had to be fetched has probably missed the next rank too.
-    if (trusts(from, epoch) && broadcast_.on_update(epoch, std::move(update)) && active())
+    if (trusts(from, epoch) && broadcast_.on_update(from, std::move(update)) && active())
       heartbeats_.beat();
   }
 

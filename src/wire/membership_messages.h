@@ -205,7 +205,8 @@ struct Decided {
   Epoch epoch;  // Of the view that `change` makes.
   Change change;
   uint32_t level = 0;  // For Router::spread.
-  HOLDFAST_FIELDS(epoch, change, level)
+  bool within_node = false;  // The node has its copy, and hands it on to its ranks.
+  HOLDFAST_FIELDS(epoch, change, level, within_node)
 };
 
 // Carries only the epoch on its envelope, so that a rank that is behind fetches the view.
@@ -218,12 +219,31 @@ struct FetchView {
   HOLDFAST_FIELDS()
 };
 
-// Leads to the view whose epoch is on the envelope: the last changes of one era, or else a whole
-// image, which leaves out the sites at launch.
+// Part of an encoded ViewImage, which leaves out the sites at launch.
+struct ImagePage {
+  Epoch epoch;
+  uint32_t total_bytes = 0;
+  uint32_t offset = 0;
+  std::string bytes;
+  Address address;  // The sender's, as the receiver's view may not have it.
+  HOLDFAST_FIELDS(epoch, total_bytes, offset, bytes, address)
+};
+
+// Asks for the next page of an image.
+struct FetchPage {
+  Epoch epoch;
+  uint32_t offset = 0;
+  Address address;  // The sender's, as a restart may have replaced it.
+  HOLDFAST_FIELDS(epoch, offset, address)
+};
+
+// The changes of one era that lead up to view `epoch`, or else a page of an image. The sender may
+// hold a later view still.
 struct ViewUpdate {
+  Epoch epoch;
   std::vector<Change> changes;
-  std::vector<ViewImage> image;  // At most one.
-  HOLDFAST_FIELDS(changes, image)
+  std::optional<ImagePage> page;
+  HOLDFAST_FIELDS(epoch, changes, page)
 };
 
 // The job has closed, and the sender knows it.
@@ -240,6 +260,6 @@ struct Roll {
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
                  PathWorks, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
-                 Canvass, Tally, Decided, Nudge, FetchView, ViewUpdate, Farewell, Roll, Congested>;
+                 Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell, Roll, Congested>;
 
 }  // namespace holdfast::core

@@ -4,10 +4,13 @@
 
 #include "flow/timing.h"
 #include "membership/view/announcements.h"
+#include "membership/view/spokesmen.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
 
+constexpr Duration kBroadcastTime = milliseconds(5);
 constexpr Duration kFetchRetry = milliseconds(25);
 constexpr Duration kSlowestFetchRetry = milliseconds(400);
 constexpr uint32_t kMaxFetches = 12;
@@ -38,28 +41,57 @@ void ViewBroadcast::on_decided(Member from, const Decided& decided) {
 // contacts are dead. If several arrive during a fetch, only the latest is relayed: whoever gets it
 // fetches the rest.
 void ViewBroadcast::relay_later(const Decided& decided) {
+  const bool within_node = decided.within_node || (to_relay_ && to_relay_->within_node);
   const uint32_t level = to_relay_ ? std::min(to_relay_->level, decided.level) : decided.level;
   if (!to_relay_ || to_relay_->epoch < decided.epoch) to_relay_ = decided;
   to_relay_->level = level;
+  to_relay_->within_node = within_node;
 }
 
 void ViewBroadcast::relay(const Decided& decided) {
-  router_.spread(decided.level, [&](Rank contact, uint32_t level) {
+  const View& view = *context_.view;
+  const auto speaks = [&](Rank rank) { return is_spokesman(view, rank); };
+  router_.spread(decided.level, speaks, [&](Rank contact, uint32_t level) {
     context_.send(contact, Decided{decided.epoch, decided.change, level});
   });
+  if (!decided.within_node && !speaks(context_.self.rank)) return;
+  for (const Rank listener : listeners_of(view, context_.self.rank)) {
+    context_.send(listener, Decided{decided.epoch, decided.change, Router::kLastLevel, true});
+  }
 }
 
-bool ViewBroadcast::on_update(Epoch epoch, ViewUpdate&& update) {
+bool ViewBroadcast::on_update(Member from, ViewUpdate&& update) {
   const Epoch mine = context_.view->epoch();
-  if (epoch <= mine) return false;
-  const size_t missing = epoch.value - mine.value;
-  if (epoch.era == mine.era && missing <= update.changes.size()) {
+  if (update.epoch <= mine) return false;
+  const size_t missing = update.epoch.value - mine.value;
+  if (update.epoch.era == mine.era && missing <= update.changes.size()) {
     context_.count("view_fetched");
     advance(std::span(update.changes).last(missing));
-  } else if (!update.image.empty() && update.image.front().epoch == epoch) {
-    adopt(std::move(update.image.front()));
+  } else if (update.page && update.page->epoch == update.epoch) {
+    on_page(from, *update.page);
   }
   return context_.view->epoch() > mine;
+}
+
+void ViewBroadcast::on_page(Member from, const ImagePage& page) {
+  if (!reader_.add(from, page)) return;
+  if (!reader_.is_whole()) {
+    const Address& own = context_.view->state(context_.self.rank).address;
+    send_at(from, page.address, FetchPage{page.epoch, reader_.offset(), own});
+    fetches_ = 0;
+    fetch_at_ = context_.now + kSlowestFetchRetry + slack_for(2, context_.slack());
+  } else if (std::optional<ViewImage> image = reader_.take()) {
+    adopt(std::move(*image));
+  } else {
+    context_.count("bad_view_image");
+  }
+}
+
+void ViewBroadcast::on_fetch(Member from, const FetchPage& fetch) {
+  std::optional<ImagePage> page = images_.page(fetch.epoch, fetch.offset);
+  if (!page) return;
+  context_.count("view_page_sent");
+  send_at(from, fetch.address, ViewUpdate{fetch.epoch, {}, std::move(page)});
 }
 
 void ViewBroadcast::advance(std::span<const Change> changes) {
@@ -130,6 +162,7 @@ void ViewBroadcast::publish(const std::map<Rank, RankState>& before, bool reset)
 
   if (view.has_abandoned(wanted_)) wanted_ = view.epoch();
   if (to_relay_ && view.has_abandoned(to_relay_->epoch)) to_relay_.reset();
+  reader_.stop();
   fetches_ = 0;
   fetch_at_ = view.epoch() < wanted_ ? context_.now : kNever;
   // The view goes out before this rank's own messages in it, which would make others fetch it.
@@ -140,10 +173,10 @@ void ViewBroadcast::publish(const std::map<Rank, RankState>& before, bool reset)
 void ViewBroadcast::want(Member source, Epoch epoch) {
   if (epoch >= wanted_ && (epoch > wanted_ || context_.view->is_current(source))) source_ = source;
   wanted_ = std::max(wanted_, epoch);
-  // Where messages queue, the broadcast is probably on its way, and a fetch would only add to them.
-  const bool is_next = epoch == context_.view->epoch().next();
-  if (fetch_at_ == kNever)
-    fetch_at_ = context_.now + (is_next ? std::min(context_.slack(), kMostQueueDelay) : Duration{});
+  if (fetch_at_ != kNever) return;
+  // The broadcast of the next view is probably on its way, and a fetch would only race it.
+  const Duration wait = std::min(kBroadcastTime + context_.slack(), kMostQueueDelay);
+  fetch_at_ = context_.now + (epoch == context_.view->epoch().next() ? wait : Duration::zero());
 }
 
 void ViewBroadcast::fetch_from_stranger(Member source, const Address& address) {
@@ -169,18 +202,27 @@ void ViewBroadcast::inform(Member peer, Epoch its_epoch) {
 void ViewBroadcast::update(Member peer, const Address& address, Epoch its_epoch) {
   const View& view = *context_.view;
   if (its_epoch >= view.epoch() || peer == context_.self) return;
-  ViewUpdate update;
-  if (auto changes = view.changes_since(its_epoch)) {
-    update.changes = std::move(*changes);
+  ViewUpdate update{its_epoch};
+  if (std::optional<std::vector<Change>> changes = view.changes_since(its_epoch)) {
+    size_t bytes = 0;
+    for (Change& change : *changes) {
+      bytes += encoded_size(change);
+      if (bytes > kViewPageBytes && !update.changes.empty()) break;
+      update.changes.push_back(std::move(change));
+      update.epoch = update.epoch.next();
+    }
   } else {
-    update.image.push_back(view.image());
-    update.image.front().sites.clear();
+    update.page = images_.first_page(its_epoch);
+    update.epoch = update.page->epoch;
   }
   send_at(peer, address, std::move(update));
 }
 
-Time ViewBroadcast::tick() {
+Time ViewBroadcast::tick() { return std::min(images_.tick(), fetch()); }
+
+Time ViewBroadcast::fetch() {
   if (context_.now < fetch_at_) return fetch_at_;
+  reader_.stop();
   if (fetches_ == kMaxFetches) {
     // The next message that shows a newer view starts this again.
     wanted_ = context_.view->epoch();

@@ -6,11 +6,12 @@
 
 #include "kademlia/router.h"
 #include "membership/context.h"
+#include "membership/council/image_pages.h"
 #include "membership/view/view_news.h"
 
 namespace holdfast::core {
 
-// The only writer of Context::view. Passes each decided change down the buckets, and fetches
+// The only writer of Context::view. Passes each decided change down the buckets to one rank of each node, and on to the others there. Fetches
 // those that this rank has missed.
 class ViewBroadcast {
  public:
@@ -28,7 +29,8 @@ class ViewBroadcast {
   void decide(const Change& change);
   void on_decided(Member from, const Decided& decided);
   // Returns whether it brought a newer view.
-  bool on_update(Epoch epoch, ViewUpdate&& update);
+  bool on_update(Member from, ViewUpdate&& update);
+  void on_fetch(Member from, const FetchPage& fetch);
 
   // `source` has a view that is newer than this rank's.
   void want(Member source, Epoch epoch);
@@ -43,8 +45,10 @@ class ViewBroadcast {
 
  private:
   void advance(std::span<const Change> changes);
+  void on_page(Member from, const ImagePage& page);
   void adopt(ViewImage&& image);
   void publish(const std::map<Rank, RankState>& before, bool reset);
+  Time fetch();
   void relay_later(const Decided& decided);
   void relay(const Decided& decided);
   // Unlike Context::send, reaches a member that is not current in this rank's view.
@@ -55,6 +59,8 @@ class ViewBroadcast {
   bool& stranded_;
   Router& router_;
   OnView on_view_;
+  ImageSource images_{context_};
+  ImageReader reader_;
   Epoch wanted_;
   Member source_;  // The last to show the wanted view.
   uint32_t fetches_ = 0;

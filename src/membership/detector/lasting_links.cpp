@@ -5,6 +5,7 @@
 #include "flow/transport.h"
 #include "membership/detector/node_check.h"
 #include "membership/detector/witness.h"
+#include "membership/view/spokesmen.h"
 
 namespace holdfast::core {
 namespace {
@@ -73,6 +74,7 @@ std::vector<Rank> LastingLinks::wanted() const {
   for (const Member who : watchers_of(view, self)) add(first_witnesses(view, who.rank, self));
   sort_from(0);
   const size_t for_detector = ranks.size();
+  std::ranges::copy(listeners_of(view, self), std::back_inserter(ranks));
   // Any holder may become the primary.
   for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).holders);
   std::ranges::copy(router_.neighbours(), std::back_inserter(ranks));
