@@ -146,7 +146,8 @@ std::vector<Rank> Router::neighbours() const {
 
 // A level counts the leading ID bits that the sender has dealt with, and not digits, so that ranks
 // with different link budgets still divide the job between them.
-void Router::spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted, absl::FunctionRef<void(Rank, uint32_t)> visit) const {
+void Router::spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted,
+                    absl::FunctionRef<void(Rank, uint32_t)> visit) const {
   if (level >= kLastLevel) return;
   const auto is_covered = [&](Rank rank) {
     const uint64_t apart = distance(layout_.id_of(rank), layout_.id_of(self_));
@@ -167,7 +168,8 @@ void Router::spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted, absl::
     if (contact) visit(*contact, (buckets_.level_of(bucket) + 1) * bits);
   }
   for (const Rank rank : buckets_.home()) {
-    if (rank != self_ && is_covered(rank) && host_.is_up(rank) && wanted(rank)) visit(rank, kLastLevel);
+    if (rank != self_ && is_covered(rank) && host_.is_up(rank) && wanted(rank))
+      visit(rank, kLastLevel);
   }
 }
 

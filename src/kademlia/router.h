@@ -40,10 +40,11 @@ class Router {
   // The first contact of each bucket, which are the links worth opening ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // Broadcast. A rank passes the message to each contact visited, with `next_level`, and that
-  // contact calls this with the level that it got. So each `wanted` rank that is up gets it once, and
-  // others only to pass it on. The first sender starts at level 0.
+  // contact calls this with the level that it got. So each `wanted` rank that is up gets it once,
+  // and others only to pass it on. The first sender starts at level 0.
   static constexpr uint32_t kLastLevel = 64;
-  void spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted, absl::FunctionRef<void(Rank, uint32_t next_level)> visit) const;
+  void spread(uint32_t level, absl::FunctionRef<bool(Rank)> wanted,
+              absl::FunctionRef<void(Rank, uint32_t next_level)> visit) const;
 
   // Finds the ranks that are up and closest to `target`, closest first, by FIND_NODE. `done` may
   // run before this returns. With kMaxLookups already running, it gets no ranks.

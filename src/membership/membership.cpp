@@ -75,7 +75,8 @@ class Membership::Roles {
   void dispatch(Member from, Epoch epoch, MembershipMessage&& message) {
     if (from.rank.value >= context_.layout().size() || context_.stranded) return;
     // Whoever was sent a first page gets the rest, whatever has become of either end.
-    if (auto* fetch = std::get_if<FetchPage>(&message)) return handle(from, epoch, std::move(*fetch));
+    if (auto* fetch = std::get_if<FetchPage>(&message))
+      return handle(from, epoch, std::move(*fetch));
     if (context_.view->has_abandoned(epoch)) return tell_stranded(from, epoch, message);
     // A process may have decided the very view that replaced it, and be the only one to know.
     if (replaced() && !std::holds_alternative<Heartbeat>(message)) {

@@ -204,7 +204,7 @@ struct Tally {
 struct Decided {
   Epoch epoch;  // Of the view that `change` makes.
   Change change;
-  uint32_t level = 0;  // For Router::spread.
+  uint32_t level = 0;        // For Router::spread.
   bool within_node = false;  // The node has its copy, and hands it on to its ranks.
   HOLDFAST_FIELDS(epoch, change, level, within_node)
 };

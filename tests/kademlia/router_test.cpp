@@ -223,7 +223,9 @@ RC_GTEST_PROP(Router, SpreadReachesEveryRankThatIsUpOnce, ()) {
     const auto [rank, level] = pending.back();
     pending.pop_back();
     RC_ASSERT(++heard[rank.value] == 1);
-    mesh[rank].spread(level, [](Rank) { return true; }, [&](Rank next, uint32_t from) { pending.emplace_back(next, from); });
+    mesh[rank].spread(
+        level, [](Rank) { return true; },
+        [&](Rank next, uint32_t from) { pending.emplace_back(next, from); });
   }
   for (const Rank rank : layout.by_id()) {
     RC_ASSERT((heard[rank.value] == 1) == (mesh.is_up(rank) || rank == first));

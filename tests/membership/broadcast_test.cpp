@@ -9,7 +9,8 @@ namespace {
 
 void renew_list(Troupe& job, RangeId range) {
   const RangeState& state = job.view().range(range);
-  job.actor(state.holders.front().rank).membership.promote({range, state.generation, state.holders});
+  job.actor(state.holders.front().rank)
+      .membership.promote({range, state.generation, state.holders});
 }
 
 TEST(Broadcast, AViewCrossesTheNetworkAboutOnceForEachNode) {
@@ -21,7 +22,8 @@ TEST(Broadcast, AViewCrossesTheNetworkAboutOnceForEachNode) {
     job.run(1s);
     size_t crossings = 0;
     job.fate = [&](const Letter& letter) {
-      const bool crosses = job.layout().node_of(letter.from.rank) != job.layout().node_of(letter.to.rank);
+      const bool crosses =
+          job.layout().node_of(letter.from.rank) != job.layout().node_of(letter.to.rank);
       if (crosses && (letter.is<Decided>() || letter.is<ViewUpdate>())) ++crossings;
       return Troupe::Fate::kDeliver;
     };
@@ -35,9 +37,8 @@ TEST(Broadcast, AViewCrossesTheNetworkAboutOnceForEachNode) {
 
 TEST(Broadcast, ASilentSpokesmanCostsItsNodeNoTimeout) {
   WarmTroupe job(16, 8, 4);
-  const Rank spokesman = job.ranks_where([&](Rank rank) {
-    return rank.value % 8 == 0 && !job.view().is_seated({rank});
-  })[1];
+  const Rank spokesman = job.ranks_where(
+      [&](Rank rank) { return rank.value % 8 == 0 && !job.view().is_seated({rank}); })[1];
   job.set({spokesman}, State::kSilent);
   renew_list(job, {1});
   job.run_until([&] { return job.view().epoch() == Epoch{1}; });
@@ -59,7 +60,8 @@ class Sleeper : public testing::Test {
 
   void change_every_list() {
     const Epoch before = job.view().epoch();
-    for (RangeId range; range.value < job.layout().size(); range = range.next()) renew_list(job, range);
+    for (RangeId range; range.value < job.layout().size(); range = range.next())
+      renew_list(job, range);
     job.run_until([&] { return job.view().epoch() > before; });
     job.run(5ms);
   }

@@ -545,6 +545,34 @@ TEST(Recover, FetchesTheViewOfARestartThatStillRuns) {
 }
 
 // What the first attempt had accepted must come back through the canvassers.
+// Rank 0 and the old process of rank 1 miss a restart of rank 1, whose other witnesses then die.
+// The two could recover by themselves, and would strand the new process.
+TEST(Recover, WaitsForALaterViewThatItHasHeardOf) {
+  WarmTroupe job(7, 1, 0);
+  const auto is_behind = [](Member who) { return who == Member{{0}} || who == Member{{1}}; };
+  job.drop([&](const Letter& letter) { return is_behind(letter.from) != is_behind(letter.to); });
+  job.settle({{0}, {1}});
+  ASSERT_EQ(job.restart({1}, {2}), Status::kOk);
+  const Member restarted = job.view().member({1});
+  const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
+  job.set(dead, State::kSilent);
+
+  // The new process shows its view at once, but the view itself comes only after all the probes.
+  job.hold([](const Letter& letter) { return letter.is<ViewUpdate>(); });
+  const CallId id =
+      job.call({0}, {.op = Op::kRecover, .value = encode_value(Recovery{dead, false, true})});
+  job.actor({0}).inbox.push_back(
+      {restarted, {{0}}, {job.view().epoch(), MembershipMessage(Heartbeat{})}});
+  job.run(1s);
+  EXPECT_FALSE(job.outcomes.contains(id));
+  job.fate = nullptr;
+  job.release_held();
+  EXPECT_EQ(job.await(id).status, Status::kOk);
+  job.run(3s);
+  EXPECT_TRUE(job.view().is_up(restarted));
+  EXPECT_FALSE(job.actor({1}).context.replaced());
+}
+
 TEST(Recover, OfALargeJobGoesThroughAFewCanvassers) {
   WarmTroupe job(150, 4, 10);
   std::vector<Rank> seats;

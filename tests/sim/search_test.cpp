@@ -71,11 +71,6 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   }
 }
 
-// A rank restarts in a view that only it and the dead council know, and the user then recovers.
-TEST(Search, ARecoveryWaitsForAViewThatARestartedRankHolds) {
-  EXPECT_EQ(run_trial(43368).violation, "");
-}
-
 // A forced join begins an era, in which its incarnation is no longer the next.
 TEST(Search, AJoinThatCanNeverApplyIsNotDecidedForEver) {
   for (const uint64_t seed : {40287757, 40444635}) EXPECT_EQ(run_trial(seed).violation, "") << seed;

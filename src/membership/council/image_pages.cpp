@@ -16,8 +16,8 @@ ImagePage ImageSource::first_page(Epoch after) {
   const View& view = *context_.view;
   if (!images_.empty()) {
     const auto& [epoch, image] = *images_.rbegin();
-    const bool is_fresh = epoch > after && epoch.era == view.epoch().era &&
-                          context_.now < image.made + kImageIsFresh;
+    const bool is_fresh =
+        epoch > after && epoch.era == view.epoch().era && context_.now < image.made + kImageIsFresh;
     if (epoch == view.epoch() || is_fresh) return page(epoch, 0).value_or(ImagePage{});
   }
   if (images_.size() == kMaxImages) images_.erase(images_.begin());

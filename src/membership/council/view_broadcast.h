@@ -11,8 +11,8 @@
 
 namespace holdfast::core {
 
-// The only writer of Context::view. Passes each decided change down the buckets to one rank of each node, and on to the others there. Fetches
-// those that this rank has missed.
+// The only writer of Context::view. Passes each decided change down the buckets to one rank of each
+// node, and on to the others there. Fetches those that this rank has missed.
 class ViewBroadcast {
  public:
   using OnView = std::function<void(const ViewNews&, bool standings_changed)>;

@@ -147,6 +147,16 @@ std::string describe_change(const Change& change, Outage before, const View& vie
                     describe_ranks(view.layout(), std::vector(peers.begin(), peers.end()))),
         ranks);
   }
+  // The rest of a node whose ranks are found dead is named with those.
+  std::erase_if(silent, [&](Member who) {
+    const NodeId node = view.layout().node_of(who.rank);
+    const auto is_up = [&](Rank rank) { return view.is_up(rank); };
+    const auto died_here = [&](Member each) {
+      return view.layout().node_of(each.rank) == node && !view.is_leaving(each.rank);
+    };
+    return std::ranges::any_of(change.dead, died_here) &&
+           std::ranges::none_of(view.layout().ranks_of(node), is_up);
+  });
   add("now suspended for silence", with_earlier_part(silent, view));
   std::vector<Member> dead;
   std::vector<Member> left;

@@ -19,7 +19,8 @@ inline std::vector<Rank> listeners_of(const View& view, Rank rank) {
   std::erase_if(ranks, [&](Rank each) { return !view.is_up(each); });
   const auto place = static_cast<size_t>(std::ranges::find(ranks, rank) - ranks.begin());
   const size_t first = std::min(place * kListeners + 1, ranks.size());
-  const std::span listeners = std::span(ranks).subspan(first, std::min(kListeners, ranks.size() - first));
+  const std::span listeners =
+      std::span(ranks).subspan(first, std::min(kListeners, ranks.size() - first));
   return {listeners.begin(), listeners.end()};
 }
 
