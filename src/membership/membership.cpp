@@ -143,7 +143,7 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, AskPathTest&& ask) {
-    if (active()) path_tests_.on_ask(from, ask.suspect);
+    if (active()) path_tests_.on_ask(from, ask);
   }
 
   void handle(Member /*from*/, Epoch /*epoch*/, PathWorks&& /*works*/) {
@@ -404,9 +404,9 @@ void Membership::complain(Member follower) {
   roles_->path_tests_.on_silent(follower);
 }
 
-void Membership::doubt_path(Member follower) {
+void Membership::doubt_path(Member follower, bool is_block) {
   roles_->changed_ = true;
-  roles_->path_tests_.doubt(follower);
+  roles_->path_tests_.doubt(follower, is_block);
 }
 
 void Membership::inform(Member peer, Epoch its_epoch) {

@@ -30,7 +30,8 @@ class Membership {
   // `follower` has blocked one of this primary's ranges for a while. Repeated while that lasts.
   void complain(Member follower);
   // `follower` has held up a write for kHoldUp, though it may answer small messages.
-  void doubt_path(Member follower);
+  // Only a block is reason to test the path's rate.
+  void doubt_path(Member follower, bool is_block);
   // `peer` has shown that it acts on an old view.
   void inform(Member peer, Epoch its_epoch);
 

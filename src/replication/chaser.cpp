@@ -46,7 +46,7 @@ void Chaser::chase(Pipeline& pipeline) {
       services_.membership.complain(link.member);
     }
     if (others_were_prompt && !pipeline.can_drop(link) && waited >= kHoldUp)
-      services_.membership.doubt_path(link.member);
+      services_.membership.doubt_path(link.member, /*is_block=*/false);
     pipeline.repeat_to(link.member);
   }
 }

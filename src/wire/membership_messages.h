@@ -61,7 +61,8 @@ struct FullProbe {
 // itself, for a PathWorks.
 struct AskPathTest {
   Member suspect;
-  HOLDFAST_FIELDS(suspect)
+  bool of_rate = false;  // Or else only of whether large packets pass at all.
+  HOLDFAST_FIELDS(suspect, of_rate)
 };
 
 struct PathWorks {
@@ -260,6 +261,7 @@ struct Roll {
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
                  PathWorks, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
-                 Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell, Roll, Congested>;
+                 Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell, Roll,
+                 Congested>;
 
 }  // namespace holdfast::core

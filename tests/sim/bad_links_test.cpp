@@ -213,12 +213,20 @@ TEST_P(BadLinks, ANodeThatDropsLargePacketsStaysOut) {
   }
 }
 
+// Its rate is tested only once its queue has drained, which these blocks seldom allow.
 TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   BusyJob job(kEightNodes, GetParam());
+  const Ranks victims = job.node(GetParam());
   job.put_blocks({0}, 8'000'000, 200ms);
   job.pass(1s);
-  job.faults.slow_links(job.node(GetParam()), 25'000.0 / 20, 10s);
-  expect_out_until_it_works(job, job.node(GetParam()));
+  job.excuse(victims);
+  job.faults.slow_links(victims, 25'000.0 / 20, 25s);
+  EXPECT_LT(job.last_change_within(25s), 15s);
+  EXPECT_EQ(job.cluster.view().suspended(), victims);
+  EXPECT_LT(job.last_failed_put, 16s);
+  EXPECT_THAT(job.log, Contains(HasSubstr("large packets are lost or slow")));
+  expect_all_to_return(job);
+  EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {

@@ -11,9 +11,13 @@ constexpr Duration kReceiptWait = milliseconds(80);
 }  // namespace
 
 Member Chair::find(const std::vector<Accusation>& accusations) const {
+  const Layout& layout = context_.layout();
   for (const Member seat : context_.view->council()) {
     if (seat == context_.self) break;
-    const bool accused = std::ranges::count(accusations, seat, &Accusation::suspect) > 0;
+    const bool accused = std::ranges::any_of(accusations, [&](const Accusation& each) {
+      return each.suspect == seat ||
+             (each.whole_node && layout.node_of(each.suspect.rank) == layout.node_of(seat.rank));
+    });
     if (context_.view->is_up(seat) && !accused && context_.now < overdue_at(seat)) return seat;
   }
   return context_.self;

@@ -85,6 +85,9 @@ Time Council::accusations_due() const {
   const auto& accusations = agenda_.accusations;
   if (accusations.empty()) return kNever;
   const Time now = context_.now;
+  if (!suspends_anyone(agenda_, *context_.view)) {
+    return std::max(now + kBatchWait, last_view_ + view_spacing(agenda_, *context_.view));
+  }
   const bool refusals = std::ranges::any_of(accusations, &Accusation::dead);
   const Time gap_ends = standings_changed_ + (refusals ? kGapAfterRefusal : kGapAfterSilence);
   if (!covers_part_of_a_domain(accusations, *context_.view, standings_epoch_)) return now;

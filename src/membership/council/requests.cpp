@@ -148,23 +148,32 @@ bool is_urgent(const Requests& requests, const View& view) {
                              [&](const Promotion& each) { return is_urgent(each, view); });
 }
 
+bool suspends_anyone(const Requests& requests, const View& view) {
+  const auto suspends = [&](const Accusation& each) {
+    return each.whole_node || view.is_up(each.suspect);
+  };
+  return !requests.complaints.empty() || std::ranges::any_of(requests.accusations, suspends);
+}
+
 Duration view_spacing(const Requests& requests, const View& view) {
+  if (suspends_anyone(requests, view)) return {};
+  const Duration longest = std::min(kSpacingPerRank * view.layout().size(), kLongestSpacing);
+  // A range that cannot serve has waited for its copy, which takes far longer.
   const auto stalls = [&](const Promotion& each) { return is_urgent(each, view); };
-  if (!requests.accusations.empty() || !requests.complaints.empty() ||
-      std::ranges::any_of(requests.promotions, stalls) ||
+  if (std::ranges::any_of(requests.promotions, stalls) ||
       std::ranges::any_of(requests.resumes, &ResumeRequest::needed)) {
-    return {};
+    return longest / 8;
   }
   const auto hands_over = [&](const Promotion& each) {
     return std::ranges::any_of(view.range(each.range).holders,
                                [&](Member who) { return view.is_leaving(who.rank); });
   };
   // Nobody waits for an ordinary promotion. Some process does for each of the others.
-  const bool awaited = !requests.resumes.empty() || !requests.joins.empty() ||
-                       !requests.finished.empty() || !requests.leaves.empty() ||
-                       !requests.loads.empty() ||
+  const bool awaited = !requests.accusations.empty() || !requests.resumes.empty() ||
+                       !requests.joins.empty() || !requests.finished.empty() ||
+                       !requests.leaves.empty() || !requests.loads.empty() ||
                        std::ranges::any_of(requests.promotions, hands_over);
-  return std::min(kSpacingPerRank * view.layout().size(), kLongestSpacing) / (awaited ? 4 : 1);
+  return awaited ? longest / 4 : longest;
 }
 
 // A petition, a ballot's two phases and the view take about four round trips.

@@ -21,6 +21,8 @@ bool is_urgent(const Promotion& promotion, const View& view);
 // Whether calls may be stalled until one of the requests is granted.
 bool is_urgent(const Requests& requests, const View& view);
 
+// False if they only add that suspended ranks are dead.
+bool suspends_anyone(const Requests& requests, const View& view);
 // How long after the last view these requests may have a view of their own. Every view costs every
 // rank some work, so the less they are waited for and the larger the job, the longer.
 Duration view_spacing(const Requests& requests, const View& view);

@@ -13,11 +13,15 @@ constexpr uint32_t kBreaksForgiven = 2;
 constexpr size_t kFullProbeBytes = size_t{12} << 10;  // More than any Ethernet's largest packet.
 constexpr size_t kGrowth = 10;
 constexpr size_t kLargestProbe = kFullProbeBytes * kGrowth * kGrowth;
-// The probe grows only while the next would take a sound path under a quarter of a second.
-constexpr Duration kPromptStep = milliseconds(25);
-// The suspect may take so many times as long as the control, plus one timeout of TCP's.
+// The probe grows only while the control takes less than this, and small probes half of it.
+constexpr Duration kPrompt = kMostQueueDelay;
+constexpr uint32_t kPromptAnswers = 3;  // In a row, to show that the suspect has no queue.
+// The suspect may take so many times as long as the control, plus one timeout of TCP's. A new
+// connection and a probe's first packets take it several round trips besides.
 constexpr int kTimesSlower = 4;
+constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
+constexpr Duration kRepeatAllowance = milliseconds(750);
 constexpr Duration kControlWait = milliseconds(600);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
 constexpr Duration kCutWait = milliseconds(600);
@@ -36,14 +40,18 @@ void send_full_probe(const Context& context, Member to, size_t bytes) {
 
 }  // namespace
 
-void PathTests::doubt(Member follower) {
-  Test* test = start(follower, Purpose::kFirstOpinion);
+void PathTests::doubt(Member follower, bool of_rate) {
+  Test* test = start(follower, Purpose::kFirstOpinion, of_rate);
   if (test != nullptr && test->purpose == Purpose::kSilence) test->purpose = Purpose::kFirstOpinion;
 }
 
-void PathTests::on_ask(Member from, Member suspect) {
+void PathTests::on_ask(Member from, const AskPathTest& ask) {
+  const Member suspect = ask.suspect;
   if (context_.view->is_up(suspect)) {
-    start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion);
+    Test* test = start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion,
+                       ask.of_rate);
+    // The asker has found no queue there. The one that there is now is made of its probes.
+    if (test != nullptr && from != suspect && ask.of_rate) test->was_idle = true;
   } else if (from == suspect && context_.view->is_current(suspect)) {
     test_for_return(suspect);
   }
@@ -61,23 +69,26 @@ void PathTests::test_for_return(Member suspect) {
   }
   if (node_of(suspect) == node_of(context_.self) || !control_for(suspect))
     return context_.send(suspect, PathWorks{});
-  Test* test = start(suspect, Purpose::kReturn);
+  Test* test = start(suspect, Purpose::kReturn, true);
   if (test != nullptr && !contains(test->returning, suspect)) test->returning.push_back(suspect);
 }
 
-PathTests::Test* PathTests::start(Member suspect, Purpose purpose) {
+PathTests::Test* PathTests::start(Member suspect, Purpose purpose, bool of_rate) {
   const View& view = *context_.view;
   if (!view.is_current(suspect) || node_of(suspect) == node_of(context_.self)) return nullptr;
   const auto running = std::ranges::find(
       tests_, node_of(suspect), [&](const Test& test) { return node_of(test.suspect.who); });
-  if (running != tests_.end()) return &*running;
+  if (running != tests_.end()) {
+    running->of_rate = running->of_rate || of_rate;
+    return &*running;
+  }
   std::erase_if(results_,
                 [&](const auto& each) { return context_.now >= each.second.holds_until; });
   if (tests_.size() == kMaxTests || results_.contains(node_of(suspect))) return nullptr;
   if (purpose != Purpose::kReturn && !(view.is_up(suspect) && view.is_up(context_.self)))
     return nullptr;
   if (purpose != Purpose::kSilence) context_.send(suspect, Probe{stamp_of(context_.now)});
-  return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch()});
+  return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch(), of_rate});
 }
 
 std::optional<Member> PathTests::control_for(Member suspect) const {
@@ -95,7 +106,9 @@ std::optional<Member> PathTests::control_for(Member suspect) const {
 void PathTests::on_probe_answer(Member from, Time sent) {
   for (Test& test : tests_) {
     for (End* end : {&test.suspect, &test.control}) {
-      if (end->who == from && sent >= test.opened) end->answered_small = true;
+      if (end->who != from || sent < test.opened) continue;
+      end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
+      end->round_trip = std::min(end->round_trip, context_.now - sent);
     }
   }
   const auto filed = complaints_.find(from);
@@ -107,10 +120,12 @@ void PathTests::on_probe_answer(Member from, Time sent) {
 
 void PathTests::on_full_answer(Member from, Time sent) {
   for (Test& test : tests_) {
-    for (End* end : {&test.suspect, &test.control}) {
-      if (end->who == from && sent == test.step_began)
-        end->answered_full = std::min(end->answered_full, context_.now);
-    }
+    const auto note = [&](End& end, Time awaited) {
+      if (end.who == from && sent == awaited)
+        end.answered_full = std::min(end.answered_full, context_.now);
+    };
+    note(test.control, test.step_began);
+    note(test.suspect, test.repeated == kNever ? test.step_began : test.repeated);
   }
 }
 
@@ -132,11 +147,11 @@ void PathTests::on_broken(Member peer) {
 Time PathTests::advance(Test& test) {
   const Time now = context_.now;
   if (test.bytes == 0) {
-    if (!test.vouched && !test.suspect.answered_small) {
+    if (!test.vouched && !test.suspect.answered_small()) {
       return now < test.opened + kFailureHolds ? test.opened + kFailureHolds : kNever;
     }
     if (test.purpose == Purpose::kSilence) {
-      if (test.suspect.answered_small) return kNever;
+      if (test.suspect.answered_small()) return kNever;
       test.purpose = Purpose::kFirstOpinion;
     }
     const std::optional<Member> control = control_for(test.suspect.who);
@@ -149,18 +164,13 @@ Time PathTests::advance(Test& test) {
   if (test.control.answered_full == kNever) {
     return now < test.step_began + kControlWait ? test.step_began + kControlWait : abstain(test);
   }
-  const Duration control_took = test.control.answered_full - test.step_began;
-  if (test.suspect.answered_full == kNever) {
-    const Time limit = test.step_began + kTimesSlower * control_took + kAllowance;
-    return now < limit ? limit : fail(test);
-  }
-  if (control_took > kPromptStep || test.bytes == kLargestProbe) return pass(test);
-  return begin_step(test, test.bytes * kGrowth);
+  return test.suspect.answered_full == kNever ? on_late(test) : grow(test);
 }
 
 Time PathTests::begin_step(Test& test, size_t bytes) {
   test.bytes = bytes;
   test.step_began = context_.now;
+  test.repeated = test.probe_at = kNever;
   for (End* end : {&test.suspect, &test.control}) {
     end->answered_full = kNever;
     send_full_probe(context_, end->who, bytes);
@@ -168,43 +178,72 @@ Time PathTests::begin_step(Test& test, size_t bytes) {
   return context_.now + kControlWait;
 }
 
+Time PathTests::grow(Test& test) {
+  const Time now = context_.now;
+  if (test.bytes == kLargestProbe) return pass(test, kPassHolds);
+  if (!test.of_rate || test.control.answered_full - test.step_began > kPrompt) {
+    return pass(test, kFailureHolds);
+  }
+  test.was_idle = test.was_idle || test.suspect.prompt_answers >= kPromptAnswers;
+  if (test.was_idle) return begin_step(test, test.bytes * kGrowth);
+  // A queue of blocks drains now and then. One of too many calls does not.
+  const Duration patience = test.purpose == Purpose::kReturn ? kFailureHolds : kPassHolds;
+  if (now >= test.opened + patience) return pass(test, kFailureHolds);
+  if (test.probe_at == kNever || now >= test.probe_at) {
+    context_.send(test.suspect.who, Probe{stamp_of(now)});
+    test.probe_at = now + kPrompt;
+  }
+  return test.probe_at;
+}
+
+Time PathTests::on_late(Test& test) {
+  const Time now = context_.now;
+  const Member suspect = test.suspect.who;
+  const bool is_heard = test.suspect.answered_small();
+  const Duration queued =
+      is_heard && !test.was_idle ? kRoundTrips * test.suspect.round_trip : Duration::zero();
+  if (test.repeated == kNever) {
+    const Duration control_took = test.control.answered_full - test.step_began;
+    const Time limit = test.step_began + kTimesSlower * control_took + queued + kAllowance;
+    if (now < limit) return limit;
+    if (test.purpose == Purpose::kReturn) return give_up(test);
+    test.repeated = now;
+    send_full_probe(context_, suspect, test.bytes);
+    // Also for a cut, as large messages that are stuck hold up this rank's small ones too.
+    if (test.purpose == Purpose::kFirstOpinion) {
+      context_.send(test.control.who, AskPathTest{suspect, test.bytes > kFullProbeBytes});
+    }
+  }
+  const Time due = is_heard ? test.repeated + kRepeatAllowance +
+                                  (test.bytes == kFullProbeBytes ? queued : Duration::zero())
+                            : test.opened + kCutWait + slack_for(kTimesSlower, context_.slack());
+  if (now < due) return due;
+  const PathFault fault = is_heard ? PathFault::kSlow : PathFault::kCut;
+  context_.count(is_heard ? "slow_path_reported" : "cut_path_reported");
+  council_client_.complain(suspect, fault);
+  complaints_[suspect] = {fault, now};
+  return give_up(test);
+}
+
 Time PathTests::give_up(const Test& test) {
   results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
   return kNever;
 }
 
-Time PathTests::pass(const Test& test) {
+Time PathTests::pass(const Test& test, Duration holds) {
   for (const Member who : test.returning) context_.send(who, PathWorks{});
-  const Duration holds = test.purpose == Purpose::kReturn ? kFailureHolds : kPassHolds;
   results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
   return kNever;
 }
 
 // Without the control there is no measure.
 Time PathTests::abstain(const Test& test) {
-  if (test.suspect.answered_full != kNever) return pass(test);
-  if (!test.control.answered_small) return kNever;
-  if (test.purpose == Purpose::kFirstOpinion) {
+  if (test.suspect.answered_full != kNever) return pass(test, kFailureHolds);
+  if (!test.control.answered_small()) return kNever;
+  if (test.purpose == Purpose::kFirstOpinion && test.control.round_trip <= kPrompt) {
     context_.count("own_port_doubted");
-    context_.send(test.control.who, AskPathTest{context_.self});
+    context_.send(test.control.who, AskPathTest{context_.self, test.of_rate});
   }
-  return give_up(test);
-}
-
-Time PathTests::fail(Test& test) {
-  const Time now = context_.now;
-  const Member suspect = test.suspect.who;
-  if (test.purpose == Purpose::kReturn) return give_up(test);
-  // Large messages that are stuck can hold up this rank's small ones too, and so pass for a cut.
-  if (std::exchange(test.purpose, Purpose::kSecondOpinion) == Purpose::kFirstOpinion) {
-    context_.send(test.control.who, AskPathTest{suspect});
-  }
-  const PathFault fault = test.suspect.answered_small ? PathFault::kSlow : PathFault::kCut;
-  const Time due = test.opened + kCutWait + context_.slack();
-  if (fault == PathFault::kCut && now < due) return due;
-  context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
-  council_client_.complain(suspect, fault);
-  complaints_[suspect] = {fault, now};
   return give_up(test);
 }
 

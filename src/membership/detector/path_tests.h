@@ -18,6 +18,10 @@ class CouncilClient;
 // needs no estimate of what is normal: if this rank's own port or the whole network is slow, the
 // control is slow too. While both are prompt the probe grows, until it would show a low rate.
 //
+// A node whose small probes are slow too has a queue, which a large probe would only lengthen. It
+// gets more time, and no test of its rate. A probe that is late is sent once more, so that a lost
+// packet is no verdict.
+//
 //   The suspect answers      The control answers    Result
 //   nobody                   -                      None: a failure is for Suspicions to find
 //   only a witness           in full                A complaint of a cut, and a second opinion
@@ -29,10 +33,10 @@ class PathTests {
       : context_(context), router_(router), council_client_(council_client) {}
 
   // `follower` is holding up a write that the others have finished.
-  void doubt(Member follower);
+  void doubt(Member follower, bool of_rate);
   // `follower` does not answer, and Suspicions probes it. Only if it stays silent is it tested.
-  void on_silent(Member follower) { start(follower, Purpose::kSilence); }
-  void on_ask(Member from, Member suspect);
+  void on_silent(Member follower) { start(follower, Purpose::kSilence, false); }
+  void on_ask(Member from, const AskPathTest& ask);
   void on_probe_answer(Member from, Time sent);
   void on_full_answer(Member from, Time sent);
   void on_vouched(Member witness, Member suspect);
@@ -44,8 +48,11 @@ class PathTests {
   enum class Purpose : uint8_t { kSilence, kFirstOpinion, kSecondOpinion, kReturn };
   struct End {
     Member who;
-    bool answered_small = false;
-    Time answered_full = kNever;  // In the current step.
+    Duration round_trip = Duration::max();  // The least, of small probes.
+    uint32_t prompt_answers = 0;            // To small probes, in a row.
+    Time answered_full = kNever;            // In the current step.
+
+    [[nodiscard]] bool answered_small() const { return round_trip != Duration::max(); }
   };
   struct Test {
     End suspect;
@@ -53,11 +60,15 @@ class PathTests {
     Purpose purpose;
     Time opened;
     Epoch epoch;
+    bool of_rate = false;
+    bool was_idle = false;
     bool vouched = false;
     uint32_t breaks = 0;
     size_t bytes = 0;  // In the current step. None until the suspect is known to run.
     Time step_began;
-    Members returning;  // Suspended ranks of the suspect's node that wait for the result.
+    Time repeated = kNever;  // When the step was late, and its probe was sent once more.
+    Time probe_at = kNever;  // The next small probe, while the test waits for a queue to drain.
+    Members returning;       // Suspended ranks of the suspect's node that wait for the result.
   };
   struct Result {
     Time holds_until;
@@ -68,13 +79,14 @@ class PathTests {
     Time since;
   };
 
-  Test* start(Member suspect, Purpose purpose);
+  Test* start(Member suspect, Purpose purpose, bool of_rate);
   [[nodiscard]] std::optional<Member> control_for(Member suspect) const;
   // Each returns when the test next needs attention, or kNever if it is over.
   Time advance(Test& test);
   Time begin_step(Test& test, size_t bytes);
-  Time pass(const Test& test);
-  Time fail(Test& test);
+  Time pass(const Test& test, Duration holds);
+  Time grow(Test& test);
+  Time on_late(Test& test);
   Time abstain(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);

@@ -139,7 +139,7 @@ void Proof::examine() {
   const std::optional<Member> peer = examiner();
   if (!peer || carries_large_) return;
   ++tests_asked_;
-  context_.send(*peer, AskPathTest{context_.self});
+  context_.send(*peer, AskPathTest{context_.self, /*of_rate=*/true});
 }
 
 Time Proof::tick() {
