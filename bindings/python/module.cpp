@@ -26,6 +26,7 @@ struct Callbacks {
 
 // Only the main thread runs signal handlers. Their exception stays set until the call returns.
 int interrupted(void* context) {
+  if (Py_IsInitialized() == 0) return 0;  // A rank that never closed does so after that.
   if (PyThread_get_thread_ident() != static_cast<Callbacks*>(context)->main_thread) return 0;
   const py::gil_scoped_acquire gil;
   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ? 1 : 0;
