@@ -10,15 +10,18 @@
 namespace holdfast::sim {
 namespace {
 
-std::vector<Site> draw_sites(Dice& dice) {
+// Such a seed costs five others.
+constexpr uint64_t kOneSeedWithFullNodesIn = 16;
+
+std::vector<Site> draw_sites(Dice& dice, bool full_nodes) {
   const uint32_t size_class = dice.below(100);
   const uint32_t nodes = size_class < 12   ? dice.between(1, 4)
                          : size_class < 80 ? dice.between(5, 8)
                          : size_class < 98 ? dice.between(9, 14)
                                            : dice.between(15, 32);
   const uint32_t domains = dice.one_of({0U, 1U, 2U, 3U, 3U, 4U, 5U, nodes});
-  const uint32_t most_ranks =
-      nodes == 1 ? 4 : dice.one_of({1U, 1U, 1U, 1U, 2U, nodes < 9 ? 3U : 1U});
+  uint32_t most_ranks = nodes == 1 ? 4 : dice.one_of({1U, 1U, 1U, 1U, 2U, nodes < 9 ? 3U : 1U});
+  if (full_nodes && nodes < 11) most_ranks = dice.between(4, 8);
   const bool uneven = dice.chance(0.4);
   std::vector<Site> sites;
   for (uint32_t node = 0; node < nodes; ++node) {
@@ -113,7 +116,7 @@ void draw_overload(Plan& plan, Dice dice, bool alone) {
 
 Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice dice(seed);
-  Plan plan{.job = {.sites = draw_sites(dice), .model = draw_model(dice)},
+  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13), .model = draw_model(dice)},
             .workload = draw_workload(dice)};
   plan.job.copies = dice.one_of({0, 0, 3, 3, 4, 5});
   plan.workload.hollow = !plan.job.model.through_codec;

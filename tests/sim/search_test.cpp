@@ -13,6 +13,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
     ADD_FAILURE() << "holdfast sim --seed " << seed << " --trace\n" << violation;
   }
   for (const char* path : {"accepted_change_adopted",
+                           "accused_with_its_node",
                            "answer_without_memory",
                            "ballot_for_decided_view",
                            "ballot_outbid",
@@ -46,7 +47,9 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "settled_as_never",
                            "slow_learner_dropped",
                            "stage_refused",
+                           "suspect_seen_running",
                            "suspect_vouched_for",
+                           "went_quiet",
                            "tail_inherited",
                            "tail_replaced",
                            "tail_truncated",
@@ -63,7 +66,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   EXPECT_TRUE(result.seeds_reaching.contains("(overload among faults)"));
   // The link policy's.
   for (const char* path : {"all_links_renewed", "busy_link_closed", "dial_backed_off",
-                           "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
+                           "dial_expired", "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
                            "dial_waited_for_budget", "dial_waited_for_socket", "dials_crossed",
                            "idle_link_closed", "peer_dialed_again", "redial_for_waiting_messages",
                            "silent_link_renewed", "spare_took_over", "stalled_link_given_up"}) {
