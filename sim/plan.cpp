@@ -116,7 +116,8 @@ void draw_overload(Plan& plan, Dice dice, bool alone) {
 
 Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice dice(seed);
-  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13), .model = draw_model(dice)},
+  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13),
+                    .model = draw_model(dice)},
             .workload = draw_workload(dice)};
   plan.job.copies = dice.one_of({0, 0, 3, 3, 4, 5});
   plan.workload.hollow = !plan.job.model.through_codec;

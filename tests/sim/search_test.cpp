@@ -65,11 +65,12 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   }
   EXPECT_TRUE(result.seeds_reaching.contains("(overload among faults)"));
   // The link policy's.
-  for (const char* path : {"all_links_renewed", "busy_link_closed", "dial_backed_off",
-                           "dial_expired", "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
-                           "dial_waited_for_budget", "dial_waited_for_socket", "dials_crossed",
-                           "idle_link_closed", "peer_dialed_again", "redial_for_waiting_messages",
-                           "silent_link_renewed", "spare_took_over", "stalled_link_given_up"}) {
+  for (const char* path :
+       {"all_links_renewed", "busy_link_closed", "dial_backed_off", "dial_expired",
+        "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
+        "dial_waited_for_budget", "dial_waited_for_socket", "dials_crossed", "idle_link_closed",
+        "peer_dialed_again", "redial_for_waiting_messages", "silent_link_renewed",
+        "spare_took_over", "stalled_link_given_up"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
 }

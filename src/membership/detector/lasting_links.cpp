@@ -11,6 +11,8 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kDialsAtOnce = 2;
+constexpr Duration kPromptDial = milliseconds(30);
+constexpr int kRestPerDelay = 4;
 // Some may lead to ranks that have failed, or that this one cannot reach.
 constexpr Duration kLongestDelayOfReturn = seconds(2);
 // Far enough to cover the next ranks that this one would watch or ask, if its neighbours failed.
@@ -35,7 +37,15 @@ void LastingLinks::on_view() {
 }
 
 bool LastingLinks::on_probe_answer(Member from) {
-  return std::erase_if(dials_, [&](const Dial& dial) { return dial.peer == from; }) > 0;
+  const auto dial = std::ranges::find(dials_, from, &Dial::peer);
+  if (dial == dials_.end()) return false;
+  // A slow dial has met a queue, in which calls wait too. They go first.
+  const Duration queued = context_.now - dial->began - kPromptDial;
+  if (queued > Duration::zero() && !delays_return()) {
+    rest_until_ = context_.now + std::min(kRestPerDelay * queued, kConnectTimeout);
+  }
+  dials_.erase(dial);
+  return true;
 }
 
 void LastingLinks::on_link_lost(Member peer, LinkLoss loss) {
@@ -95,6 +105,7 @@ Time LastingLinks::tick() {
     left_ = !view.is_dead(context_.self) ? wanted() : std::vector<Rank>{};
   }
   std::erase_if(dials_, [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; });
+  if (now < rest_until_ && !delays_return()) return std::min(rest_until_, review_at_);
   for (; !left_.empty() && dials_.size() < kDialsAtOnce; left_.pop_back()) {
     const Member peer = view.member(left_.back());
     const bool is_open = context_.is_linked(peer.rank);

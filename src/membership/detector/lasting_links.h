@@ -41,6 +41,7 @@ class LastingLinks {
   std::vector<Dial> dials_;
   Epoch since_ = context_.view->state(context_.self.rank).since;
   Time review_at_;
+  Time rest_until_ = Time::min();
   Time return_by_ = Time::min();
 };
 
