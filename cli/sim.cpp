@@ -161,9 +161,12 @@ CLI::App* declare_overload(CLI::App& parent, Options& options) {
   add("--processor-slowdown", run.processor_slowdown, "Multiplies processor time", 0.1, 1e4);
   add("--value-bytes", run.value_bytes, "Size of each value", 1, core::kMaxValueBytes);
   app.add_flag("--gets", run.gets, "Flood with gets instead of puts");
+  add("--get-share", run.get_share, "Gets among a flood of puts", 0, 1);
   add("--skew", run.skew, "Zipf's exponent over the keys; 0 is uniform", 0, 10);
   add("--senders", run.senders, "How many ranks flood; 0 means all", 0, 1e8);
+  add("--round-trip-ms", run.round_trip_ms, "Between nodes, on idle links", 0.001, 1000);
   add("--light-calls", run.light_calls, "Small calls beside it, a rank and second", 1, 1e5);
+  add("--probes", run.probes, "Puts that are repeated until served, likewise", 0, 1e3);
   add("--warm-up", run.warm_up, "Seconds from the launch to the flood", 0, 3000);
   auto* burst = add("--burst", run.burst, "Calls that each sender starts at once", 1, 1e7);
   auto* load = add("--load", run.load, "Open loop at this multiple of capacity", 0, 1000);

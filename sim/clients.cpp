@@ -62,12 +62,15 @@ void Clients::act(Process& process) {
 void Clients::timed(Process& process, const Call& call, Answer answer) {
   for (Observer* observer : cluster_.observers()) observer->on_call(process, call, nullptr);
   ++in_flight_;
+  const size_t retrying = call.retry_for > Duration{} ? 1 : 0;
+  retrying_in_flight_ += retrying;
   const Span deadline = process.time_awake() + kPromisedDeadline + call.timeout + call.retry_for;
   const Time began = process.now();
   const Generation generation = generation_for(process, call);
   process.call(
       call, [=, this, &process, answer = std::move(answer)](std::optional<Outcome> outcome) {
         --in_flight_;
+        retrying_in_flight_ -= retrying;
         if (!outcome) return answer(std::nullopt);
         for (Observer* observer : cluster_.observers()) observer->on_call(process, call, &*outcome);
         if (process.time_awake() > deadline) {

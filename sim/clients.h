@@ -27,6 +27,7 @@ class Clients {
 
   [[nodiscard]] harness::Workload& workload_of(const Process& process);
   [[nodiscard]] size_t in_flight() const { return in_flight_; }
+  [[nodiscard]] size_t retrying_in_flight() const { return retrying_in_flight_; }
   // No more settles are begun.
   void stop() { stopped_ = true; }
 
@@ -44,6 +45,7 @@ class Clients {
   std::deque<harness::Workload> workloads_;  // By process.
   std::pair<double, Duration> retrying_;
   size_t in_flight_ = 0;
+  size_t retrying_in_flight_ = 0;
   bool stopped_ = false;
 };
 

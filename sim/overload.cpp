@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/block_pool.h"
+#include "harness/checker/timeliness.h"
 #include "sim/flood.h"
 #include "sim/invariants.h"
 #include "sim/load.h"
@@ -20,6 +21,7 @@ constexpr uint64_t kMostKeysPerRank = 2000;
 constexpr uint64_t kMostBytesPerRank = uint64_t{256} << 20;
 constexpr uint64_t kDeepestLoop = 4096;
 constexpr uint64_t kLeastCallsTimed = 20'000;
+constexpr Span kProbePause = 10ms;
 constexpr Span kLongestTiming = 3s;
 
 double rounded(double figure) { return std::round(figure * 1000) / 1000; }
@@ -34,7 +36,7 @@ class FloodedJob {
       : dice(options.seed),
         cluster(job_for(options), dice.next()),
         flood(cluster, senders(options), std::bind_front(&FloodedJob::call, this), dice.next()),
-        gets_(options.gets),
+        get_share_(options.gets ? 1 : options.get_share),
         keys_(cluster.layout().size() *
               std::min(kMostKeysPerRank, kMostBytesPerRank / options.value_bytes)),
         zipf_(keys_, options.skew),
@@ -42,7 +44,7 @@ class FloodedJob {
         value_(options.value_bytes >= BlockPool::kLeastBlockBytes
                    ? Value::hollow("flood", options.value_bytes)
                    : Value::copy_of(std::string(options.value_bytes, 'x'))) {
-    for (uint64_t index = 0; gets_ && index < keys_; ++index) {
+    for (uint64_t index = 0; get_share_ > 0 && index < keys_; ++index) {
       Stock::store(cluster, key(index), index + 1, value());
     }
   }
@@ -50,6 +52,8 @@ class FloodedJob {
   Dice dice;
   Cluster cluster;
   Flood flood;
+  // Calls, and those of them that were served: of puts, and of gets.
+  std::array<std::pair<uint64_t, uint64_t>, 2> by_kind{};
 
  private:
   static std::string key(uint64_t index) { return fmt::format("flood/{}", index); }
@@ -65,11 +69,17 @@ class FloodedJob {
   }
 
   void call(Process& process, Answer answer) {
-    process.call({gets_ ? Op::kGet : Op::kPut, key(zipf_.draw(random_)), gets_ ? Value() : value()},
-                 std::move(answer));
+    const bool gets = get_share_ > 0 && (get_share_ == 1 || random_.fraction() < get_share_);
+    auto& counts = by_kind[gets ? 1 : 0];
+    process.call({gets ? Op::kGet : Op::kPut, key(zipf_.draw(random_)), gets ? Value() : value()},
+                 [&counts, answer = std::move(answer)](std::optional<Outcome> outcome) {
+                   ++counts.first;
+                   counts.second += outcome && outcome->status == Status::kOk ? 1 : 0;
+                   answer(std::move(outcome));
+                 });
   }
 
-  bool gets_;
+  double get_share_;
   uint64_t keys_;
   harness::Zipf zipf_;
   harness::Random random_;
@@ -80,10 +90,12 @@ class FloodedJob {
 
 Job job_for(const OverloadOptions& options) {
   const uint32_t nodes_per_domain = (options.nodes + options.domains - 1) / options.domains;
+  Model model = servers_on(options.link, options.processor_slowdown);
+  model.latency = span_of(options.round_trip_ms / 2000);
   return {.sites = uniform_sites(options.nodes, options.ranks_per_node, nodes_per_domain),
           .copies = options.copies,
           .settings = {.memory_budget = uint64_t{8} << 30},
-          .model = servers_on(options.link, options.processor_slowdown),
+          .model = model,
           .first_generation = Stock::kGeneration.next()};
 }
 
@@ -189,9 +201,12 @@ class OverloadRun {
     over_at_ = began + schedule_faults();
     const double rate = options_.load > 0 ? options_.load * capacity_ : options_.rate;
     Report& report = report_["flood"];
+    if (options_.probes > 0) probes_.pour(options_.probes * cluster_.layout().size());
     rate > 0 ? pour(rate, report) : job_.flood.burst(options_.burst);
     job_.flood.stop();
-    cluster_.agenda().run_until([this] { return job_.flood.is_drained(); }, 1h);
+    probes_.stop();
+    cluster_.agenda().run_until([this] { return job_.flood.is_drained() && probes_.is_drained(); },
+                                1h);
     if (options_.load == 0 || options_.load >= 1) over_at_ = std::max(over_at_, cluster_.now());
 
     const Tally& tally = job_.flood.tally();
@@ -205,6 +220,27 @@ class OverloadRun {
                    {"unknown", tally.unknown},
                    {"full", tally.full},
                    {"unknown_share", ratio(tally.unknown, tally.offered)}});
+    if (const auto [puts, gets] = job_.by_kind; puts.first > 0 && gets.first > 0) {
+      report["puts_served_share"] = ratio(puts.second, puts.first);
+      report["gets_served_share"] = ratio(gets.second, gets.first);
+    }
+    if (options_.probes == 0) return;
+    report_["probes"] = {{"calls", probes_.tally().offered},
+                         {"over_2_s", slow_probes_},
+                         {"longest_s", rounded(seconds_of(longest_probe_))}};
+  }
+
+  // It shares its queue with the flood, so only being repeated sets it apart.
+  void probe(Process& process, const std::string& key, Instant began, const Answer& answer) {
+    process.call({Op::kPut, key}, [=, this, &process](std::optional<Outcome> outcome) {
+      if (outcome && harness::is_error(outcome->status)) {
+        return cluster_.agenda().after(kProbePause,
+                                       [=, this, &process] { probe(process, key, began, answer); });
+      }
+      longest_probe_ = std::max(longest_probe_, cluster_.now() - began);
+      slow_probes_ += cluster_.now() - began > kPromisedBound ? 1 : 0;
+      answer(std::move(outcome));
+    });
   }
 
   // Goodput is that of the second half, by when the queues have filled.
@@ -272,6 +308,14 @@ class OverloadRun {
   Timeline timeline_;
   std::optional<Trace> trace_;
   Report report_;
+  Flood probes_{cluster_, first_ranks(cluster_.layout().size()),
+                [this](Process& process, const Answer& answer) {
+                  probe(process, fmt::format("probe/{}", probes_.tally().offered), cluster_.now(),
+                        answer);
+                },
+                ~options_.seed};
+  Span longest_probe_{};
+  uint64_t slow_probes_ = 0;
   Instant over_at_{};
 };
 

@@ -16,13 +16,16 @@ struct OverloadOptions {
   uint32_t copies = 0;
   LinkOptions link{.gigabits = 0.1, .queue_ms = 40};
   double processor_slowdown = 1;
+  double round_trip_ms = 0.05;
 
   uint32_t value_bytes = 16'000;
   bool gets = false;
+  double get_share = 0;  // Of a flood of puts, so much is gets instead.
   double skew = 0;       // Zipf's exponent, over all keys.
   uint32_t senders = 0;  // The first so many ranks make the calls; 0 means all.
 
   double light_calls = 20;  // The small calls beside the flood, of each rank in a second.
+  double probes = 0;        // And the small puts that are repeated until they are served.
 
   // Seconds from the launch to the first call. At first most links have yet to be opened.
   double warm_up = 0.02;

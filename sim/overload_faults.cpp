@@ -93,8 +93,11 @@ void OverloadFaults::stop() {
 void OverloadFaults::demand_no_harm() {
   cluster_.announce("demand: calm");
   light_.set_rate(kLightCallsPerSecond);
-  cluster_.agenda().run_until([this] { return std::ranges::all_of(floods_, &Flood::is_drained); },
-                              1min);
+  // Calls with retry_for keep the overload going until they are served.
+  const auto is_over = [this] {
+    return std::ranges::all_of(floods_, &Flood::is_drained) && clients_.retrying_in_flight() == 0;
+  };
+  cluster_.agenda().run_until(is_over, 1min);
   const bool calm = light_.await_calm(cluster_.now(), kPromisedCalm).has_value();
   light_.set_rate(0);
   if (!calm) throw Violation("overload", "the job is not calm 2 s after its end");

@@ -259,6 +259,10 @@ void Process::complete(CallId call, Outcome&& outcome) {
                 });
 }
 
+Duration Process::least_round_trip() const {
+  return std::chrono::ceil<Duration>(2 * cluster_.model().latency);
+}
+
 void Process::log(std::string_view line) { cluster_.note(*this, line); }
 
 bool Process::job_has_ended() { return cluster_.ended(); }

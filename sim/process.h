@@ -93,6 +93,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
+  [[nodiscard]] Duration least_round_trip() const override;
   Outcome snapshot(RangeId range, std::string_view description) override;
   bool job_has_ended() override;
   std::vector<Contact> contacts_on_record() override;

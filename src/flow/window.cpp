@@ -8,6 +8,12 @@ namespace {
 // 10 ms of a port of 100 Mbit/s.
 constexpr uint64_t kNodeInitialBytes = uint64_t{128} << 10;
 constexpr uint64_t kLeastInitialBytes = uint64_t{4} << 10;
+constexpr Duration kShortPath = milliseconds(2);
+constexpr double kMostInitialBytes = 32 << 20;
+// TCP delays a burst by so many round trips, while it dials and while its own window opens.
+constexpr int kRampRoundTrips = 8;
+// A call through a hop makes so many.
+constexpr int kMostRoundTrips = 3;
 constexpr uint64_t kLeastBytes = 32;
 // A window of this size or more aims for the least delay.
 constexpr double kAmpleBytes = 2 << 20;
@@ -18,26 +24,41 @@ uint64_t total(Window::Cost cost) { return cost.small + cost.bulk; }
 
 }  // namespace
 
-Window::Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now)
-    : initial_(std::max(kNodeInitialBytes / ranks_per_node, kLeastInitialBytes)),
+Window::Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now,
+               std::shared_ptr<BaseDelays> bases)
+    : share_of_port_(std::max(kNodeInitialBytes / ranks_per_node, kLeastInitialBytes)),
       crossings_(crossings),
       lateness_(lateness),
+      bases_(std::move(bases)),
+      round_trip_(bases_->round_trip()),
       needed_at_(now),
       now_(now) {
-  resize(initial_);
+  resize(initial());
+}
+
+// A longer path holds more, leaves fewer rounds to grow in, and spends longer on cold connections.
+uint64_t Window::initial() const {
+  const double lengths = std::max(std::chrono::duration<double>(round_trip_) / kShortPath, 1.0);
+  return static_cast<uint64_t>(std::min(
+      static_cast<double>(share_of_port_) * lengths * lengths * lengths, kMostInitialBytes));
 }
 
 Duration Window::target_for(uint64_t size) const {
   const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
-  const Duration distance = least_delay_ < kMostQueueDelay ? least_delay_ : Duration{};
-  return distance +
-         crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
+  const Duration all =
+      crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
+  // A base that was learnt under load includes a queue, so it must not simply add to the target.
+  return std::max({all - distance_, distance_ / 2,
+                   std::min(kRampRoundTrips * round_trip_, crossings_ * kMostQueueDelay)});
 }
 
 void Window::start_afresh() {
-  delay_ = {};
-  resize(std::max(size_, initial_));
+  queueing_ = {};
+  is_silent_ = false;
+  resize(std::max(size_, initial()));
+  round_ = {first_ticket_ + flights_.size()};
+  for (Flight& flight : flights_) flight.window = size_;
 }
 
 void Window::resize(uint64_t size) {
@@ -47,19 +68,21 @@ void Window::resize(uint64_t size) {
 
 Time Window::review(Time now) {
   now_ = now;
+  if (round_trip_ != bases_->round_trip()) {
+    const uint64_t before = initial();
+    round_trip_ = bases_->round_trip();
+    resize(initial() > before ? std::max(size_, initial()) : size_ / (before / initial()));
+  }
   while (!flights_.empty() && now >= flights_.front().sent + overdue_after()) {
     Flight& flight = flights_.front();
-    overdue_.emplace(first_ticket_, flight);
-    out_[flight.destination].overdue_bytes += total(flight.cost);
     sample(flight, 2 * overdue_after());  // It has taken one already.
-    land(flight);
-    retire(now);
+    make_overdue(first_ticket_, flight);
   }
   if (now - needed_at_ >= kHalfLife) {
     const auto shift = std::min<int64_t>((now - needed_at_) / kHalfLife, 16);
-    resize(size_ > initial_ ? std::max(size_ >> shift, initial_)
-                            : std::min(size_ << shift, initial_));
-    delay_ /= int64_t{1} << shift;
+    resize(size_ > initial() ? std::max(size_ >> shift, initial())
+                             : std::min(size_ << shift, initial()));
+    queueing_ /= int64_t{1} << shift;
     needed_at_ = now;
   }
   return flights_.empty() ? kNever : flights_.front().sent + overdue_after();
@@ -72,9 +95,9 @@ Time Window::room_at(Lane lane, uint64_t bytes) {
   if (used_[index] > 0) return kNever;
   // More than a window goes alone, and takes as many round trips as it is windows. Such rounds are
   // slow, so prompt answers close the gap at once, without waiting for the window to grow.
-  const double strain = std::min(std::chrono::duration<double>(delay_) / target_, 1.0);
+  const double strain = std::min(std::chrono::duration<double>(queueing_) / target_, 1.0);
   const auto gap =
-      std::chrono::duration_cast<Duration>(delay_ * last_bytes_[index] / size_ * strain * strain);
+      std::chrono::duration_cast<Duration>(delay() * last_bytes_[index] / size_ * strain * strain);
   return last_sent_[index] + std::min(gap, kResendBackstop);
 }
 
@@ -91,7 +114,7 @@ bool Window::has_its_share(Destination destination) const {
   return found != out_.end() && 2 * found->second.bytes >= size_;
 }
 
-Window::Ticket Window::take(Cost cost, Destination destination, Time now) {
+Window::Ticket Window::take(Cost cost, Destination destination, Time now, BaseDelays::Path path) {
   for (size_t index = 0; const uint64_t bytes : {cost.small, cost.bulk}) {
     used_[index] += bytes;
     if (bytes > 0) {
@@ -102,22 +125,39 @@ Window::Ticket Window::take(Cost cost, Destination destination, Time now) {
   }
   out_[destination].bytes += total(cost);
   round_.demand = std::max({round_.demand, used_[0], used_[1]});
-  flights_.push_back({now, cost, destination, size_});
+  flights_.push_back({now, cost, destination, size_, path});
   return first_ticket_ + flights_.size() - 1;
 }
 
 void Window::on_answer(Ticket& ticket, Time now) {
   now_ = now;
-  if (ticket >= first_ticket_) {
+  if (is_open(ticket)) {
     const Flight& flight = flights_[ticket - first_ticket_];
-    sample(flight, std::min(now - flight.sent, 2 * overdue_after()));
+    const Duration base = bases_->note(flight.path, now - flight.sent, now);
+    const Duration queueing = std::min(now - flight.sent - base, 2 * overdue_after());
+    sample(flight, queueing);
+    ++round_.answers;
+    round_.bases += base;
+    if (is_silent_ && now - flight.sent <= distance_ + crossings_ * kLeastQueueDelay)
+      start_afresh();
   }
   abandon(ticket);
 }
 
+void Window::set_aside(Ticket ticket) {
+  if (is_open(ticket)) make_overdue(ticket, flights_[ticket - first_ticket_]);
+}
+
+void Window::make_overdue(Ticket ticket, Flight& flight) {
+  overdue_.emplace(ticket, flight);
+  out_[flight.destination].overdue_bytes += total(flight.cost);
+  land(flight);
+  retire(now_);
+}
+
 void Window::abandon(Ticket& ticket) {
   const Ticket ended = std::exchange(ticket, kNoTicket);
-  if (ended >= first_ticket_) {
+  if (is_open(ended)) {
     Flight& flight = flights_[ended - first_ticket_];
     forget(flight, false);
     land(flight);
@@ -141,10 +181,9 @@ void Window::on_carried(uint64_t bytes, Duration took, Time now) {
   needed_at_ = now;
 }
 
-void Window::sample(const Flight& flight, Duration delay) {
+void Window::sample(const Flight& flight, Duration queueing) {
   ++round_.samples;
-  least_delay_ = std::min(least_delay_, delay);
-  round_.delays += delay;
+  round_.queueing += queueing;
   round_.windows += flight.window;
 }
 
@@ -160,11 +199,17 @@ void Window::retire(Time now) {
   for (; !flights_.empty() && !flights_.front().open; flights_.pop_front()) ++first_ticket_;
   if (first_ticket_ < round_.ends_before || round_.samples == 0) return;
   const Round round = std::exchange(round_, {first_ticket_ + flights_.size()});
-  delay_ = std::max<Duration>(round.delays / round.samples, Duration(1));
+  is_silent_ = round.answers == 0;
+  if (!is_silent_) distance_ = round.bases / round.answers;
+  queueing_ = std::max<Duration>(round.queueing / round.samples, Duration(1));
   const uint64_t seen = round.windows / round.samples;
-  const double ratio = std::sqrt(std::chrono::duration<double>(target_for(seen)) / delay_);
+  const std::chrono::duration<double> target = target_for(seen);
+  // Only doubling rests on the part of a base that the round trip does not explain.
+  const Duration unexplained = std::max(delay() - kMostRoundTrips * round_trip_, Duration(1));
+  const double ratio =
+      std::min(std::sqrt(target / queueing_), std::max(std::sqrt(target / unexplained), 2.0));
   const auto wanted = static_cast<uint64_t>(static_cast<double>(seen) * ratio);
-  resize(std::min(wanted, std::max({size_, initial_, kHeadroom * round.demand})));
+  resize(std::min(wanted, std::max({size_, initial(), kHeadroom * round.demand})));
   if (2 * kHeadroom * round.demand >= size_) needed_at_ = now;
 }
 

@@ -4,7 +4,9 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 
+#include "flow/base_delays.h"
 #include "flow/lateness.h"
 #include "wire/message.h"
 
@@ -17,6 +19,8 @@ namespace holdfast::core {
 // A smaller window aims for a longer delay. So ranks that share a queue end up with like shares,
 // and a delay that is not the rank's own doing, as on a busy processor, does not close the window.
 //
+// Only the delay beyond a path's base counts, so distance is not taken for a queue.
+//
 // A flight that is overdue leaves the window, and counts against its destination alone.
 class Window {
  public:
@@ -28,12 +32,15 @@ class Window {
   struct Cost {
     uint64_t small = 0;
     uint64_t bulk = 0;
+
+    [[nodiscard]] Lane lane() const { return bulk > 0 ? Lane::kBulk : Lane::kSmall; }
   };
 
   // The ranks of a node share its port, and each starts with its share of what any port can queue.
   // A flight crosses the network `crossings` times, and each may find a queue and wait for a
   // processor. This rank's `lateness` stands for the latter.
-  Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now);
+  Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness, Time now,
+         std::shared_ptr<BaseDelays> bases = std::make_shared<BaseDelays>());
 
   // Call before asking for room. Returns when the next flight becomes overdue.
   Time review(Time now);
@@ -43,19 +50,22 @@ class Window {
   [[nodiscard]] bool is_stuck(Destination destination) const;
   [[nodiscard]] bool has_its_share(Destination destination) const;
 
-  Ticket take(Cost cost, Destination destination, Time now);
+  Ticket take(Cost cost, Destination destination, Time now, BaseDelays::Path path = 0);
   // Both clear the ticket, and do nothing if it is clear. Only an answer says how long it took.
   void on_answer(Ticket& ticket, Time now);
   void abandon(Ticket& ticket);
+  // The flight waits in a queue that is its destination's own, so from now on it counts only there.
+  void set_aside(Ticket ticket);
   // The silence that shrank it was a cut, and that has ended.
   void start_afresh();
   // So many bytes have got through by other means, which may show that the window is too small.
   void on_carried(uint64_t bytes, Duration took, Time now);
 
   [[nodiscard]] uint64_t size() const { return size_; }
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
   [[nodiscard]] size_t flights() const { return flights_.size(); }
-  [[nodiscard]] Duration delay() const { return delay_; }  // The last round's mean.
-  [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * target_; }
+  [[nodiscard]] Duration delay() const { return distance_ + queueing_; }  // The last round's mean.
+  [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * (distance_ + target_); }
 
  private:
   static constexpr int kOverdueTargets = 3;
@@ -65,13 +75,16 @@ class Window {
     Cost cost;
     Destination destination;
     uint64_t window;  // Its size then.
+    BaseDelays::Path path;
     bool open = true;
   };
   // A round ends once the flights that were out at its start have.
   struct Round {
     Ticket ends_before = 0;
     uint64_t samples = 0;
-    Duration delays{};
+    uint64_t answers = 0;  // The other samples are of overdue flights.
+    Duration queueing{};   // Of all samples.
+    Duration bases{};      // Of the answers.
     uint64_t windows = 0;
     uint64_t demand = 0;  // The most that a lane had in flight, or was asked for.
   };
@@ -81,21 +94,29 @@ class Window {
     uint64_t overdue_bytes = 0;  // Among those.
   };
 
+  [[nodiscard]] uint64_t initial() const;
   [[nodiscard]] Duration target_for(uint64_t size) const;
+  [[nodiscard]] bool is_open(Ticket ticket) const {
+    return ticket >= first_ticket_ && flights_[ticket - first_ticket_].open;
+  }
   void forget(const Flight& flight, bool was_overdue);
   void resize(uint64_t size);
-  void sample(const Flight& flight, Duration delay);
+  void sample(const Flight& flight, Duration queueing);
+  void make_overdue(Ticket ticket, Flight& flight);
   void land(Flight& flight);
   void retire(Time now);
 
-  uint64_t initial_;
+  uint64_t share_of_port_;
   int crossings_;
   const Lateness& lateness_;
   uint64_t size_ = 0;
   Duration target_{};
-  Duration delay_{};
-  Duration least_delay_ = Duration::max();  // Ever. That much is distance, and no queue.
-  Time needed_at_;                          // When the size was last put to use.
+  std::shared_ptr<BaseDelays> bases_;
+  Duration round_trip_;     // As bases_ gave it last.
+  Duration distance_{};     // The last round's mean base.
+  Duration queueing_{};     // And its mean delay beyond that.
+  bool is_silent_ = false;  // No flight of that round was answered in time.
+  Time needed_at_;          // When the size was last put to use.
   Time now_;
   std::array<uint64_t, 2> used_{};  // By lane, like the next two.
   std::array<Time, 2> last_sent_{};

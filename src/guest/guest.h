@@ -6,8 +6,8 @@
 #include <mutex>
 
 #include "directory/job_search.h"
+#include "flow/answer_sizes.h"
 #include "flow/block_window.h"
-#include "guest/answer_sizes.h"
 #include "guest/attach.h"
 #include "guest/guest_line.h"
 #include "guest/guest_link.h"

@@ -28,6 +28,7 @@ struct Context {
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   Lateness lateness;
+  Duration least_round_trip{};  // As the host last gave it.
   mutable Precedence precedence;
   bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
@@ -53,6 +54,14 @@ struct Context {
   [[nodiscard]] bool is_linked(Rank rank) const {
     return host.link_to(view->member(rank)) == LinkState::kOpen;
   }
+
+  // Names the way to a rank, for BaseDelays. A message to its own node crosses no switch.
+  [[nodiscard]] uint32_t path_to(Rank rank) const {
+    return layout().node_of(rank) == layout().node_of(self.rank)
+               ? 0
+               : 1 + layout().domain_of(rank).value % kDomainPaths;
+  }
+  static constexpr uint32_t kDomainPaths = 31;
 
   // Drops a message for a replaced incarnation, whose address is gone from the view.
   void send(Member to, Message&& message) const {

@@ -1,17 +1,18 @@
 #include "peer/call_gate.h"
 
+#include "peer/call_cost.h"
+
 namespace holdfast::core {
 namespace {
 
-// The messages of a call, without its key and value.
-constexpr uint64_t kMessageBytes = 256;
-// From this size on a value takes the window's bulk lane, and lighter calls pass it.
-constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 constexpr uint64_t kRunsPerWindow = 4;
 // These keep the window busy while their caller prepares more.
 constexpr size_t kShortQueueCalls = 2048;
 // A queue that is gone for less than this still stands.
 constexpr Duration kLongestBreak = kCallDeadline / 8;
+// On a full link a few calls take so many times as long as the mean.
+constexpr int kSlowestPerMean = 8;
+constexpr Duration kScoutInterval = milliseconds(100);
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr uint64_t kAnswersRemembered = 8;
@@ -41,20 +42,17 @@ Window::Destination CallGate::destination_of(const Demand& demand) {
 }
 
 // A write's bytes cross the network once for each copy.
-uint64_t CallGate::bytes_of(const Demand& demand) const {
+Window::Cost CallGate::cost_of(const Demand& demand) const {
   if (demand.is_write) {
-    return kMessageBytes +
-           uint64_t{demand.key_bytes + demand.value_bytes} * context_.layout().copies();
+    return cost_of_call(demand.key_bytes, demand.value_bytes, context_.layout().copies());
   }
-  return kMessageBytes + demand.key_bytes +
-         std::max<uint64_t>(small_answer_bytes_, demand.value_bytes);
+  return cost_of_call(demand.key_bytes, std::max<uint64_t>(small_answer_bytes_, demand.value_bytes),
+                      1);
 }
 
 CallGate::Limit CallGate::limit_of(const Demand& demand) const {
   if (kind_of(demand) == kBlock) return kPulledWrites;
-  const uint64_t value_bytes =
-      std::max<uint64_t>(demand.is_write ? 0 : small_answer_bytes_, demand.value_bytes);
-  return value_bytes < kHeavyBytes ? kSmallLane : kBulkLane;
+  return cost_of(demand).lane() == Lane::kSmall ? kSmallLane : kBulkLane;
 }
 
 Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
@@ -62,27 +60,37 @@ Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
           demand.is_write ? demand.value_bytes : small_answer_bytes_ + large_answer_bytes_};
 }
 
+bool CallGate::is_ready(Time ready_at) {
+  if (ready_at > context_.now) due_at_ = std::min(due_at_, ready_at);
+  return ready_at <= context_.now;
+}
+
+// Once silence has closed the window, a light call passes now and then, to find the silence's end.
+bool CallGate::is_scout(const Demand& demand) {
+  return window_.is_silent() && cost_of(demand).small > window_.size() &&
+         is_ready(last_admitted_ + kScoutInterval);
+}
+
+// Whether the call waits for something of its own range's, which need not hold back others.
 bool CallGate::is_held(const Demand& demand) {
-  const Time ready_at = context_.precedence.ready_at(traffic_of(demand));
-  if (ready_at > context_.now) {
-    due_at_ = std::min(due_at_, ready_at);
-    return true;
-  }
-  return !context_.view->serves(demand.range) || window_.is_stuck(destination_of(demand)) ||
-         window_.has_its_share(destination_of(demand));
+  if (!context_.view->serves(demand.range)) return true;
+  if (is_scout(demand)) return false;
+  return window_.is_stuck(destination_of(demand)) ||
+         window_.has_its_share(destination_of(demand)) ||
+         !is_ready(context_.precedence.ready_at(traffic_of(demand))) ||
+         (kind_of(demand) != kBlock &&
+          !is_ready(range_windows_.room_at(demand.range, cost_of(demand))));
 }
 
-bool CallGate::has_stood_for(Duration span) const {
-  return context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= span;
-}
-
-// A burst may use nearly all of its time. But once the queue has outlasted a whole call, every call
-// leaves at the last moment, so that moment must allow for a slow one.
+// A burst may use nearly all of its time. But once calls are turned away, each that is served has
+// waited for as long as it may, so that must leave time for a slow one.
 bool CallGate::has_time(const Demand& demand) const {
-  const bool stands = has_stood_for(kCallDeadline - kWayBack);
-  Duration needs = std::min(2 * window_.delay(), kWayBack);
-  if (stands || limit_of(demand) == kPulledWrites) needs += kWayBack;
-  if (stands && kind_of(demand) == kBlock) needs += 2 * blocks_.delay();
+  const bool is_block = kind_of(demand) == kBlock;
+  Duration needs = std::clamp(kSlowestPerMean * window_.delay(),
+                              is_block ? kWayBack : kMostQueueDelay, 2 * kWayBack);
+  if (is_overloaded()) {
+    needs = std::max(kCallDeadline / 2, is_block ? kWayBack + 2 * blocks_.delay() : Duration{});
+  }
   return demand.must_try ||
          can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
 }
@@ -91,7 +99,7 @@ std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
   if (deadlines_.size() == held_calls_ && (lines_.empty() || !lines_.contains(line_of(demand)))) {
     window_.review(context_.now);
     if (!is_held(demand) && has_time(demand)) {
-      if (const auto given = permit(demand)) return given;
+      if (auto given = permit(demand)) return given;
     }
   }
   enqueue(demand);
@@ -127,25 +135,32 @@ void CallGate::withdraw(const Demand& demand) {
 }
 
 bool CallGate::has_room(Lane lane, uint64_t bytes) {
-  const Time room_at = window_.room_at(lane, bytes);
-  if (room_at > context_.now) due_at_ = std::min(due_at_, room_at);
-  return room_at <= context_.now;
+  return is_ready(window_.room_at(lane, bytes));
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
   const Limit limit = limit_of(demand);
-  const auto given =
-      limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand, limit);
+  auto given = limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand);
   if (given) context_.precedence.on_call(traffic_of(demand), context_.now);
   return given;
 }
 
-std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand, Limit limit) {
-  const uint64_t bytes = bytes_of(demand);
-  if (!has_room(limit == kBulkLane ? Lane::kBulk : Lane::kSmall, bytes)) return std::nullopt;
-  const Window::Cost cost = limit == kBulkLane ? Window::Cost{.bulk = bytes} : Window::Cost{bytes};
-  if (!demand.is_write) return permit_read(demand, cost);
-  return Permit{window_.take(cost, destination_of(demand), context_.now), demand.value_bytes};
+std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) {
+  const Window::Cost cost = cost_of(demand);
+  const bool scouts = is_scout(demand);
+  if (!scouts && !has_room(cost.lane(), cost.small + cost.bulk)) return std::nullopt;
+  last_admitted_ = context_.now;
+  Window::Cost all = cost;
+  Permit permit{.credit = demand.is_write ? demand.value_bytes : add_answer(demand, all),
+                .is_scout = scouts,
+                .given = context_.now};
+  const Rank primary = context_.view->primary(demand.range).value_or(context_.self).rank;
+  const bool is_direct = router_.next_hop(primary) == primary;
+  // A way through a hop is longer than a direct one to the same domain.
+  const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
+  permit.ticket = window_.take(all, destination_of(demand), context_.now, path);
+  if (is_direct) permit.share = range_windows_.take(demand.range, cost, primary);
+  return permit;
 }
 
 std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
@@ -157,10 +172,11 @@ std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
 }
 
 // A read never waits for room for a block. Without that room, a block is offered instead of sent.
-CallGate::Permit CallGate::permit_read(const Demand& demand, Window::Cost cost) {
+// Returns the credit.
+uint32_t CallGate::add_answer(const Demand& demand, Window::Cost& cost) {
   // These shares of the window add up to only a few windows, however many reads are out.
   const uint64_t half = window_.size() / 2;
-  uint64_t credit = std::max(kAnswerTolerance * (bytes_of(demand) - demand.key_bytes),
+  uint64_t credit = std::max(kAnswerTolerance * (cost.small + cost.bulk - demand.key_bytes),
                              half / (1 + window_.flights()));
   if (large_answer_bytes_ <= half &&
       window_.room_at(Lane::kBulk, large_answer_bytes_) <= context_.now) {
@@ -169,16 +185,13 @@ CallGate::Permit CallGate::permit_read(const Demand& demand, Window::Cost cost) 
   } else {
     credit = std::min<uint64_t>(credit, kLargeValueBytes - 1);
   }
-  return Permit{window_.take(cost, destination_of(demand), context_.now),
-                static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes)),
-                {},
-                context_.now};
+  return static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes));
 }
 
 void CallGate::on_written(Permit& permit, bool in_time) {
   in_time ? blocks_.on_done(permit.block, context_.now)
           : blocks_.on_late(permit.block, context_.now);
-  window_.on_answer(permit.ticket, context_.now);
+  on_heard(permit);
   abandon(permit);
 }
 
@@ -189,18 +202,25 @@ void CallGate::on_read(Permit& permit, size_t answer_bytes) {
   if (large && permit.ticket == Window::kNoTicket) {
     window_.on_carried(answer_bytes, context_.now - permit.given, context_.now);
   }
-  window_.on_answer(permit.ticket, context_.now);
+  on_heard(permit);
 }
 
-void CallGate::on_heard(Permit& permit) { window_.on_answer(permit.ticket, context_.now); }
+void CallGate::on_heard(Permit& permit) {
+  window_.on_answer(permit.ticket, context_.now);
+  permit.share.on_answer(context_.now);
+  if (std::exchange(permit.is_scout, false) && !window_.is_silent()) range_windows_.start_afresh();
+}
 
 void CallGate::abandon(Permit& permit) {
   blocks_.abandon(permit.block);
   window_.abandon(permit.ticket);
+  permit.share.abandon(context_.now);
 }
 
 bool CallGate::is_backed_up() const {
-  return deadlines_.size() >= held_calls_ + kShortQueueCalls && has_stood_for(kCallDeadline / 2);
+  return deadlines_.size() >= held_calls_ + kShortQueueCalls &&
+         context_.now - kLongestBreak < queue_seen_ &&
+         queue_seen_ - queue_began_ >= kCallDeadline / 2;
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {
@@ -223,7 +243,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     serve(*next, pass, caller);
   }
   if (std::ranges::count(pass.is_full, true) > 0) {
-    if (!has_stood_for({})) queue_began_ = now;
+    if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;
   }
   if (!deadlines_.empty() && deadlines_.begin()->first != kNever) {
@@ -234,7 +254,8 @@ Time CallGate::tick(Duration margin, Caller& caller) {
 
 // Among the calls that neither their range nor an older call that found no room holds back.
 const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
-  const Demand* found = nullptr;
+  const Demand* found = goes_ahead ? nullptr : next_of_run(pass);
+  if (found != nullptr) return found;
   for (size_t kind = 0; kind < kKinds; ++kind) {
     const size_t index = (goes_ahead ? size_t{kKinds} : 0) + kind;
     for (auto head = heads_[index].upper_bound(pass.from[index]); head != heads_[index].end();
@@ -254,25 +275,33 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
   return found;
 }
 
-// Light calls to one range leave in a run, up to a part of the window, and so share packets.
-void CallGate::serve(Demand first, Pass& pass, Caller& caller) {
-  const LineId id = line_of(first);
-  const uint64_t bytes = bytes_of(first) + (first.is_write ? 0 : large_answer_bytes_);
-  uint64_t run = bytes < kHeavyBytes ? window_.size() / kRunsPerWindow / bytes : 0;
-  for (Demand demand = first;; --run) {
-    if (!has_time(demand)) return caller.on_too_late(demand.number);
-    const std::optional<Permit> given = permit(demand);
-    if (!given) {
-      pass.is_full[limit_of(demand)] = true;
-      return;
-    }
-    is_turn_ahead_ = !demand.goes_ahead;
-    withdraw(demand);
-    caller.on_admitted(demand.number, *given);
-    const auto line = lines_.find(id);
-    if (run <= 1 || line == lines_.end() || is_held(demand)) return;
-    demand = line->second.begin()->second;
+const CallGate::Demand* CallGate::next_of_run(const Pass& pass) {
+  const auto line = run_.calls_left > 0 ? lines_.find(run_.line) : lines_.end();
+  if (line == lines_.end()) return nullptr;
+  const Demand& next = line->second.begin()->second;
+  return pass.is_full[limit_of(next)] || is_held(next) ? nullptr : &next;
+}
+
+void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
+  if (!has_time(demand)) {
+    overloaded_until_ = context_.now + kHalfLife;
+    return caller.on_too_late(demand.number);
   }
+  std::optional<Permit> given = permit(demand);
+  if (!given) {
+    pass.is_full[limit_of(demand)] = true;
+    return;
+  }
+  is_turn_ahead_ = !demand.goes_ahead;
+  // The oldest call begins a run, which lasts for a part of the window.
+  const uint64_t bytes = cost_of(demand).small + (demand.is_write ? 0 : large_answer_bytes_);
+  if (run_.line == line_of(demand) && run_.calls_left > 0) {
+    --run_.calls_left;
+  } else if (!demand.goes_ahead && limit_of(demand) == kSmallLane && bytes < kHeavyBytes) {
+    run_ = {line_of(demand), window_.size() / kRunsPerWindow / bytes};
+  }
+  withdraw(demand);
+  caller.on_admitted(demand.number, std::move(*given));
 }
 
 }  // namespace holdfast::core

@@ -8,7 +8,8 @@
 
 #include "flow/block_window.h"
 #include "flow/window.h"
-#include "membership/context.h"
+#include "kademlia/router.h"
+#include "peer/range_windows.h"
 
 namespace holdfast::core {
 
@@ -36,7 +37,9 @@ class CallGate {
     Window::Ticket ticket = Window::kNoTicket;
     uint32_t credit = 0;        // As in ReturnPath.
     BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
+    bool is_scout = false;
     Time given;
+    RangeWindows::Share share;  // Unless a hop does that for it.
   };
 
   class Caller {
@@ -48,9 +51,11 @@ class CallGate {
     virtual void on_waited_out(uint64_t number) = 0;
   };
 
-  explicit CallGate(const Context& context)
+  CallGate(const Context& context, const Router& router)
       : context_(context),
-        window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now),
+        router_(router),
+        window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now,
+                std::make_shared<BaseDelays>(context.least_round_trip)),
         blocks_(context.ranks_per_node(), context.random()) {}
 
   // A permit, or else the call waits.
@@ -63,12 +68,17 @@ class CallGate {
   void on_read(Permit& permit, size_t answer_bytes);
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
+  // The call waits at a hop, so it holds back only calls to its own range.
+  void set_aside(const Permit& permit) { window_.set_aside(permit.ticket); }
 
-  void on_readmitted() { window_.start_afresh(); }
+  void start_afresh() { window_.start_afresh(); }
 
+  [[nodiscard]] bool is_overloaded() const { return context_.now < overloaded_until_; }
   // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
   // while the queue stands, a short one counts as full.
   [[nodiscard]] bool is_backed_up() const;
+
+  [[nodiscard]] RangeWindows& range_windows() { return range_windows_; }
 
   // Hands back the calls that are within `margin` of their deadlines, and admits what it can.
   Time tick(Duration margin, Caller& caller);
@@ -92,35 +102,48 @@ class CallGate {
     std::array<bool, kLimits> is_full{};
   };
 
+  // Light calls to one range leave one after the other, and so share packets.
+  struct Run {
+    LineId line = 0;
+    uint64_t calls_left = 0;
+  };
+
   static Kind kind_of(const Demand& demand);
   static size_t class_of(const Demand& demand);
   static LineId line_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
 
-  [[nodiscard]] uint64_t bytes_of(const Demand& demand) const;
+  [[nodiscard]] Window::Cost cost_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
-  [[nodiscard]] bool has_stood_for(Duration span) const;
   [[nodiscard]] bool has_time(const Demand& demand) const;
+  bool is_scout(const Demand& demand);
+  bool is_ready(Time ready_at);
   bool has_room(Lane lane, uint64_t bytes);
   std::optional<Permit> permit(const Demand& demand);
-  std::optional<Permit> permit_windowed(const Demand& demand, Limit limit);
+  std::optional<Permit> permit_windowed(const Demand& demand);
   std::optional<Permit> permit_pulled(const Demand& demand);
-  Permit permit_read(const Demand& demand, Window::Cost cost);
+  uint32_t add_answer(const Demand& demand, Window::Cost& cost);
 
   const Demand* oldest(bool goes_ahead, Pass& pass);
-  void serve(Demand first, Pass& pass, Caller& caller);
+  const Demand* next_of_run(const Pass& pass);
+  void serve(Demand demand, Pass& pass, Caller& caller);
 
   const Context& context_;
+  const Router& router_;
   Window window_;
   BlockWindow blocks_;
+  RangeWindows range_windows_{context_};
   Duration margin_{};
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
   absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
   size_t held_calls_ = 0;                                 // Those that wait for their range.
   bool is_turn_ahead_ = true;
+  Run run_;
+  Time last_admitted_;
+  Time overloaded_until_ = Time::min();  // Soon after a call was last turned away for want of room.
   // The first and the last time that a call found no room, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();

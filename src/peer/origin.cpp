@@ -44,6 +44,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const Time deadline = began + time_allowed(call);
   Pending pending{id, std::move(call), range, began, deadline};
   if (is_lost(pending)) return report(pending, {.status = Status::kUnavailable, .is_lost = true});
+  pending.goes_ahead =
+      pending.call.is_alone || (gate_.is_overloaded() && refusals_.take(pending.call.key));
   waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
@@ -54,7 +56,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   } else {
     gate_.enqueue(demand_of(number, pending));
   }
-  if (permit) return start(number, std::move(pending), *permit);
+  if (permit) return start(number, std::move(pending), std::move(*permit));
   note_number(number, pending);
   unsent_.emplace(number, std::move(pending));
 }
@@ -112,7 +114,7 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .key_bytes = static_cast<uint32_t>(call.key.size()),
           .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
           .is_write = writes,
-          .goes_ahead = call.is_alone,
+          .goes_ahead = pending.goes_ahead,
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
 
@@ -128,11 +130,11 @@ Time Origin::deadline_of(uint64_t number) const {
 
 void Origin::on_admitted(uint64_t number, CallGate::Permit permit) {
   if (auto first = unsent_.extract(number)) {
-    return start(draw_number(), std::move(first.mapped()), permit);
+    return start(draw_number(), std::move(first.mapped()), std::move(permit));
   }
   context_.count("call_sent_again");
   Pending& pending = sent_.at(number);
-  pending.permit = permit;
+  pending.permit = std::move(permit);
   send(number, pending);
 }
 
@@ -140,7 +142,7 @@ void Origin::start(uint64_t number, Pending&& pending, CallGate::Permit permit) 
   Pending& sent = sent_.emplace(number, std::move(pending)).first->second;
   if (is_write(sent.call.op)) open_writes_.emplace(sent.range, number);
   note_number(number, sent);
-  sent.permit = permit;
+  sent.permit = std::move(permit);
   due_at_ = std::min(due_at_, give_up_at(sent));
   send(number, sent);
 }
@@ -188,7 +190,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   retry_by(pending, context_.now + backstop(pending));
 
   const bool is_own = pending.target == context_.self.rank;
-  pending.first_hop = is_own || (call.value.large() && pending.detours == 0)
+  pending.first_hop = is_own || (call.value.is_block() && pending.detours == 0)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
   if (is_own) {
@@ -211,6 +213,13 @@ void Origin::on_offered(uint64_t number) {
   pending.retry_at = kNever;
 }
 
+void Origin::on_held(Pending& pending) {
+  if (pending.state != State::kOut || pending.had_setback) return;
+  gate_.set_aside(pending.permit);
+  pending.retry_at = kNever;
+  retry_by(pending, context_.now + context_.settings.call_deadline);
+}
+
 void Origin::on(Reply&& reply) {
   const uint64_t number = reply.path.number;
   const auto found = sent_.find(number);
@@ -225,6 +234,7 @@ void Origin::on(Reply&& reply) {
                                milliseconds(reply.path.rest_ms), context_.now);
   // The reply's epoch fetches any view that this rank lacks.
   if (reply.verdict == Verdict::kRefused) return note_setback(pending);
+  if (reply.verdict == Verdict::kHeld) return on_held(pending);
   if (reply.verdict == Verdict::kStreaming) return;
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;

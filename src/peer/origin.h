@@ -7,6 +7,7 @@
 
 #include "membership/membership.h"
 #include "peer/call_gate.h"
+#include "peer/refusals.h"
 #include "peer/tickets.h"
 #include "transfer/block_sender.h"
 
@@ -21,7 +22,11 @@ namespace holdfast::core {
 class Origin : private CallGate::Caller {
  public:
   Origin(const Context& context, const Router& router, BlockSender& blocks)
-      : context_(context), router_(router), blocks_(blocks), tickets_(context), gate_(context) {}
+      : context_(context),
+        router_(router),
+        blocks_(blocks),
+        tickets_(context),
+        gate_(context, router) {}
 
   void submit(CallId id, Call&& call, Time began);
   // Ends a wait with kCancelled, and a call with retry_for as if its time were up.
@@ -36,6 +41,8 @@ class Origin : private CallGate::Caller {
   Time tick();
 
   [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
+
+  [[nodiscard]] RangeWindows& range_windows() { return gate_.range_windows(); }
 
   // A number that no call of this process has.
   uint64_t draw_number() { return ++last_number_; }
@@ -59,6 +66,7 @@ class Origin : private CallGate::Caller {
     Time retry_at = kNever;
     Time heard_not_yet = Time::min();  // For a wait.
     State state = State::kQueued;
+    bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
     bool had_setback = false;   // In its last attempt.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
@@ -84,6 +92,7 @@ class Origin : private CallGate::Caller {
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
   void send(uint64_t number, Pending& pending);
+  void on_held(Pending& pending);
   void renew_wait(uint64_t number, Pending& pending);
   void finish(uint64_t number, Outcome&& outcome);
   void report(const Pending& pending, Outcome&& outcome);
@@ -107,6 +116,7 @@ class Origin : private CallGate::Caller {
   BlockSender& blocks_;
   Tickets tickets_;
   CallGate gate_;
+  Refusals refusals_;
   Duration margin_{};  // How much sooner than their deadlines calls end.
   Time crowded_until_ = Time::min();
   uint64_t last_number_ = 0;

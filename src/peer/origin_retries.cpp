@@ -14,8 +14,8 @@ constexpr Duration kTimerGrain = milliseconds(2);
 
 Duration Origin::backstop(const Pending& pending) const {
   if (pending.is_held_wait()) return kWaitOverdue;
-  // A large value may really take so long, and its receiver watches over it.
-  if (pending.call.value.large()) {
+  // A block may really take so long, and its receiver watches over it.
+  if (pending.call.value.is_block()) {
     return std::clamp(pending.deadline - context_.now, kResendBackstop,
                       kSilentBackstops * kResendBackstop);
   }
@@ -87,24 +87,29 @@ void Origin::end_lost_calls() {
 
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
-  if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.on_readmitted();
+  if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
   if (!context_.closed()) end_lost_calls();
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {
-    if (pending.state == State::kQueued) continue;
-    if (context_.closed()) due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    if (context_.closed() && pending.state != State::kQueued) {
+      due_at_ = pending.deadline = std::min(pending.deadline, context_.now);
+    }
     if (pending.state == State::kStreaming) continue;
     const bool moved = !goes_to_rank(pending.call.op) &&
                        view.range(pending.range).generation != pending.generation;
-    if (moved || std::ranges::count(news.down, pending.first_hop) > 0) {
-      woken.push_back(number);
-    }
+    const bool lost_hop =
+        pending.state == State::kOut && std::ranges::count(news.down, pending.first_hop) > 0;
+    if (moved || lost_hop) woken.push_back(number);
   }
   if (context_.closed()) return;
+  // A failure explains the silence that has shrunk the window.
+  if (!woken.empty() && !news.down.empty()) gate_.start_afresh();
   std::ranges::sort(woken);
   for (const uint64_t number : woken) {
     Pending& pending = sent_.at(number);
+    if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
     pending.detours = 0;
+    pending.goes_ahead = pending.goes_ahead || !view.is_up(pending.target);
     queue_again(number, pending);
   }
 }
@@ -159,8 +164,8 @@ void Origin::run_due() {
       continue;
     }
     due_at_ = std::min(due_at_, give_up_at(pending));
-    // A large value that is only slow stays on its direct link, where its pieces are kept.
-    const bool is_in_doubt = pending.had_setback || !pending.call.value.large();
+    // A block that is only slow stays on its direct link, where its pieces are kept.
+    const bool is_in_doubt = pending.had_setback || !pending.call.value.is_block();
     if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;
     queue_again(number, pending);
   }
@@ -168,6 +173,7 @@ void Origin::run_due() {
 
 void Origin::on_too_late(uint64_t number) {
   context_.count("call_not_started");
+  refusals_.note(find(number).call.key);
   finish(number, {Status::kUnavailable});
 }
 

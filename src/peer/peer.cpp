@@ -378,7 +378,11 @@ Peer::Peer(Member self, ViewPtr view, const Settings& settings, Host& host, Time
     : parts_(std::make_unique<Parts>(self, std::move(view), settings, host, now, seed)) {}
 Peer::~Peer() = default;
 
-void Peer::set_time(Time now) { parts_->context.now = now; }
+void Peer::set_time(Time now) {
+  Context& context = parts_->context;
+  context.now = now;
+  context.least_round_trip = context.host.least_round_trip();
+}
 void Peer::submit(CallId id, Call&& call, Duration waited) {
   parts_->submit(id, std::move(call), parts_->context.now - waited);
 }

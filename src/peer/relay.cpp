@@ -33,8 +33,12 @@ void Relay::refuse(ReturnPath path) {
   replier_.pass_back({std::move(path), Verdict::kRefused});
 }
 
+Rank Relay::next_hop_of(const Request& request) const {
+  return request.value.is_block() ? request.target : router_.next_hop(request.target);
+}
+
 Rank Relay::send_on(Request request) {
-  const Rank next = request.value.large() ? request.target : router_.next_hop(request.target);
+  const Rank next = next_hop_of(request);
   request.note_departure(context_.now);
   if (request.value.large()) {
     const auto [credit, expires] = std::pair(request.path.credit, request.expires);
@@ -82,7 +86,19 @@ void Relay::send_upstream(Group& group) {
   group.overdue_at =
       context_.now + kResendBackstop + (group.upstream.hold ? 2 * kWaitHold : Duration{});
   sweep_at_ = std::min(sweep_at_, group.overdue_at);
-  group.next_hop = send_on(group.upstream);
+  group.next_hop = next_hop_of(group.upstream);
+  if (!gate_.admit(group.upstream)) return on_held(group);
+  send_on(group.upstream);
+}
+
+// The origins must not take the wait for a queue on their other paths, nor send again by another.
+void Relay::on_held(Group& group) {
+  group.overdue_at = context_.now + context_.settings.call_deadline;
+  for (const ReturnPath& path : group.sharers) replier_.pass_back({path, Verdict::kHeld});
+  if (!group.sharers.empty()) return;
+  ReturnPath path = group.upstream.path;
+  path.hops.pop_back();
+  replier_.pass_back({std::move(path), Verdict::kHeld});
 }
 
 // Sends one request for all who wait. Their own arrival is then behind it.
@@ -102,6 +118,7 @@ void Relay::send_next(Group& group) {
 }
 
 void Relay::on(Reply&& reply) {
+  gate_.on(reply);
   const auto found = groups_.empty() ? groups_.end() : groups_.find(key_of(reply.path));
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
@@ -114,7 +131,11 @@ void Relay::on(Reply&& reply) {
         replier_.pass_back({path, reply.verdict, {.number = reply.outcome.number}});
       }
     }
-    move_on(found->first);
+    if (reply.verdict == Verdict::kHeld) {
+      group.overdue_at = context_.now + context_.settings.call_deadline;
+    } else {
+      move_on(found->first);
+    }
     if (is_merged) return;
   }
   if (reply.path.origin == context_.self && reply.path.hops.empty()) {
@@ -172,13 +193,18 @@ void Relay::on_link_lost(Member peer) {
 
 // The origins of an overdue request try again by themselves. Those who came later need not.
 Time Relay::tick() {
-  if (groups_.empty()) return sweep_at_ = kNever;
+  const auto pass_on = [&](Request&& request) { send_on(std::move(request)); };
+  const auto give_back = [&](Request&& request) {
+    if (!request.path.hops.empty()) request.path.hops.pop_back();
+    replier_.own.push_back({std::move(request.path), Verdict::kRefused});
+  };
+  if (groups_.empty()) sweep_at_ = kNever;
   if (context_.now >= sweep_at_) {
     const auto is_overdue = [&](const Group& group) { return context_.now >= group.overdue_at; };
     for (const uint64_t key : keys_where(is_overdue)) move_on(key);
     sweep_at_ = context_.now + kResendBackstop / 8;
   }
-  return sweep_at_;
+  return std::min(sweep_at_, gate_.tick(pass_on, give_back));
 }
 
 }  // namespace holdfast::core

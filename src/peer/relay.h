@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "peer/hop_gate.h"
 #include "peer/origin.h"
 #include "replication/replier.h"
 
@@ -38,8 +39,10 @@ class Relay {
   using Groups = absl::flat_hash_map<uint64_t, Group>;
 
   void refuse(ReturnPath path);
+  [[nodiscard]] Rank next_hop_of(const Request& request) const;
   Rank send_on(Request request);
   void send_upstream(Group& group);
+  void on_held(Group& group);
   void send_next(Group& group);
   void move_on(uint64_t key);
   [[nodiscard]] std::vector<uint64_t> keys_where(absl::FunctionRef<bool(const Group&)> holds) const;
@@ -49,6 +52,7 @@ class Relay {
   Replier& replier_;
   BlockSender& blocks_;
   Origin& origin_;
+  HopGate gate_{context_, origin_.range_windows()};
   Groups groups_;
   Time sweep_at_ = kNever;
 };

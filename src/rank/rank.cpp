@@ -146,6 +146,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     return config_.snapshot(*peer_, range, description);
   }
 
+  [[nodiscard]] Duration least_round_trip() const override {
+    return net_.reactor.least_round_trip();
+  }
   [[nodiscard]] SpareMemory spare_memory() const override { return memory.spare(); }
   bool job_has_ended() override {
     background_.post(

@@ -14,7 +14,8 @@ Term term_of(const Carrier& carrier) {
 
 Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                BlockSender& blocks, Congestion& congestion)
-    : repair_{Window(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now)},
+    : repair_{Window(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now,
+                     std::make_shared<BaseDelays>(context.least_round_trip))},
       services_{context,
                 membership,
                 replier,

@@ -13,6 +13,12 @@ class RankTransferHost final : public TransferHost {
   [[nodiscard]] Member self() const override { return context_.self; }
   [[nodiscard]] Time now() const override { return context_.now; }
   [[nodiscard]] Duration backstop() const override { return context_.backstop(); }
+  [[nodiscard]] std::shared_ptr<BaseDelays> make_bases() const override {
+    return std::make_shared<BaseDelays>(context_.least_round_trip);
+  }
+  [[nodiscard]] BaseDelays::Path path_to(Member sender) const override {
+    return sender.rank.value < context_.layout().size() ? context_.path_to(sender.rank) : 0;
+  }
   void send(Member to, Message&& message) override {
     if (to.rank.value < context_.layout().size()) context_.send(to, std::move(message));
   }

@@ -138,6 +138,7 @@ void Connection::open(Member peer) {
   peer_ = peer;
   purpose_ = introduction_->handshake.hello().purpose;
   last_moved_ = last_heard_ = reactor_.now();
+  reactor_.note_round_trip(remote_round_trip(socket_));
   introduction_.reset();
   deadline_.cancel();
   if (const auto opened = std::exchange(on.opened, nullptr)) opened();

@@ -39,6 +39,12 @@ class Reactor {
 
   // The time that tick() last read.
   [[nodiscard]] Time now() const { return now_; }
+
+  // Of the handshakes with other machines. 0 stands for none.
+  void note_round_trip(Duration one) {
+    if (one > 0s && (least_round_trip_ == 0s || one < least_round_trip_)) least_round_trip_ = one;
+  }
+  [[nodiscard]] Duration least_round_trip() const { return least_round_trip_; }
   Time tick() { return now_ = read_clock(); }
 
   [[nodiscard]] bool watch(const Descriptor& socket, Watcher& watcher);
@@ -93,6 +99,7 @@ class Reactor {
   Descriptor alarm_;
   Descriptor wakeup_;
   Time now_ = read_clock();
+  Duration least_round_trip_{};
   Time postponed_;
   Time alarm_at_ = kNever;
   std::vector<Watcher*> watchers_;  // By descriptor.

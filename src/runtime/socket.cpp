@@ -116,6 +116,16 @@ Descriptor accept_socket(const Descriptor& listener) {
       [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
 }
 
+Duration remote_round_trip(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (local_address(socket).ip == remote_address(socket).ip ||
+      getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return {};
+  }
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
 bool is_backing_off(const Descriptor& socket) {
   tcp_info info{};
   socklen_t length = sizeof info;

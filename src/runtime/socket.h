@@ -20,6 +20,9 @@ Descriptor accept_socket(const Descriptor& listener);
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
 
+// As the kernel has measured it. 0 if both ends have one IP, or it does not say.
+Duration remote_round_trip(const Descriptor& socket);
+
 // Whether `address` is one of this machine's, and nothing listens there. It asks the kernel and
 // sends nothing, so no firewall can forge the answer.
 bool is_vacant_here(const Address& address);

@@ -233,7 +233,8 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
       if (!begin(block)) end(block, Arrival::kWhole);
     } else {
       block.pulls.emplace_back(block.asked + bytes,
-                               window_.take({.bulk = bytes}, handle.source.rank.value, now));
+                               window_.take({.bulk = bytes}, handle.source.rank.value, now,
+                                            host_.path_to(handle.source)));
       host_.send(handle.source, Pull{handle.block, block.asked, bytes});
       block.asked += bytes;
     }

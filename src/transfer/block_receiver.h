@@ -50,7 +50,7 @@ class BlockReceiver {
                 uint64_t seed)
       : host_(host),
         sender_(sender),
-        window_(sharers, /*crossings=*/2, lateness, host.now()),
+        window_(sharers, /*crossings=*/2, lateness, host.now(), host.make_bases()),
         random_(seed) {}
 
   void fetch(const BlockHandle& handle, Claim claim);

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
 
-#include "flow/timing.h"
+#include "flow/base_delays.h"
 #include "wire/message.h"
 
 namespace holdfast::core {
@@ -15,6 +16,11 @@ class TransferHost {
   [[nodiscard]] virtual Time now() const = 0;
   // How long a silence may last before it means a loss.
   [[nodiscard]] virtual Duration backstop() const { return kResendBackstop; }
+  // For the window of pulls. By default all senders are taken to be near, and alike.
+  [[nodiscard]] virtual std::shared_ptr<BaseDelays> make_bases() const {
+    return std::make_shared<BaseDelays>();
+  }
+  [[nodiscard]] virtual BaseDelays::Path path_to(Member /*sender*/) const { return 0; }
   virtual void send(Member to, Message&& message) = 0;
   // Counts a rare path. `name` is a literal.
   virtual void count(std::string_view /*name*/) {}

@@ -97,7 +97,8 @@ enum class Verdict : uint8_t {
   kRefused,    // This attempt is over. That says nothing of other attempts.
   kOversize,   // The answer is beyond the credit, or large and merged. Outcome::number is its size.
   kStreaming,  // The answer is large, and follows on a direct link.
-  kLast = kStreaming,
+  kHeld,       // The request waits at a hop for room at its range, and is answered in time.
+  kLast = kHeld,
 };
 
 struct Reply {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "replication/rank_transfer_host.h"
 
 namespace holdfast::core {
@@ -54,7 +56,6 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     origin_.tick();
   }
   void run_late(Duration late) { context_.lateness.note(late, context_.now); }
-  [[nodiscard]] bool has_sent() const { return !sent_.empty(); }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
@@ -136,17 +137,13 @@ TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
   start(Op::kPut, 1000);
   pass(10s);
   take_sent();
-  for (Duration waited{}; !has_sent(); waited += 1ms) {
-    ASSERT_LE(waited, 2 * kResendBackstop);
-    pass(1ms);
-  }
+  pass(100ms);
 
   size_t settled = 0;
-  for (int round_trip = 0; round_trip < 20; ++round_trip) {
+  for (int round_trip = 0; round_trip < 11; ++round_trip) {
     const std::vector<Request> settles = take_sent();
     settled += settles.size();
     answer(settles);
-    pass(1ms);
   }
   // Only those that were sent just before still wait for their answers.
   EXPECT_GE(settled, ended(Status::kUnknown) - 16);
@@ -171,6 +168,21 @@ TEST_F(Unanswered, AFailoverSendsItsCallsAgainAtOnce) {
 
   suspend(failed);
   EXPECT_EQ(take_sent().size(), lost);
+}
+
+TEST_F(Unanswered, AFailoverDoesNotWaitForAWindowThatSilenceHasClosed) {
+  start(Op::kGet, 3000);
+  const std::vector<Request> first = take_sent();
+  const Rank failed = std::ranges::max(first, {}, &Request::target).target;
+  pass(1s);
+  take_sent();
+
+  suspend(failed);
+  std::set<uint64_t> again;
+  for (const Request& request : take_sent()) again.insert(request.path.number);
+  for (const Request& request : first) {
+    EXPECT_TRUE(request.target != failed || again.contains(request.path.number)) << request.key;
+  }
 }
 
 TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {

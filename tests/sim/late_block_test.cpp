@@ -92,7 +92,7 @@ TEST(LateBlock, PutsAreServedAtOnceAfterTheNetworkHasStoodStill) {
 TEST(LateBlock, AFollowerThatIsAViewBehindStillPassesItOn) {
   const std::string block(size_t{8} << 20, 'b');
   for (size_t lagging = 1; lagging < 3; ++lagging) {
-    for (const Span lag : {0ms, 1ms, 5ms}) {
+    for (const Span lag : {0ms, 1ms, 5ms, 20ms}) {
       Script job(fast_job());
       job.faults.obstruct(job.faults.all_but({job.holder(lagging), job.primary()}),
                           {job.holder(lagging)}, lag + 1us, 1s);

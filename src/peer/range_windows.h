@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "flow/window.h"
+#include "membership/context.h"
+
+namespace holdfast::core {
+
+// A window for each range that this rank sends to, for its own calls and those that it passes on.
+// The rank's own window follows the mean delay of all ranges, and so cannot protect a hot or slow
+// one.
+class RangeWindows {
+ public:
+  // One request's share of a window. It outlasts the window's replacement.
+  class Share {
+   public:
+    // Both do nothing if the share has ended.
+    void on_answer(Time now);
+    void abandon(Time now);
+
+   private:
+    friend class RangeWindows;
+    std::shared_ptr<Window> window_;
+    Window::Ticket ticket_ = Window::kNoTicket;
+  };
+
+  explicit RangeWindows(const Context& context) : context_(context) {}
+
+  // Now or earlier if there is room. Otherwise when to ask again, unless a share ends first.
+  [[nodiscard]] Time room_at(RangeId range, Window::Cost cost);
+  Share take(RangeId range, Window::Cost cost, Rank primary);
+  void start_afresh() { entries_.clear(); }
+  [[nodiscard]] Duration delay(RangeId range) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<Window> window;
+    Generation generation;  // A new one has other holders, so it starts afresh.
+    Time used;
+  };
+
+  [[nodiscard]] Window* find(RangeId range) const;
+  void forget_idle();
+
+  const Context& context_;
+  std::shared_ptr<BaseDelays> bases_ = std::make_shared<BaseDelays>(context_.least_round_trip);
+  absl::flat_hash_map<RangeId, Entry> entries_;
+  Time sweep_at_;
+};
+
+}  // namespace holdfast::core
