@@ -12,26 +12,20 @@ namespace {
 constexpr Span kPromisedDeadline = 2s;
 
 // Only the loss of every copy, or of the rank's place in the job, excuses giving up on a write
-// before its retry_for is nearly over. A reset may have mended the loss since the call began.
-void check_persistence(const Process& process, const Call& call, const Outcome& outcome, Time began,
-                       Generation generation) {
+// before its retry_for is nearly over.
+void check_persistence(const Cluster& cluster, const Process& process, const Call& call,
+                       const Outcome& outcome, Time began) {
   if (!names_key(call.op) || !process.live()) return;
   if (process.peer().replaced() || process.peer().job_ended()) return;
   if (outcome.status != Status::kUnknown && !outcome.is_lost) return;
   const View& view = process.peer().view();
   const RangeId range = view.layout().range_of(call.key);
-  if (view.is_lost(range) || view.range(range).born > generation) return;
+  if (view.is_lost(range) || cluster.was_ever_lost(range)) return;
   const Span took = process.now() - began;
   if (outcome.is_lost || took < call.retry_for - kPromisedDeadline) {
     throw Violation("retry_for", fmt::format("{} on rank {} gave up after {:.3f} s", describe(call),
                                              describe(process.member()), seconds_of(took)));
   }
-}
-
-Generation generation_for(const Process& process, const Call& call) {
-  if (!process.live()) return {};
-  const View& view = process.peer().view();
-  return view.range(view.layout().range_of(call.key)).generation;
 }
 
 }  // namespace
@@ -66,7 +60,6 @@ void Clients::timed(Process& process, const Call& call, Answer answer) {
   retrying_in_flight_ += retrying;
   const Span deadline = process.time_awake() + kPromisedDeadline + call.timeout + call.retry_for;
   const Time began = process.now();
-  const Generation generation = generation_for(process, call);
   process.call(
       call, [=, this, &process, answer = std::move(answer)](std::optional<Outcome> outcome) {
         --in_flight_;
@@ -78,7 +71,7 @@ void Clients::timed(Process& process, const Call& call, Answer answer) {
                                                   describe(call), describe(process.member()),
                                                   seconds_of(process.time_awake() - deadline)));
         }
-        check_persistence(process, call, *outcome, began, generation);
+        check_persistence(cluster_, process, call, *outcome, began);
         answer(std::move(outcome));
       });
 }

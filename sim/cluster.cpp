@@ -178,7 +178,12 @@ void Cluster::announce(std::string_view fault) {
 
 void Cluster::on_view(const Process& process) {
   const View& view = process.peer().view();
-  if (view.epoch() > view_->epoch()) view_ = View::from_image(view.image(), layout_);
+  if (view.epoch() > view_->epoch()) {
+    view_ = View::from_image(view.image(), layout_);
+    for (RangeId range; range.value < layout_->size(); range = range.next()) {
+      if (view.is_lost(range)) once_lost_.insert(range);
+    }
+  }
   for (Observer* observer : observers_) observer->on_view(process);
 }
 

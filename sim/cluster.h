@@ -78,6 +78,8 @@ class Cluster {
   // What the job's directory would hold.
   [[nodiscard]] const std::vector<Restart>& restarts() const { return restarts_; }
 
+  // Whether any view has said so.
+  [[nodiscard]] bool was_ever_lost(RangeId range) const { return once_lost_.contains(range); }
   // The latest to watch is told first, so a trace shows an event before a checker objects to it.
   void watch(Observer& observer) { observers_.insert(observers_.begin(), &observer); }
   [[nodiscard]] const std::vector<Observer*>& observers() const { return observers_; }
@@ -105,6 +107,7 @@ class Cluster {
   std::vector<Process*> latest_;
   std::vector<Restart> restarts_;
   bool ended_ = false;
+  std::set<RangeId> once_lost_;
   std::vector<Observer*> observers_;
 };
 

@@ -24,7 +24,4 @@ constexpr bool is_patient(Duration retry_for) { return retry_for > kCallDeadline
 // A guest and its gateway take each other for stopped after this long, while calls are under way.
 inline constexpr Duration kGuestSilence = std::chrono::milliseconds(600);
 
-// A write that starts with less time left than this would only end unknown.
-inline constexpr Duration kLeastTimeLeft = kPromisedBound / 10;
-
 }  // namespace holdfast::core

@@ -21,13 +21,6 @@ class Lateness {
   // The worst, fading.
   [[nodiscard]] Duration at(Time now) const { return halved(worst_, now - noted_at_, kHalfLife); }
 
-  // How much sooner than usual to give up on calls. An outcome may wait for a processor three times
-  // on its way to the caller, and the usual margin to the promised bound may not cover that.
-  [[nodiscard]] Duration margin(Time now) const {
-    return std::clamp(3 * at(now) - (kPromisedBound - kCallDeadline), Duration{},
-                      kCallDeadline - kPromisedBound / 2);
-  }
-
  private:
   Duration usual_{};
   Duration worst_{};

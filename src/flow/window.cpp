@@ -140,6 +140,13 @@ void Window::on_answer(Ticket& ticket, Time now) {
     round_.bases += base;
     if (is_silent_ && now - flight.sent <= distance_ + crossings_ * kLeastQueueDelay)
       start_afresh();
+  } else if (const auto late = overdue_.find(ticket); is_silent_ && late != overdue_.end()) {
+    // When nothing is on time, how late it is says how far too large the window was.
+    const Flight& flight = late->second;
+    const double ratio =
+        std::sqrt(std::chrono::duration<double>(distance_ + target_for(flight.window)) /
+                  std::max(now - flight.sent, Duration(1)));
+    resize(std::min(size_, static_cast<uint64_t>(static_cast<double>(flight.window) * ratio)));
   }
   abandon(ticket);
 }
@@ -172,13 +179,6 @@ void Window::forget(const Flight& flight, bool was_overdue) {
   out->second.bytes -= total(flight.cost);
   if (was_overdue) out->second.overdue_bytes -= total(flight.cost);
   if (out->second.bytes == 0) out_.erase(out);
-}
-
-void Window::on_carried(uint64_t bytes, Duration took, Time now) {
-  const uint64_t enough = kHeadroom * bytes;
-  if (enough <= size_ || took * kHeadroom > target_for(enough)) return;
-  resize(enough);
-  needed_at_ = now;
 }
 
 void Window::sample(const Flight& flight, Duration queueing) {

@@ -58,8 +58,6 @@ class Window {
   void set_aside(Ticket ticket);
   // The silence that shrank it was a cut, and that has ended.
   void start_afresh();
-  // So many bytes have got through by other means, which may show that the window is too small.
-  void on_carried(uint64_t bytes, Duration took, Time now);
 
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }

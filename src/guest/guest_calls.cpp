@@ -7,7 +7,7 @@ namespace {
 // Waits last, so no flow control bounds them, and they must not crowd out the gateway's own calls.
 constexpr size_t kMaxWaits = 16384;
 // A short wait's "not yet" has to be back before the guest gives up.
-constexpr Duration kLongestGuestWait = kGuestDeadline - kLeastTimeLeft / 2;
+constexpr Duration kLongestGuestWait = kGuestDeadline - kPromisedBound / 20;
 // What a call and its answer take on the link, beside key and value.
 constexpr uint64_t kHeaderBytes = 64;
 constexpr uint64_t kBytesPerEcho = kLargeValueBytes / 4;

@@ -15,4 +15,9 @@ inline Window::Cost cost_of_call(uint64_t key_bytes, uint64_t value_bytes, uint3
   return value_bytes < kHeavyBytes ? Window::Cost{bytes} : Window::Cost{.bulk = bytes};
 }
 
+// An answer that is a block is only offered, and its pieces have a window of their own.
+inline Window::Cost cost_of_read(uint64_t key_bytes, uint64_t answer_bytes) {
+  return cost_of_call(key_bytes, answer_bytes > kMostLoggedBytes ? 0 : answer_bytes, 1);
+}
+
 }  // namespace holdfast::core

@@ -15,16 +15,11 @@ constexpr int kSlowestPerMean = 8;
 constexpr Duration kScoutInterval = milliseconds(100);
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
-constexpr uint64_t kAnswersRemembered = 8;
-
-void blend(uint64_t& mean, uint64_t sample) {
-  mean = (mean * (kAnswersRemembered - 1) + sample) / kAnswersRemembered;
-}
 
 }  // namespace
 
 CallGate::Kind CallGate::kind_of(const Demand& demand) {
-  if (!demand.is_write) return kRead;
+  if (!demand.is_write) return demand.is_light_read ? kLightRead : kOtherRead;
   if (demand.value_bytes > kMostLoggedBytes) return kBlock;
   return demand.value_bytes < kHeavyBytes ? kLightWrite : kHeavyWrite;
 }
@@ -41,13 +36,20 @@ Window::Destination CallGate::destination_of(const Demand& demand) {
   return uint64_t{demand.range.value} * kKinds + kind_of(demand);
 }
 
+bool CallGate::expects_light_answer(AnswerSizes::Kind key_kind) const {
+  return answer_sizes_.knows(key_kind) && answer_sizes_.last(key_kind) < kHeavyBytes;
+}
+
+uint64_t CallGate::answer_bytes_of(const Demand& demand) const {
+  return std::max<uint64_t>(answer_sizes_.last(demand.key_kind), demand.value_bytes);
+}
+
 // A write's bytes cross the network once for each copy.
 Window::Cost CallGate::cost_of(const Demand& demand) const {
   if (demand.is_write) {
     return cost_of_call(demand.key_bytes, demand.value_bytes, context_.layout().copies());
   }
-  return cost_of_call(demand.key_bytes, std::max<uint64_t>(small_answer_bytes_, demand.value_bytes),
-                      1);
+  return cost_of_read(demand.key_bytes, answer_bytes_of(demand));
 }
 
 CallGate::Limit CallGate::limit_of(const Demand& demand) const {
@@ -57,7 +59,7 @@ CallGate::Limit CallGate::limit_of(const Demand& demand) const {
 
 Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
   return {demand.range, demand.is_write,
-          demand.is_write ? demand.value_bytes : small_answer_bytes_ + large_answer_bytes_};
+          demand.is_write ? demand.value_bytes : answer_bytes_of(demand)};
 }
 
 bool CallGate::is_ready(Time ready_at) {
@@ -150,15 +152,13 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
   const bool scouts = is_scout(demand);
   if (!scouts && !has_room(cost.lane(), cost.small + cost.bulk)) return std::nullopt;
   last_admitted_ = context_.now;
-  Window::Cost all = cost;
-  Permit permit{.credit = demand.is_write ? demand.value_bytes : add_answer(demand, all),
-                .is_scout = scouts,
-                .given = context_.now};
+  Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
+                .is_scout = scouts};
   const Rank primary = context_.view->primary(demand.range).value_or(context_.self).rank;
   const bool is_direct = router_.next_hop(primary) == primary;
   // A way through a hop is longer than a direct one to the same domain.
   const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
-  permit.ticket = window_.take(all, destination_of(demand), context_.now, path);
+  permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
   if (is_direct) permit.share = range_windows_.take(demand.range, cost, primary);
   return permit;
 }
@@ -171,21 +171,13 @@ std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
   return Permit{.block = blocks_.take(demand.value_bytes, context_.now)};
 }
 
-// A read never waits for room for a block. Without that room, a block is offered instead of sent.
-// Returns the credit.
-uint32_t CallGate::add_answer(const Demand& demand, Window::Cost& cost) {
+uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) const {
   // These shares of the window add up to only a few windows, however many reads are out.
-  const uint64_t half = window_.size() / 2;
-  uint64_t credit = std::max(kAnswerTolerance * (cost.small + cost.bulk - demand.key_bytes),
-                             half / (1 + window_.flights()));
-  if (large_answer_bytes_ <= half &&
-      window_.room_at(Lane::kBulk, large_answer_bytes_) <= context_.now) {
-    cost.bulk += large_answer_bytes_;
-    credit = std::max(credit, std::min(kAnswerTolerance * large_answer_bytes_, half));
-  } else {
-    credit = std::min<uint64_t>(credit, kLargeValueBytes - 1);
-  }
-  return static_cast<uint32_t>(std::min<uint64_t>(credit, kMaxValueBytes));
+  const uint64_t share = window_.size() / 2 / (1 + window_.flights());
+  const uint64_t expected = cost.small + cost.bulk - demand.key_bytes;
+  const uint64_t credit =
+      std::max({kAnswerTolerance * expected, share, uint64_t{demand.value_bytes}});
+  return static_cast<uint32_t>(std::min<uint64_t>(credit, kMostLoggedBytes));
 }
 
 void CallGate::on_written(Permit& permit, bool in_time) {
@@ -195,13 +187,8 @@ void CallGate::on_written(Permit& permit, bool in_time) {
   abandon(permit);
 }
 
-void CallGate::on_read(Permit& permit, size_t answer_bytes) {
-  const bool large = answer_bytes >= kLargeValueBytes;
-  blend(small_answer_bytes_, large ? 0 : answer_bytes);
-  blend(large_answer_bytes_, large ? answer_bytes : 0);
-  if (large && permit.ticket == Window::kNoTicket) {
-    window_.on_carried(answer_bytes, context_.now - permit.given, context_.now);
-  }
+void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes) {
+  answer_sizes_.note(key_kind, answer_bytes);
   on_heard(permit);
 }
 
@@ -294,7 +281,7 @@ void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
   }
   is_turn_ahead_ = !demand.goes_ahead;
   // The oldest call begins a run, which lasts for a part of the window.
-  const uint64_t bytes = cost_of(demand).small + (demand.is_write ? 0 : large_answer_bytes_);
+  const uint64_t bytes = cost_of(demand).small;
   if (run_.line == line_of(demand) && run_.calls_left > 0) {
     --run_.calls_left;
   } else if (!demand.goes_ahead && limit_of(demand) == kSmallLane && bytes < kHeavyBytes) {

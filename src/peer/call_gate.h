@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "flow/answer_sizes.h"
 #include "flow/block_window.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
@@ -28,8 +29,10 @@ class CallGate {
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
     bool is_write = false;
-    bool goes_ahead = false;  // Such calls take turns with all the others together.
-    bool must_try = false;    // However little time is left.
+    AnswerSizes::Kind key_kind = 0;  // Of a read.
+    bool is_light_read = false;      // As far as was known when it was made.
+    bool goes_ahead = false;         // Such calls take turns with all the others together.
+    bool must_try = false;           // However little time is left.
   };
 
   // An attempt's share of the network, from when it is sent until it is given back.
@@ -38,7 +41,6 @@ class CallGate {
     uint32_t credit = 0;        // As in ReturnPath.
     BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
     bool is_scout = false;
-    Time given;
     RangeWindows::Share share;  // Unless a hop does that for it.
   };
 
@@ -65,7 +67,7 @@ class CallGate {
 
   // All four end the permit, and do nothing if it has ended.
   void on_written(Permit& permit, bool in_time);
-  void on_read(Permit& permit, size_t answer_bytes);
+  void on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes);
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
   // The call waits at a hop, so it holds back only calls to its own range.
@@ -78,6 +80,7 @@ class CallGate {
   // while the queue stands, a short one counts as full.
   [[nodiscard]] bool is_backed_up() const;
 
+  [[nodiscard]] bool expects_light_answer(AnswerSizes::Kind key_kind) const;
   [[nodiscard]] RangeWindows& range_windows() { return range_windows_; }
 
   // Hands back the calls that are within `margin` of their deadlines, and admits what it can.
@@ -85,7 +88,7 @@ class CallGate {
 
  private:
   // Each kind can be stuck while the others move.
-  enum Kind : uint8_t { kLightWrite, kRead, kHeavyWrite, kBlock, kKinds };
+  enum Kind : uint8_t { kLightWrite, kLightRead, kOtherRead, kHeavyWrite, kBlock, kKinds };
   // What a call needs room in.
   enum Limit : uint8_t { kSmallLane, kBulkLane, kPulledWrites, kLimits };
   // The calls of one kind that go ahead, or those that do not.
@@ -113,6 +116,7 @@ class CallGate {
   static LineId line_of(const Demand& demand);
   static Window::Destination destination_of(const Demand& demand);
 
+  [[nodiscard]] uint64_t answer_bytes_of(const Demand& demand) const;
   [[nodiscard]] Window::Cost cost_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
@@ -124,7 +128,7 @@ class CallGate {
   std::optional<Permit> permit(const Demand& demand);
   std::optional<Permit> permit_windowed(const Demand& demand);
   std::optional<Permit> permit_pulled(const Demand& demand);
-  uint32_t add_answer(const Demand& demand, Window::Cost& cost);
+  [[nodiscard]] uint32_t credit_for_answer(const Demand& demand, Window::Cost cost) const;
 
   const Demand* oldest(bool goes_ahead, Pass& pass);
   const Demand* next_of_run(const Pass& pass);
@@ -147,9 +151,7 @@ class CallGate {
   // The first and the last time that a call found no room, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();
-  // What a read's answer is expected to bring, in small values and in large ones.
-  uint64_t small_answer_bytes_ = 0;
-  uint64_t large_answer_bytes_ = 0;
+  AnswerSizes answer_sizes_;
   Time due_at_ = kNever;
 };
 

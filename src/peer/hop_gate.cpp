@@ -29,7 +29,7 @@ bool HopGate::admit(const Request& request) {
   const Window::Cost cost =
       is_write(request.op)
           ? cost_of_call(request.key.size(), request.value.size(), context_.layout().copies())
-          : cost_of_call(request.key.size(), answer_bytes_, 1);
+          : cost_of_read(request.key.size(), answer_sizes_.last(AnswerSizes::kind_of(request.key)));
   const LineId id(request.range, cost.lane());
   if (!lines_.contains(id) && windows_.room_at(request.range, cost) <= context_.now) {
     note_flight(request, windows_.take(request.range, cost, request.target), {});
@@ -51,7 +51,8 @@ bool HopGate::admit(const Request& request) {
 void HopGate::note_flight(const Request& request, RangeWindows::Share share, Duration waited) {
   Flight& flight = flights_[name_of(request.path)];
   flight.share.abandon(context_.now);
-  flight = {std::move(share), context_.now, waited, request.op == Op::kGet};
+  flight = {std::move(share), context_.now, waited};
+  if (request.op == Op::kGet) flight.key_kind = AnswerSizes::kind_of(request.key);
 }
 
 void HopGate::on(Reply& reply) {
@@ -62,7 +63,7 @@ void HopGate::on(Reply& reply) {
     return flight.share.abandon(context_.now);
   }
   flight.share.on_answer(context_.now);
-  if (flight.is_read) answer_bytes_ = reply.outcome.value.size();
+  if (flight.key_kind) answer_sizes_.note(*flight.key_kind, reply.outcome.value.size());
   if (flight.waited > Duration{} && !lines_.empty()) {
     reply.path.ask_for_rest(flight.waited * kRestPerWait * (context_.random() % 1024) / 1024);
   }

@@ -4,6 +4,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
+#include "flow/answer_sizes.h"
 #include "peer/range_windows.h"
 
 namespace holdfast::core {
@@ -42,7 +45,7 @@ class HopGate {
     RangeWindows::Share share;
     Time sent;
     Duration waited;
-    bool is_read;
+    std::optional<AnswerSizes::Kind> key_kind;  // Of a get.
   };
 
   static Name name_of(const ReturnPath& path) { return {path.origin, path.number}; }
@@ -56,7 +59,7 @@ class HopGate {
   absl::btree_map<LineId, Line> lines_;  // None is empty.
   absl::flat_hash_map<Name, Flight> flights_;
   uint64_t waiting_bytes_ = 0;
-  uint64_t answer_bytes_ = 0;  // Of the last read.
+  AnswerSizes answer_sizes_;
   Time sweep_at_;
 };
 

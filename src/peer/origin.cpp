@@ -44,6 +44,10 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const Time deadline = began + time_allowed(call);
   Pending pending{id, std::move(call), range, began, deadline};
   if (is_lost(pending)) return report(pending, {.status = Status::kUnavailable, .is_lost = true});
+  if (!is_write(op)) {
+    pending.key_kind = AnswerSizes::kind_of(pending.call.key);
+    pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
+  }
   pending.goes_ahead =
       pending.call.is_alone || (gate_.is_overloaded() && refusals_.take(pending.call.key));
   waits_ += op == Op::kWait ? 1 : 0;
@@ -114,6 +118,8 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .key_bytes = static_cast<uint32_t>(call.key.size()),
           .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
           .is_write = writes,
+          .key_kind = pending.key_kind,
+          .is_light_read = pending.is_light_read,
           .goes_ahead = pending.goes_ahead,
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
@@ -239,14 +245,15 @@ void Origin::on(Reply&& reply) {
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;
     pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);
-    gate_.on_read(pending.permit, pending.answer_bytes);
+    gate_.on_read(pending.permit, pending.key_kind,
+                  std::clamp<int64_t>(outcome.number, 0, kMaxValueBytes));
     return queue_again(number, pending);
   }
 
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
   } else if (!pending.is_held_wait()) {
-    gate_.on_read(pending.permit, outcome.value.size());
+    gate_.on_read(pending.permit, pending.key_kind, outcome.value.size());
   }
   if (op == Op::kWait && outcome.status == Status::kTimeout) return renew_wait(number, pending);
   // The primary has given up on the write, for good.

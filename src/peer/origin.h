@@ -66,6 +66,8 @@ class Origin : private CallGate::Caller {
     Time retry_at = kNever;
     Time heard_not_yet = Time::min();  // For a wait.
     State state = State::kQueued;
+    AnswerSizes::Kind key_kind = 0;  // These two are as in Demand.
+    bool is_light_read = false;
     bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
     bool had_setback = false;   // In its last attempt.
     uint32_t detours = 0;       // Each takes another first hop.
@@ -118,7 +120,7 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   Duration margin_{};  // How much sooner than their deadlines calls end.
-  Time crowded_until_ = Time::min();
+  Time margin_reviewed_;
   uint64_t last_number_ = 0;
   // By number. A call gets a new one when it is first sent, so numbers rise in that order.
   absl::flat_hash_map<uint64_t, Pending> sent_;

@@ -6,7 +6,9 @@ namespace {
 
 // A wait may queue at each hop behind one hold, and then be held itself.
 constexpr Duration kWaitOverdue = 3 * kWaitHold;
-constexpr size_t kCrowdCalls = size_t{1} << 14;
+// What a starved process takes to end a call and hand it over.
+constexpr Duration kEndingTime = std::chrono::microseconds(12);
+constexpr Duration kWidestMargin = kCallDeadline - kPromisedBound / 2;
 // Each look at the timers visits every call that has been sent.
 constexpr Duration kTimerGrain = milliseconds(2);
 
@@ -124,20 +126,25 @@ void Origin::on_link_lost(Member peer) {
   for (const uint64_t number : lost) note_setback(sent_.at(number));
 }
 
-// Ending a crowd of calls and handing them over keeps a starved process busy for longer than the
-// usual margin, and no late timer need warn of it.
+// An outcome may wait for a processor three times on its way to the caller, and behind all the
+// calls that end with it. The margin narrows slowly, as those are handed over after they have
+// ended.
 Duration Origin::review_margin() {
-  if (unsent_.size() >= kCrowdCalls) crowded_until_ = context_.now + kPromisedBound;
+  const Duration needed =
+      3 * context_.lateness.at(context_.now) + kEndingTime * static_cast<int64_t>(unsent_.size());
   const Duration least =
-      context_.now < crowded_until_ ? kPromisedBound - kCallDeadline : Duration{};
-  return std::max(least, context_.lateness.margin(context_.now));
+      margin_ - (context_.now - std::exchange(margin_reviewed_, context_.now)) / 4;
+  return std::clamp(std::max(needed - (kPromisedBound - kCallDeadline), least), Duration{},
+                    kWidestMargin);
 }
 
 Time Origin::tick() {
   const Time now = context_.now;
   const Duration margin = review_margin();
   if (sent_.empty()) due_at_ = kNever;
-  if (std::exchange(margin_, margin) < margin || now >= due_at_) run_due();
+  if (due_at_ != kNever && margin > margin_) due_at_ -= margin - margin_;
+  margin_ = margin;
+  if (now >= due_at_) run_due();
   const Time admit_at = gate_.tick(margin, *this);
   return std::min({due_at_, admit_at, tickets_.tick(margin)});
 }

@@ -66,30 +66,18 @@ bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
          (group.charged_calls >= kEnoughCalls || group.charged_bytes >= kMaxValueBytes);
 }
 
-void give_up_sooner(Call& call, Duration by) {
-  if (is_patient(call.retry_for)) return;
-  if (call.op == Op::kWait) {
-    if (call.timeout <= kPromisedBound)
-      call.timeout = std::min(call.timeout, kLongestShortWait - by);
-  } else if (call.op <= Op::kAdd && call.timeout == 0s && by > 0s) {
-    call.timeout = kCallDeadline - by;
-  }
-}
-
 }  // namespace
 
-// Ending calls and handing their results over takes about as long as preparing and starting them
-// did, however starved the processor is. So that time counts twice: it has passed, and calls give
-// up sooner by as much. The later calls of a huge batch then expire first, a turn's worth at a
-// time.
+// Converting results takes a binding about as long as converting the calls did, so that time counts
+// twice. Whether a call still has time to start is for the rank to say: this only stops copying
+// calls whose time is up.
 void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group) {
-  const Time began = visit->began() - source.spent;
+  const Time began = visit->began() - 2 * source.spent;
   const Time patient_until = visit->began() + source.patience;
-  Duration effort = source.spent;
+  const Time latest = began + std::max(kCallDeadline, source.retry_for);
   size_t next = 0;
   for (bool copies_fit = true; copies_fit && next < source.count;) {
     const size_t charge = source.charge(next);
-    const Time latest = began + std::max(kCallDeadline - effort, source.retry_for);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() >= latest) break;
 
@@ -100,21 +88,17 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     copies_fit = next + calls.size() == end;
     if (!visit) visit.emplace(*this);
 
-    const Time before = reactor_.now();
     guarded([&] {
       poll_if_behind();
       for (Call& call : calls) {
         const CallId id = machine_.calls.add(call.op, group, next, source.charge(next));
         ++next;
-        give_up_sooner(call, effort);
         pass_on(machine_, id, std::move(call), reactor_.now() - began);
       }
       settle();
     });
     if (next == source.count) return;
     reactor_.tick();
-    // A batch that is paced has only a few calls left to end.
-    if (source.pace != CallSource::Pace::kAsNeeded) effort += reactor_.now() - before;
     refund(machine_.calls, *group, source, next, end);
   }
   const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;

@@ -148,10 +148,10 @@ TEST_F(Room, ACallerWithoutPatienceTakesOnlyWhatThereIs) {
   ending.get();
 }
 
-TEST_F(Room, NoMoreLargeValuesAreCopiedOnceOneWasTooLate) {
+TEST_F(Room, OneLargeValueThatWasRefusedDoesNotEndTheOthers) {
   loop.locked([&] { machine.refuses = true; });
-  EXPECT_EQ(start(1000, 8 << 20), 1);
-  EXPECT_EQ(ended[Status::kUnavailable], 1000);
+  EXPECT_EQ(start(10, 64 << 10), 10);
+  EXPECT_EQ(ended[Status::kUnavailable], 10);
 }
 
 TEST_F(Room, TheLargestValueFitsAndHoldsUpNeitherSmallCallsNorWaits) {
