@@ -57,7 +57,7 @@ class Startup {
   [[nodiscard]] std::optional<Meeting> read_meeting() const;
   ViewPtr start_as_root();
   std::optional<Meeting> rendezvous_meeting();
-  void record_rendezvous(const Meeting& meeting, std::vector<Contact> contacts);
+  void record_rendezvous(const Meeting& meeting);
   [[nodiscard]] bool expects_gateway(const Meeting& meeting) const;
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
@@ -167,7 +167,10 @@ std::optional<Meeting> Startup::rendezvous_meeting() {
 }
 
 // A restart on a host that is new to the job gets its contacts from rank 0.
-void Startup::record_rendezvous(const Meeting& meeting, std::vector<Contact> contacts) {
+void Startup::record_rendezvous(const Meeting& meeting) {
+  std::optional<std::vector<Contact>> given = member_->take_contacts();
+  if (!given) return;
+  std::vector<Contact>& contacts = *given;
   // The rendezvous is the one address at which this host is known to reach the job.
   if (std::ranges::count(contacts, meeting.addresses.front(), &Contact::address) == 0) {
     contacts.push_back({{}, meeting.addresses.front()});
@@ -205,9 +208,7 @@ ViewPtr Startup::start_as_member() {
   if (member_ && (start_.rendezvous || !member_->abandoned())) {
     if (ViewPtr view = member_->run()) return view;
   }
-  if (start_.rendezvous) {
-    if (auto contacts = member_->take_contacts()) record_rendezvous(*meeting, std::move(*contacts));
-  }
+  if (start_.rendezvous) record_rendezvous(*meeting);
   if (!member_ || failed) {
     start_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "

@@ -105,7 +105,7 @@ TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
   ASSERT_EQ(declared.code, 0) << declared.output;
   const int lost = declared.json()["lost_ranges"];
   EXPECT_GT(lost, 0);
-  EXPECT_EQ(survivor.get("0").status(), Status::kUnavailable);
+  EXPECT_EQ(survivor.get("0").status(), Status::kLost);
   EXPECT_EQ(recover("--json --reset-lost").json()["reset_ranges"], lost);
   EXPECT_EQ(survivor.get("0").status(), Status::kNotFound);
   EXPECT_GT(keys_found(survivor), 0);
