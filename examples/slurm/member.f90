@@ -7,8 +7,8 @@ program member
   use holdfast
   use mpi
   implicit none
-  integer, parameter :: points = 64, steps_per_cycle = 200
-  double precision, parameter :: forcing = 8d0, step_length = 0.005d0
+  integer, parameter :: points = 64, steps_per_cycle = 250
+  double precision, parameter :: forcing = 8d0, step_length = 0.001d0
   type(holdfast_store) :: store
   type(holdfast_result) :: found
   double precision :: x(-1:points + 1), total
@@ -42,8 +42,10 @@ program member
   end if
 
   do while (done < cycles)
+    call exchange_edges()
     do step = 1, steps_per_cycle
-      call advance()
+      x(1:points) = x(1:points) + step_length* &
+                    ((x(2:points + 1) - x(-1:points - 2))*x(0:points - 1) - x(1:points) + forcing)
     end do
     call sleep(seconds)  ! Stands for a larger model.
     done = done + 1
@@ -74,7 +76,7 @@ contains
     found = store%erase(key_of(done - 1))
   end subroutine
 
-  subroutine advance()
+  subroutine exchange_edges()
     integer :: left, right
     left = modulo(part - 1, parts)
     right = modulo(part + 1, parts)
@@ -82,8 +84,6 @@ contains
                       MPI_DOUBLE_PRECISION, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
     call MPI_Sendrecv(x(1), 1, MPI_DOUBLE_PRECISION, left, 1, x(points + 1), 1, &
                       MPI_DOUBLE_PRECISION, right, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
-    x(1:points) = x(1:points) + step_length* &
-                  ((x(2:points + 1) - x(-1:points - 2))*x(0:points - 1) - x(1:points) + forcing)
   end subroutine
 
 end program
