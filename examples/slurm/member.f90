@@ -11,8 +11,8 @@ program member
   double precision, parameter :: forcing = 8d0, step_length = 0.001d0
   type(holdfast_store) :: store
   type(holdfast_result) :: found
-  double precision :: x(-1:points + 1), total
-  integer :: part, parts, cycles, seconds, done, step, error
+  double precision :: x(points), total
+  integer :: part, parts, cycles, seconds, done, number, error
   character(32) :: name, word
 
   call MPI_Init(error)
@@ -36,34 +36,30 @@ program member
   if (done > 0) then
     call holdfast_check(store%get_into(key_of(done), x))
   else
-    read (name, *) step
+    read (name, *) number
     x = forcing
-    if (part == 0) x(1) = forcing + 0.01d0*(1 + step)
+    x(1) = forcing + 0.01d0*(1 + number*parts + part)
   end if
 
   do while (done < cycles)
-    call exchange_edges()
-    do step = 1, steps_per_cycle
-      x(1:points) = x(1:points) + step_length* &
-                    ((x(2:points + 1) - x(-1:points - 2))*x(0:points - 1) - x(1:points) + forcing)
-    end do
+    call integrate()
     call sleep(seconds)  ! Stands for a larger model.
     done = done + 1
     call checkpoint()
   end do
 
-  call MPI_Reduce(sum(x(1:points)), total, 1, MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, error)
+  call MPI_Reduce(sum(x), total, 1, MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, error)
   if (part == 0) print '("member ", a, " ends with ", z16)', trim(name), total
   call holdfast_check(store%close())
   call MPI_Finalize(error)
 
 contains
 
-  function key_of(number) result(key)
-    integer, intent(in) :: number
+  function key_of(after_cycle) result(key)
+    integer, intent(in) :: after_cycle
     character(:), allocatable :: key
     character(80) :: text
-    write (text, '("member/", a, "/", i0, "/", i0)') trim(name), number, part
+    write (text, '("member/", a, "/", i0, "/", i0)') trim(name), after_cycle, part
     key = trim(text)
   end function
 
@@ -76,14 +72,16 @@ contains
     found = store%erase(key_of(done - 1))
   end subroutine
 
-  subroutine exchange_edges()
-    integer :: left, right
-    left = modulo(part - 1, parts)
-    right = modulo(part + 1, parts)
-    call MPI_Sendrecv(x(points - 1), 2, MPI_DOUBLE_PRECISION, right, 0, x(-1), 2, &
-                      MPI_DOUBLE_PRECISION, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
-    call MPI_Sendrecv(x(1), 1, MPI_DOUBLE_PRECISION, left, 1, x(points + 1), 1, &
-                      MPI_DOUBLE_PRECISION, right, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
+  ! Each process has a ring of points, whose forcing follows its neighbour's ring.
+  subroutine integrate()
+    double precision :: neighbour
+    integer :: step
+    call MPI_Sendrecv(x(1), 1, MPI_DOUBLE_PRECISION, modulo(part + 1, parts), 0, neighbour, 1, &
+                      MPI_DOUBLE_PRECISION, modulo(part - 1, parts), 0, MPI_COMM_WORLD, &
+                      MPI_STATUS_IGNORE, error)
+    do step = 1, steps_per_cycle
+      x = x + step_length*((cshift(x, 1) - cshift(x, -2))*cshift(x, -1) - x + forcing + neighbour/10)
+    end do
   end subroutine
 
 end program

@@ -46,7 +46,8 @@ STAYS_IN_JOB = ["ReturnToService=2", "KillWait=1"]
 ABORTED = "Aborting, (io error and missing step|step missing and io error)"
 
 FORTRAN = f"-I{BUILD}/fortran member.f90 -lholdfast_fortran {' '.join(LIBRARY)}"
-BUILD_MEMBER = f"mpif90.mpich {FORTRAN} -o member; export UCX_TLS=tcp,self"
+BUILD_MEMBER = f"""mpif90.openmpi {FORTRAN} -o member
+export OMPI_MCA_btl=tcp,self OMPI_MCA_pml=ob1 OMPI_MCA_mpi_yield_when_idle=1"""
 
 # Each is the arguments of slurm_cluster.
 SCENARIOS = {
@@ -81,6 +82,12 @@ SCENARIOS = {
         *STAYS_IN_JOB,
         "SlurmdTimeout=300",
     ],
+    # It still has the file system, and Slurm keeps it in the job.
+    "cut_off": [
+        """sbatch --nodes=7 job.sbatch --spares 1 --lost-after 5 "$PYTHON" counter.py
+        await test -e count-6; sleep 3; ip link set n2 down; await test -e count-7; touch go""",
+        "SlurmdTimeout=300",
+    ],
     # The node's processes die while it can still be reached, and Slurm never takes it out.
     "clean_reboot": [
         """sbatch --nodes=6 job.sbatch --lost-after 5 "$PYTHON" counter.py; await test -e count-6
@@ -95,6 +102,14 @@ SCENARIOS = {
         release_requeued; await test -e count-10; touch go""",
         "KillWait=10",
     ],
+    # The script runs on and has the file system, but can do nothing for the job.
+    "batch_node_cut_off": [
+        """sbatch --nodes=7 job.sbatch --spares 1 --lost-after 5 "$PYTHON" counter.py
+        await test -e count-6; ip link set n0 down; await test -e count-7; touch go
+        await grep -q 'rank 0 on n6' slurm-1.out; await test -e holdfast-1/launch-1-0/script-ended
+        ls holdfast-1/snapshots; cat slurm-1.out; exit""",
+        "SlurmdTimeout=300",
+    ],
     "time_limit": [
         """sbatch --nodes=3 --time=1 job.sbatch --requeue "$PYTHON" counter.py
         release_requeued; await test -e count-6; touch go"""
@@ -103,10 +118,10 @@ SCENARIOS = {
         """sbatch --nodes=3 job.sbatch "$PYTHON" counter.py; await test -e count-3; sleep 2
         scancel 1; sleep 4"""
     ],
-    "calm_ensemble": [f"{BUILD_MEMBER}; sbatch ensemble.sbatch ./member 70 0"],
+    "calm_ensemble": [f"{BUILD_MEMBER}; sbatch ensemble.sbatch ./member 60 0"],
     # The reboot and the batch node take the two spares, so the drain ends in a requeue.
     "ensemble": [
-        f"""{BUILD_MEMBER}; sbatch ensemble.sbatch --lost-after 5 ./member 70 1
+        f"""{BUILD_MEMBER}; sbatch ensemble.sbatch --lost-after 5 ./member 60 1
         starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
         is_safe() {{ holdfast status --dir holdfast-1 | grep -q ^SAFE; }}
         await starts 3; sleep 3; reboot n3; await starts 4; await is_safe
@@ -180,6 +195,11 @@ class Slurm(unittest.TestCase):
         self.assertIn("rank 4 on n7 counts 8", output)
         self.assertIn("Restarts=0\nExitCode=0:0", output)
 
+    def test_a_spare_takes_over_from_a_node_that_is_cut_off(self):
+        output = self.played["cut_off"].result()
+        self.assertIn("rank 2 on n6 counts 7", output)
+        self.assertIn("Restarts=0\nExitCode=0:0", output)
+
     def test_the_job_ends_after_a_reboot_that_slurm_overlooks(self):
         output = self.played["clean_reboot"].result()
         self.assertIn("node n2 is lost with rank 2", output)
@@ -189,6 +209,12 @@ class Slurm(unittest.TestCase):
         output = self.played["batch_node_set_down"].result()
         self.assertIn("counts 10", output)
         self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def test_a_supervisor_that_is_cut_off_makes_way_for_another(self):
+        output = self.played["batch_node_cut_off"].result()
+        self.assertIn("so another must supervise", output)
+        self.assertIn("snapshot-000001", output)
+        self.assertIn("rank 0 on n6 counts 7", output)
 
     def test_a_job_saves_before_its_time_limit_and_resumes(self):
         output = self.played["time_limit"].result()

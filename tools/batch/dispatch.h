@@ -13,7 +13,7 @@ enum class NodeHealth : uint8_t {
   kUnsure,     // It has not reported in every recent round.
   kAnswering,  // It has.
   kQuiet,      // It has missed a few rounds.
-  kSilent,     // It has missed them for Orders::lost_after.
+  kSilent,     // It has missed them, or its ranks have been silent, for Orders::lost_after.
   kGone,       // Slurm has taken it out of the job, or it has been drained.
 };
 
@@ -21,8 +21,10 @@ enum class NodeHealth : uint8_t {
 struct StoreNews {
   bool is_running = false;
   bool has_finished = false;
+  bool is_unreachable = false;  // It has started and not finished, but does not answer.
   std::set<uint32_t> down;
-  std::set<uint32_t> dead;       // Of those that are down.
+  std::set<uint32_t> dead;    // Of those that are down.
+  std::set<uint32_t> silent;  // Likewise.
   std::set<uint32_t> restarted;  // Those that have rejoined at some time.
 };
 

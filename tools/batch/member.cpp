@@ -43,6 +43,7 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   std::vector<std::string> words{
       "--job-name=" + name,
       "--kill-on-bad-exit=1",
+      "--wait=0",  // A site may end a step soon after its first task has finished.
       fmt::format("--nodes={}", width),
       fmt::format("--nodelist={}", fmt::join(nodes, ",")),
       fmt::format("--ntasks={}", width * orders->member_tasks_per_node),

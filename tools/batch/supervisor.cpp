@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "directory/directory.h"
 #include "guest/attach.h"
 #include "tools/launcher/job_notes.h"
 #include "wire/view_image.h"
@@ -15,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr core::Duration kCalmQueryInterval = 60s;
 constexpr core::Duration kUrgentQueryInterval = 5s;
 constexpr core::Duration kEmptyStepInterval = 8s;
+// Without an answer from either the store or Slurm, which is asked twice meanwhile.
+constexpr core::Duration kCutOffAfter = 12s;
 
 }  // namespace
 
@@ -40,46 +43,78 @@ NodeHealth Supervisor::examine(const std::string& node) {
   } else {
     pulse = {pulse.beat, 0, pulse.missed + 1};
   }
+  if (status_ && std::ranges::count(status_->nodes, node) == 0) return NodeHealth::kGone;
   if (pulse.missed < kRoundsToJudge) {
     return pulse.heard >= kRoundsToJudge ? NodeHealth::kAnswering : NodeHealth::kUnsure;
   }
-  if (status_ && std::ranges::count(status_->nodes, node) == 0) return NodeHealth::kGone;
   return pulse.missed * orders_.period >= orders_.lost_after ? NodeHealth::kSilent
                                                              : NodeHealth::kQuiet;
 }
 
-StoreNews Supervisor::ask_store(bool needs_view) const {
-  StoreNews news;
+// A node may lose the job's network and keep the file system's.
+bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
+  if (!store.is_running) return false;
+  bool any_up = false;
+  bool any_silent = false;
+  for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+    any_up |= !store.down.contains(rank);
+    any_silent |= store.silent.contains(rank);
+  }
+  if (any_up) silent_rounds_[slot.node] = 0;
+  // Ranks that have moved stay silent in the view until their program opens the store.
+  if (slot.moves == 0) silent_rounds_.try_emplace(slot.node);
+  const auto rounds = silent_rounds_.find(slot.node);
+  return !any_up && any_silent && rounds != silent_rounds_.end() &&
+         ++rounds->second * orders_.period >= orders_.lost_after;
+}
+
+StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
   if (auto rejoined = JobNotes(directory).rejoined_if_finished()) {
     return {.has_finished = true, .restarted = *std::move(rejoined)};
   }
-  if (!needs_view) return news;
+  if (!core::Directory(directory).read_job()) return {};
+  std::optional<core::ViewImage> view;
   try {
-    const core::Outcome outcome =
-        core::attach({.dir = directory, .timeout = 2s})->run({.op = core::Op::kView});
-    const auto view = core::decode_value<core::ViewImage>(outcome.value);
-    news.is_running = view && !view->closing;
-    for (uint32_t rank = 0; view && rank < view->ranks.size(); ++rank) {
-      if (view->ranks[rank].is_down()) news.down.insert(rank);
-      if (view->ranks[rank].standing == core::Standing::kDead) news.dead.insert(rank);
-    }
+    if (!store_) store_ = core::attach({.dir = directory, .timeout = 1s});
+    view = core::decode_value<core::ViewImage>(store_->run({.op = core::Op::kView}).value);
   } catch (const core::StartError&) {
-    news.is_running = false;
+    view.reset();
   }
+  if (!view) {
+    store_.reset();
+    return {.is_unreachable = true};
+  }
+  StoreNews news{.is_running = !view->closing};
+  for (uint32_t rank = 0; rank < view->ranks.size(); ++rank) {
+    const core::RankState& state = view->ranks[rank];
+    if (state.is_down()) news.down.insert(rank);
+    if (state.standing == core::Standing::kDead) news.dead.insert(rank);
+    if (state.standing == core::Standing::kSilent) news.silent.insert(rank);
+  }
+  // A rank that is cut off with this process still gives its view, but cannot confirm a read.
+  const auto range = static_cast<uint32_t>(roster_.round % view->ranks.size());
+  news.is_unreachable =
+      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms}).status ==
+      core::Status::kUnavailable;
   return news;
+}
+
+bool Supervisor::is_cut_off() const {
+  return Clock::now() > std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
 }
 
 Evidence Supervisor::gather() {
   Evidence evidence{.exit_codes = board_.exit_codes()};
   const std::set<uint32_t> drained = JobNotes(board_.job_directory()).drained_ranks();
-  bool suspects = false;
-  bool is_news = false;
+  evidence.store = ask_store();
+  if (!evidence.store.is_unreachable) store_answered_ = Clock::now();
+  bool is_news = evidence.store.is_unreachable;
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
+    if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
     if (drained.contains(slot.first_rank)) health = NodeHealth::kGone;
-    suspects |= health >= NodeHealth::kQuiet;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }
   for (uint32_t member = 0; member < roster_.members.size(); ++member) {
@@ -90,7 +125,6 @@ Evidence Supervisor::gather() {
   evidence.rounds_since_failure = rounds_since_failure_;
   evidence.may_requeue =
       orders_.requeues && !was_refused_requeue_ && orders_.restart_count < kMostRequeues;
-  evidence.store = ask_store(suspects);
   follow_slurm(is_news);
   return evidence;
 }
@@ -101,6 +135,7 @@ void Supervisor::follow_slurm(bool suspects) {
   if (query_ && query_->exit_code()) {
     if (auto status = parse_status(query_->output()); status && !status->nodes.empty()) {
       status_ = std::move(status);
+      slurm_answered_ = now;
       save_at_.reset();
       if (status_->time_left && status_->time_limit) {
         save_at_ = queried_ + *status_->time_left -
@@ -159,6 +194,12 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
 bool Supervisor::run_round() {
   if (board_.is_claimed(roster_.term + 1)) return false;
   const Evidence evidence = gather();
+  if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
+    board_.announce("this node reaches neither the store nor Slurm, so another must supervise");
+    roster_.cut_off = own_slurm_node();
+    board_.post(roster_);
+    return false;
+  }
   const bool needed_nodes = roster_.needs_nodes && !requeue_reason_.empty();
   const std::vector<Slot> before = roster_.slots;
   const std::vector<std::string> lines = dispatch(roster_, evidence);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <list>
 
+#include "runtime/endpoint.h"
 #include "tools/batch/dispatch.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
@@ -15,7 +16,7 @@ class Supervisor {
  public:
   Supervisor(Noticeboard board, Orders orders, Roster roster);
 
-  // Call it every Orders::period. False once another has taken over.
+  // Call it every Orders::period. False once another has taken over, or should.
   bool run_round();
   [[nodiscard]] const Roster& roster() const { return roster_; }
 
@@ -30,7 +31,9 @@ class Supervisor {
 
   NodeHealth examine(const std::string& node);
   Evidence gather();
-  [[nodiscard]] StoreNews ask_store(bool needs_view) const;
+  [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
+  StoreNews ask_store();
+  [[nodiscard]] bool is_cut_off() const;
   void follow_slurm(bool suspects);
   void save(std::string_view occasion, std::string requeue_reason = {});
   void follow_save();
@@ -40,6 +43,10 @@ class Supervisor {
   Orders orders_;
   Roster roster_;
   std::map<std::string, Pulse> pulses_;
+  std::map<std::string, uint32_t> silent_rounds_;  // By node, once its ranks have been up.
+  std::unique_ptr<core::Endpoint> store_;
+  Clock::time_point store_answered_ = Clock::now();
+  Clock::time_point slurm_answered_ = Clock::now();
   std::map<uint32_t, uint32_t> rounds_since_failure_;
   std::optional<Errand> query_;
   Clock::time_point queried_;

@@ -88,7 +88,13 @@ class Task {
     // Each further wait allows for a successor that claimed its term and then failed too.
     const uint32_t term =
         roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
-    if (!supervisor_ && term > roster_->term && board_.claim_term(term)) {
+    // A node that was cut off is the last to try.
+    const uint32_t least = roster_->term + (roster_->cut_off == node_ ? 2 : 1);
+    if (!supervisor_ && term >= least && board_.claim_term(term)) {
+      // The terms that it skips are closed too, so that their supervisors stand down.
+      for (uint32_t skipped = roster_->term + 1; skipped < term; ++skipped) {
+        static_cast<void>(board_.claim_term(skipped));
+      }
       board_.announce("the supervisor is silent, so this node takes over");
       Roster own = *roster_;
       own.term = term;
