@@ -75,6 +75,10 @@ SCENARIOS = {
         test $HOLDFAST_RANK = 2 && exit 7
         printf "$1 "; sleep 3; echo "$(cat) $HOLDFAST_RANK"' - 'a  $b'"""
     ],
+    "killed_task": [
+        """sbatch --nodes=2 --ntasks-per-node=2 job.sbatch sh -c '
+        sleep 3; test $HOLDFAST_RANK != 3 || kill -KILL $PPID'"""
+    ],
     "spares": [
         """sbatch --nodes=8 job.sbatch --spares 2 --lost-after 5 "$PYTHON" counter.py
         await test -e count-6; reboot n1; await test -e count-7
@@ -188,6 +192,9 @@ class Slurm(unittest.TestCase):
         output = self.played["failing_rank"].result()
         self.assertCountEqual(re.findall(r"^a  \$b c (\d)$", output, re.M), "013", output)
         self.assertIn("ExitCode=7:0", output)
+
+    def test_the_job_ends_though_a_task_was_killed_with_its_rank(self):
+        self.assertIn("ExitCode=137:0", self.played["killed_task"].result())
 
     def test_spares_take_over_from_a_rebooted_node_and_from_a_drained_one(self):
         output = self.played["spares"].result()

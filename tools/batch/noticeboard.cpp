@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "directory/event_log.h"
@@ -60,7 +61,8 @@ std::map<Ending, uint32_t> Noticeboard::exit_codes() const {
     uint32_t code = 0;
     if (words.size() == 4 && absl::SimpleAtoi(words[1], &ending.number) &&
         absl::SimpleAtoi(words[2], &ending.run) && absl::SimpleAtoi(words[3], &code)) {
-      codes[ending] = code;
+      // A rank may have ended by itself before its task was killed.
+      codes[ending] = std::min(codes.try_emplace(ending, code).first->second, code);
     }
   }
   return codes;

@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/checksum.h"
 #include "config/launcher.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/presence.h"
 
 namespace holdfast::tools {
 namespace {
@@ -63,7 +65,25 @@ class Task {
   [[nodiscard]] bool is_lead() const { return seat_ == 0; }
   [[nodiscard]] bool is_over() const {
     if (roster_ && roster_->exit_code) return true;
-    return children_.empty() && (is_terminated_ || (has_slot_ && !is_lead()));
+    return children_.empty() && (is_terminated_ || (has_slot_ && !is_lead() && !Presence::exists(name_of(0))));
+  }
+
+  [[nodiscard]] std::string name_of(uint32_t seat) const {
+    return fmt::format("holdfast-launch/{:x}/{}", core::hash_of(board_.path().native() + node_), seat);
+  }
+
+  // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
+  void watch_other_tasks() {
+    const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
+    for (uint32_t seat = 1; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
+      if (Presence::exists(name_of(seat))) {
+        seen_seats_.insert(seat);
+      } else if (seen_seats_.erase(seat) > 0) {
+        for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
+          board_.post({false, slot->first_rank + place, slot->moves}, 128 + SIGKILL);
+        }
+      }
+    }
   }
 
   void report() {
@@ -84,6 +104,7 @@ class Task {
     if (roster_->exit_code || is_terminated_) return;
     if (!has_slot_) take_slot();
     if (!is_lead()) return;
+    watch_other_tasks();
     if (!roster_->members.empty()) follow_members();
     // Each further wait allows for a successor that claimed its term and then failed too.
     const uint32_t term =
@@ -174,8 +195,7 @@ class Task {
         ++child->restarts;
         start(*child++);
       } else {
-        // A job that Slurm is ending must not seem to have run its course.
-        if (!is_terminated_) board_.post(child->ending, *code);
+        if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
         if (!child->ending.is_member) highest_code_ = std::max<uint32_t>(highest_code_, *code);
         child = children_.erase(child);
       }
@@ -216,7 +236,9 @@ class Task {
     while (Clock::now() < deadline && !board_.is_raised(Noticeboard::kScriptEnded)) {
       std::this_thread::sleep_for(kTaskTick);
     }
-    if (board_.is_raised(Noticeboard::kScriptEnded)) return;
+    // If Slurm is ending the job already, it may be to requeue it.
+    if (interrupts_.take() == SIGTERM) on_terminated();
+    if (is_terminated_ || board_.is_raised(Noticeboard::kScriptEnded)) return;
     board_.announce(fmt::format(
         "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
         *roster_->exit_code));
@@ -230,6 +252,8 @@ class Task {
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
+  const Presence presence_{name_of(seat_)};
+  std::set<uint32_t> seen_seats_;
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
   std::list<Child> children_;

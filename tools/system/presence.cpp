@@ -1,0 +1,32 @@
+#include "tools/system/presence.h"
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cerrno>
+
+namespace holdfast::tools {
+namespace {
+
+// Applies bind or connect to a socket in the abstract namespace, which leaves no file behind.
+int with_name(const Descriptor& socket, const std::string& name, decltype(bind) action) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  return action(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+Descriptor local_socket() {
+  return Descriptor(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+}
+
+}  // namespace
+
+Presence::Presence(const std::string& name) : socket_(local_socket()) {
+  checked(with_name(socket_, name, bind), "cannot take the name " + name);
+}
+
+bool Presence::exists(const std::string& name) {
+  return with_name(local_socket(), name, connect) == 0 || errno != ECONNREFUSED;
+}
+
+}  // namespace holdfast::tools
