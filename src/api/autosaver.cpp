@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "flow/timing.h"
 #include "peer/peer.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kSurveyInterval = seconds(1);
 constexpr Duration kClosingSurveyInterval = milliseconds(20);
+constexpr uint32_t kMostFailedProbes = 20;  // They take longer together than kExpectedBack.
 
 }  // namespace
 
@@ -58,6 +61,26 @@ Autosaver::Survey Autosaver::survey() {
   return found;
 }
 
+// Without a council no view can say that the others have closed, and the dead seats' ranges stay
+// down, so no snapshot could be whole.
+bool Autosaver::has_lost_council() {
+  const Instant now = std::chrono::steady_clock::now();
+  if (now < next_probe_) return false;
+  next_probe_ = now + kSurveyInterval;
+  std::vector<Call> probes;
+  rank_.inspect([&](const Peer& peer) {
+    for (const Member seat : peer.view().council()) {
+      probes.push_back({.op = Op::kStats, .target = seat.rank.value});
+    }
+  });
+  std::vector<Outcome> outcomes(probes.size());
+  rank_.run(probes, outcomes);
+  const auto answers =
+      static_cast<size_t>(std::ranges::count(outcomes, Status::kOk, &Outcome::status));
+  failed_probes_ = 2 * answers > outcomes.size() ? 0 : failed_probes_ + 1;
+  return failed_probes_ >= kMostFailedProbes;
+}
+
 std::string Autosaver::save() {
   const Instant began = std::chrono::steady_clock::now();
   try {
@@ -86,6 +109,8 @@ void Autosaver::work() {
     std::optional<std::string> last;
     if (holds_close && saves_last && !found.others_are_open) {
       last = save();
+    } else if (holds_close && saves_last && has_lost_council()) {
+      last = "most of the council's ranks do not answer";
     } else if (is_periodic && found.is_lowest && std::chrono::steady_clock::now() >= due) {
       save();
       due = std::chrono::steady_clock::now() + series_.every;

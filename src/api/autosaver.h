@@ -37,12 +37,15 @@ class Autosaver {
   };
 
   Survey survey();
+  bool has_lost_council();
   void work();
   std::string save();  // Returns the failure, if any.
 
   LocalRank& rank_;
   const SeriesOptions series_;
   const Log log_;
+  Instant next_probe_;
+  uint32_t failed_probes_ = 0;
   Epoch last_silence_;  // The latest view that suspended a rank which may come back.
   Time silent_until_;   // By Peer::awake.
 

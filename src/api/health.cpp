@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "kademlia/capacity.h"
 #include "kademlia/odds.h"
 #include "wire/codec.h"
 
@@ -163,10 +164,38 @@ uint64_t quantile_us(const decltype(Stats::latency)& counts, double share) {
   return 0;
 }
 
+// What holds calls up: how many are slow, and whom the oldest waits for.
+HealthReport assess_slow_calls(const Reading& now) {
+  uint64_t sent = 0;
+  uint64_t unsent = 0;
+  const Stats* worst = nullptr;
+  for (const std::optional<Stats>& stats : now.ranks) {
+    if (!stats) continue;
+    sent += stats->slow_sent;
+    unsent += stats->slow_unsent;
+    if (worst == nullptr || stats->slowest > worst->slowest) worst = &*stats;
+  }
+  HealthReport slow{{"awaiting_answer", sent}, {"awaiting_turn", unsent}, {"oldest", nullptr}};
+  const Layout& layout = now.view->layout();
+  if (sent + unsent == 0 || worst->slowest_range.value >= layout.size()) return slow;
+  std::vector<std::string> holders;
+  std::vector<std::string> silent;
+  for (const Member holder : now.view->range(worst->slowest_range).holders) {
+    holders.push_back(layout.site_of(holder.rank).node);
+    if (!now.ranks[holder.rank.value]) silent.push_back(holders.back());
+  }
+  slow["oldest"] = {{"seconds", std::chrono::duration<double>(worst->slowest).count()},
+                    {"range", worst->slowest_range.value},
+                    {"nodes", holders},
+                    {"nodes_not_answering", silent}};
+  return slow;
+}
+
 void assess_figures(const Reading& earlier, const Reading& now, HealthReport& health) {
   Stats total;
   Stats lately;
   double fullest = 0;
+  uint32_t full_ranks = 0;
   for (Rank rank; rank.value < now.ranks.size(); rank = rank.next()) {
     const auto& stats = now.ranks[rank.value];
     if (!stats) continue;
@@ -177,12 +206,13 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
     total.learners += stats->learners;
     fullest = std::max(fullest, static_cast<double>(stats->memory_bytes) /
                                     static_cast<double>(std::max(stats->memory_budget, 1UL)));
+    full_ranks += stats->memory_bytes > for_user_data(stats->memory_budget) / 100 * 99 ? 1 : 0;
     const auto& before = earlier.ranks[rank.value];
     // A restarted rank counts from 0 again.
     if (!before || earlier.view->member(rank) != now.view->member(rank)) continue;
     const auto growth = [](uint64_t from, uint64_t to) { return to - std::min(from, to); };
-    for (const auto field :
-         {&Stats::reads, &Stats::writes, &Stats::errors, &Stats::repair_bytes_sent}) {
+    for (const auto field : {&Stats::reads, &Stats::writes, &Stats::errors, &Stats::full_writes,
+                             &Stats::repair_bytes_sent}) {
       lately.*field += growth((*before).*field, (*stats).*field);
     }
     for (size_t bucket = 0; bucket < lately.latency.size(); ++bucket) {
@@ -196,7 +226,9 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
   health["data"] = {{"keys", total.primary_keys}, {"bytes", total.primary_bytes}};
   health["memory"] = {{"used_bytes", total.memory_bytes},
                       {"budget_bytes", total.memory_budget},
-                      {"fullest_rank_ratio", fullest}};
+                      {"fullest_rank_ratio", fullest},
+                      {"full_ranks", full_ranks},
+                      {"full_writes_per_second", rate(lately.full_writes)}};
   health["calls"] = {{"reads_per_second", rate(lately.reads)},
                      {"writes_per_second", rate(lately.writes)},
                      {"errors_per_second", rate(lately.errors)},
@@ -245,6 +277,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
                         })}};
   assess_ranges(now, health);
   assess_figures(earlier, now, health);
+  health["slow_calls"] = assess_slow_calls(now);
   return health;
 }
 

@@ -36,6 +36,7 @@ void copy_value(const Shape& shape, const Value& value, holdfast_result& result)
 }
 
 void share_value(Value&& value, holdfast_result& result) {
+  value.note_lent();
   const auto* owner = new (std::nothrow) Value(std::move(value));
   if (owner == nullptr) {
     result = tagged(result_of(HOLDFAST_FAILED), result.tag);

@@ -1,8 +1,11 @@
 #include "base/value.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <new>
 #include <utility>
 
@@ -11,6 +14,54 @@
 #include "base/memory_reserve.h"
 
 namespace holdfast::core {
+namespace {
+
+// Follows the block of a large value. Those that are stored form a ring, which a forked child
+// walks.
+struct StoredLink {
+  std::span<char> bytes;
+  StoredLink* previous = nullptr;
+  StoredLink* next = nullptr;
+  std::atomic<bool> is_stored = false;
+  std::atomic<bool> is_lent = false;
+};
+
+class StoredValues {
+ public:
+  static StoredValues& all() {
+    static StoredValues values;  // It has no destructor to run, so values may outlive main.
+    [[maybe_unused]] static const int registered =
+        pthread_atfork([] { values.mutex_.lock(); }, [] { values.mutex_.unlock(); },
+                       [] { values.drop_in_child(); });
+    return values;
+  }
+
+  void add(StoredLink& link) {
+    const std::scoped_lock lock(mutex_);
+    link.previous = &ring_;
+    link.next = std::exchange(ring_.next, &link);
+    link.next->previous = &link;
+  }
+
+  void remove(StoredLink& link) {
+    const std::scoped_lock lock(mutex_);
+    link.previous->next = link.next;
+    link.next->previous = link.previous;
+  }
+
+ private:
+  void drop_in_child() {
+    for (const StoredLink* link = ring_.next; link != &ring_; link = link->next) {
+      if (!link->is_lent) BlockPool::discard(link->bytes.data(), link->bytes.size());
+    }
+    mutex_.unlock();
+  }
+
+  std::mutex mutex_;
+  StoredLink ring_{{}, &ring_, &ring_};
+};
+
+}  // namespace
 
 // Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
 struct Value::Block {
@@ -26,15 +77,22 @@ struct Value::Block {
   // A slice is followed by the value that owns its bytes.
   Value* whole() { return reinterpret_cast<Value*>(this + 1); }
 
+  StoredLink* link() {
+    const bool has_link = kind == Kind::kOwner && kept >= kLargeValueBytes;
+    return has_link ? reinterpret_cast<StoredLink*>(this + 1) : nullptr;
+  }
+
   static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
 
   static Value make(size_t size, size_t kept, uint32_t checksum) {
     const bool apart = kept >= BlockPool::kLeastBlockBytes;
-    auto* memory = static_cast<char*>(::operator new(sizeof(Block) + (apart ? 0 : kept)));
+    auto* memory =
+        static_cast<char*>(::operator new(sizeof(Block) + (apart ? sizeof(StoredLink) : kept)));
     Value value;
     value.block_ = new (memory) Block{1, checksum, size, 0, Kind::kOwner, memory + sizeof(Block)};
     if (apart) value.block_->data = pool().allocate(kept);
     value.block_->kept = static_cast<uint32_t>(kept);
+    if (void* link = value.block_->link()) new (link) StoredLink{value.writable()};
     return value;
   }
 };
@@ -55,6 +113,9 @@ Value::~Value() {
   if (block_->kind == Block::Kind::kSlice) {
     std::destroy_at(block_->whole());
   } else if (block_->kept >= BlockPool::kLeastBlockBytes) {
+    if (StoredLink* link = block_->link(); link != nullptr && link->is_stored) {
+      StoredValues::all().remove(*link);
+    }
     Block::pool().free(block_->data, block_->kept);
   }
   ::operator delete(block_);
@@ -125,6 +186,17 @@ Value Value::or_refused(size_t size, absl::FunctionRef<Value()> make) {
   } catch (const std::bad_alloc&) {
     return refused(size);
   }
+}
+
+void Value::note_stored() const {
+  StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  if (link != nullptr && !link->is_stored.exchange(true)) StoredValues::all().add(*link);
+}
+
+void Value::note_lent() const {
+  Block* block = block_;
+  while (block != nullptr && block->kind == Block::Kind::kSlice) block = block->whole()->block_;
+  if (block != nullptr && block->link() != nullptr) block->link()->is_lent = true;
 }
 
 std::span<char> Value::writable() {

@@ -42,6 +42,11 @@ class Value {
   // Shares some of the bytes. It has no checksum, as that of the whole covers them.
   [[nodiscard]] Value slice(size_t offset, size_t size) const;
 
+  // A forked child cannot use the store, but would keep each old value alive once the parent has
+  // replaced it. So it drops the bytes of large values that were stored and never lent to the user.
+  void note_stored() const;
+  void note_lent() const;
+
   [[nodiscard]] std::span<char> writable();
   [[nodiscard]] std::string_view bytes() const;
   [[nodiscard]] size_t size() const;

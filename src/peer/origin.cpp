@@ -302,11 +302,25 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   }
 }
 
+void Origin::add_to(Stats& stats) const {
+  constexpr Duration kSlow = milliseconds(250);
+  const auto note = [&](const Pending& pending, uint32_t& count) {
+    const Duration age = context_.now - pending.began;
+    if (!is_user_call(pending.call.op) || pending.call.op == Op::kWait || age < kSlow) return;
+    ++count;
+    std::tie(stats.slowest, stats.slowest_range) =
+        std::max(std::pair(stats.slowest, stats.slowest_range), std::pair(age, pending.range));
+  };
+  for (const auto& [number, pending] : sent_) note(pending, stats.slow_sent);
+  for (const auto& [number, pending] : unsent_) note(pending, stats.slow_unsent);
+}
+
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   Stats& stats = context_.stats;
   if (is_user_call(pending.call.op)) {
     if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)
       ++stats.errors;
+    if (outcome.status == Status::kFull) ++stats.full_writes;
     const auto took = static_cast<uint64_t>((context_.now - pending.began).count());
     const size_t bucket = std::min<size_t>(std::bit_width(took), stats.latency.size() - 1);
     if (pending.call.op != Op::kWait) ++stats.latency[bucket];

@@ -40,6 +40,7 @@ class Origin : private CallGate::Caller {
   void on_link_lost(Member peer);
   Time tick();
 
+  void add_to(Stats& stats) const;
   [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
 
   [[nodiscard]] RangeWindows& range_windows() { return gate_.range_windows(); }

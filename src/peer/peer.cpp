@@ -93,6 +93,7 @@ class Peer::Parts final : private RouterHost {
     stats.epoch = context.view->epoch();
     stats.events.assign(context.events.begin(), context.events.end());
     ranges.add_to(stats);
+    origin_.add_to(stats);
     return stats;
   }
 

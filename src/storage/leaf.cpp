@@ -106,6 +106,7 @@ std::optional<size_t> Leaf::defragment(size_t number) {
     if (moved.is_refused()) return;
     std::ranges::copy(bytes, moved.writable().data());
     value = std::move(moved);
+    value.note_stored();
     moved_bytes = bytes.size();
   });
   return moved_bytes;

@@ -169,6 +169,7 @@ std::optional<Row> Table::find(std::string_view key) const {
 
 void Table::store(std::string_view key, Version version, const Value& value) {
   if (!state_) state_ = std::make_unique<State>();
+  value.note_stored();
   const uint64_t position = position_of(key);
   std::string key_copy;
   while (true) {

@@ -30,11 +30,19 @@ struct Stats {
   uint64_t records = 0;   // Write results kept for exactly-once, and log entries not yet committed.
   Epoch epoch;
 
+  uint64_t full_writes = 0;  // The user's writes that ended kFull.
+  // The user's calls that are taking long now, and the range of the oldest.
+  uint32_t slow_sent = 0;
+  uint32_t slow_unsent = 0;
+  Duration slowest{};
+  RangeId slowest_range;
+
   std::vector<std::pair<std::string, uint64_t>> events;  // Rare paths, by name.
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
-                  primary_keys, primary_bytes, learners, records, epoch, events)
+                  primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
+                  slow_unsent, slowest, slowest_range, events)
 };
 
 }  // namespace holdfast::core

@@ -113,6 +113,30 @@ class Commands(JobTest):
         table = shell(HOLDFAST, "du", "task/", "--top", 2, "--dir", self.scratch)
         self.assertRegex(table, r"19998 +439956 +\(19998 more prefixes\)\n +20000 +440000")
 
+    def test_status_says_that_writes_are_refused(self):
+        store = self.open(memory="8MiB")
+        self.assertNotIn("FULL", shell(HOLDFAST, "status", "--dir", self.scratch))
+        with subprocess.Popen(
+            [HOLDFAST, "status", "--interval", "3", "--dir", self.scratch],
+            stdout=subprocess.PIPE,
+            text=True,
+        ) as status:
+            while status.poll() is None:
+                store.put_many([(os.urandom(8).hex(), bytes(20_000)) for _ in range(20)])
+            self.assertRegex(
+                status.stdout.read(), r"\nFULL: \d ranks .* [1-9]\d* writes/s are refused"
+            )
+
+    def test_status_names_the_nodes_that_hold_a_call_up(self):
+        self.size = 3
+        self.open()
+        self.signal(signal.SIGSTOP, 1, 2)
+        self.addCleanup(self.signal, signal.SIGCONT, 1, 2)
+        self.start_program("import holdfast; holdfast.attach(retry_for=60).put('key', b'')")
+        slow = eventually(lambda: self.status()["slow_calls"]["oldest"])
+        self.assertCountEqual(slow["nodes_not_answering"], ["node1", "node2"])
+        self.assertIn("\nheld up", shell(HOLDFAST, "status", "--dir", self.scratch, code=2))
+
     def test_events_outlive_the_job(self):
         self.open()
         self.signal(signal.SIGKILL, 3)

@@ -11,6 +11,20 @@
 namespace holdfast::core {
 namespace {
 
+TEST(Value, AForkedChildDropsWhatWasStoredUnlessTheUserWasLentIt) {
+  const std::string bytes(4 * kLargeValueBytes, 'x');
+  const Value plain = Value::copy_of(bytes);
+  const Value stored = Value::copy_of(bytes);
+  const Value lent = Value::copy_of(bytes);
+  Value::copy_of(bytes).note_stored();  // It is gone by the fork.
+  stored.note_stored();
+  lent.note_stored();
+  lent.slice(1, 2).note_lent();
+  EXPECT_EXIT(_exit(plain.intact() && lent.intact() && !stored.intact() ? 0 : 1),
+              testing::ExitedWithCode(0), "");
+  EXPECT_TRUE(stored.intact());
+}
+
 TEST(Checksum, IsPlainXxh3WholeOrInPieces) {
   const std::string bytes = RandomItems(1).bytes(5'000);
   for (size_t size = 0; size <= bytes.size(); size += 1 + size / 16) {

@@ -23,8 +23,8 @@ struct StoreNews {
   bool has_finished = false;
   bool is_unreachable = false;  // It has started and not finished, but does not answer.
   std::set<uint32_t> down;
-  std::set<uint32_t> dead;    // Of those that are down.
-  std::set<uint32_t> silent;  // Likewise.
+  std::set<uint32_t> dead;       // Of those that are down.
+  std::set<uint32_t> silent;     // Likewise.
   std::set<uint32_t> restarted;  // Those that have rejoined at some time.
 };
 

@@ -62,7 +62,7 @@ struct Roster {
   std::vector<MemberRun> members;
   std::optional<uint32_t> exit_code;  // Of the whole launch, once it is over.
   bool needs_nodes = false;           // A member cannot go on until the job is requeued.
-  std::string cut_off;       // The last supervisor's node, if it stood down for that reason.
+  std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off)
 
   [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }

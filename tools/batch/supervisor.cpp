@@ -95,13 +95,14 @@ StoreNews Supervisor::ask_store() {
   // A rank that is cut off with this process still gives its view, but cannot confirm a read.
   const auto range = static_cast<uint32_t>(roster_.round % view->ranks.size());
   news.is_unreachable =
-      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms}).status ==
-      core::Status::kUnavailable;
+      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms})
+          .status == core::Status::kUnavailable;
   return news;
 }
 
 bool Supervisor::is_cut_off() const {
-  return Clock::now() > std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
+  return Clock::now() >
+         std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
 }
 
 Evidence Supervisor::gather() {

@@ -65,11 +65,13 @@ class Task {
   [[nodiscard]] bool is_lead() const { return seat_ == 0; }
   [[nodiscard]] bool is_over() const {
     if (roster_ && roster_->exit_code) return true;
-    return children_.empty() && (is_terminated_ || (has_slot_ && !is_lead() && !Presence::exists(name_of(0))));
+    return children_.empty() &&
+           (is_terminated_ || (has_slot_ && !is_lead() && !Presence::exists(name_of(0))));
   }
 
   [[nodiscard]] std::string name_of(uint32_t seat) const {
-    return fmt::format("holdfast-launch/{:x}/{}", core::hash_of(board_.path().native() + node_), seat);
+    return fmt::format("holdfast-launch/{:x}/{}", core::hash_of(board_.path().native() + node_),
+                       seat);
   }
 
   // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.

@@ -146,13 +146,40 @@ std::string repair(const HealthReport& health) {
                      under_way == 0 ? "; waiting for ranks to return, or for room" : "");
 }
 
+std::string refusals(const HealthReport& health) {
+  const uint64_t ranks = count(health, "memory", "full_ranks");
+  const double rate = health["memory"]["full_writes_per_second"];
+  if (ranks == 0 && rate == 0) return "";
+  return fmt::format(
+      "\nFULL: {} ranks are at their limit, and {:.0f} writes/s are refused. See `holdfast du`, "
+      "and "
+      "erase keys.",
+      ranks, rate);
+}
+
+std::string slow_calls(const HealthReport& slow) {
+  const auto names = [](const HealthReport& nodes) {
+    std::vector<std::string> words;
+    for (const HealthReport& node : nodes) words.push_back(shown(node.get<std::string>()));
+    return fmt::format("{}", fmt::join(words, ", "));
+  };
+  const HealthReport& oldest = slow["oldest"];
+  const std::string silent = names(oldest["nodes_not_answering"]);
+  return fmt::format(
+      "{} calls await an answer and {} their turn; the oldest, of {:.1f} s, is for range {} on "
+      "{}{}",
+      slow["awaiting_answer"].get<uint64_t>(), slow["awaiting_turn"].get<uint64_t>(),
+      oldest["seconds"].get<double>(), oldest["range"].get<uint32_t>(), names(oldest["nodes"]),
+      silent.empty() ? "" : "; no answer from " + silent);
+}
+
 }  // namespace
 
 std::string health_text(const HealthReport& health) {
   const auto of = [&](const char* section, const char* name) {
     return count(health, section, name);
   };
-  std::string text = headline(health) + "\n\n";
+  std::string text = headline(health) + refusals(health) + "\n\n";
   const auto line = [&](const char* label, const std::string& figures) {
     text += fmt::format("{:<10}{}\n", label, figures);
   };
@@ -185,6 +212,7 @@ std::string health_text(const HealthReport& health) {
     line("latency", fmt::format("half under {} us, 99% under {} us",
                                 of("calls", "p50_microseconds"), of("calls", "p99_microseconds")));
   }
+  if (!health["slow_calls"]["oldest"].is_null()) line("held up", slow_calls(health["slow_calls"]));
   return text;
 }
 

@@ -9,7 +9,7 @@ namespace holdfast::tools {
 namespace {
 
 // Applies bind or connect to a socket in the abstract namespace, which leaves no file behind.
-int with_name(const Descriptor& socket, const std::string& name, decltype(bind) action) {
+int with_name(const Descriptor& socket, const std::string& name, decltype(connect) action) {
   sockaddr_un address{.sun_family = AF_UNIX};
   name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
   return action(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
