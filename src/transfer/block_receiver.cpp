@@ -139,10 +139,12 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   hash->add(room.bytes());
   received = reach;
   block.asked = std::max(block.asked, received);
+  block.handle.ready = std::max(block.handle.ready, received);
   block.heard = host_.now();
-  for (; !block.pulls.empty() && block.pulls.front().first <= reach;
+  for (; !block.pulls.empty() && block.pulls.front().end <= reach;
        block.pulls.erase(block.pulls.begin())) {
-    window_.on_answer(block.pulls.front().second, block.heard);
+    window_.on_answer(block.pulls.front().ticket, block.heard);
+    early_bytes_ -= block.pulls.front().early_bytes;
   }
   const bool is_whole = received == block.handle.size;
   if (is_whole && block.handle.kept > 0 &&
@@ -178,9 +180,15 @@ void BlockReceiver::on_link_lost(Member peer) {
 
 void BlockReceiver::rewind(Block& block) {
   if (!block.pulls.empty()) host_.count("pieces_pulled_again");
-  for (auto& [end, ticket] : block.pulls) window_.abandon(ticket);
-  block.pulls.clear();
+  drop_pulls(block);
   block.asked = block.progress.received;
+}
+
+void BlockReceiver::drop_pulls(Block& block) {
+  for (Pulled& pulled : std::exchange(block.pulls, {})) {
+    window_.abandon(pulled.ticket);
+    early_bytes_ -= pulled.early_bytes;
+  }
 }
 
 Time BlockReceiver::tick() {
@@ -216,14 +224,15 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
   for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
     const BlockHandle& handle = block.handle;
-    if (block.asked >= handle.ready || window_.is_stuck(handle.source.rank.value)) continue;
+    const bool is_early = block.asked >= handle.ready;
+    if ((is_early && !may_pull_early(block)) || window_.is_stuck(handle.source.rank.value)) continue;
     if (!block.has_begun() && filling_bytes_ + handle.size > kMostFillingBytes) continue;
     const uint64_t piece =
         std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
     // A short rest is not worth a piece of its own.
-    const uint32_t rest = handle.ready - block.asked;
+    const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
     const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-    if (const Time room_at = window_.room_at(Lane::kBulk, bytes); room_at > now) {
+    if (const Time room_at = is_early ? now : window_.room_at(Lane::kBulk, bytes); room_at > now) {
       room_at_ = room_at;
       return Turn::kNoRoom;
     }
@@ -232,15 +241,33 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
     } else if (!block.has_begun()) {
       if (!begin(block)) end(block, Arrival::kWhole);
     } else {
-      block.pulls.emplace_back(block.asked + bytes,
-                               window_.take({.bulk = bytes}, handle.source.rank.value, now,
-                                            host_.path_to(handle.source)));
-      host_.send(handle.source, Pull{handle.block, block.asked, bytes});
-      block.asked += bytes;
+      pull(block, bytes);
     }
     return Turn::kMoved;
   }
   return Turn::kNothingToPull;
+}
+
+// Waiting to be told of each piece would add a round trip to every link of a chain. Such pulls say
+// nothing of the network's delay, so they are counted apart, up to one more window.
+bool BlockReceiver::may_pull_early(const Block& block) const {
+  const BlockHandle& handle = block.handle;
+  // Memory for a block whose source has yet to begin could be just what that source waits for.
+  return block.asked < handle.size && early_bytes_ < window_.size() &&
+         (!handle.is_referral || handle.ready > 0);
+}
+
+void BlockReceiver::pull(Block& block, uint32_t bytes) {
+  const BlockHandle& handle = block.handle;
+  const Time now = host_.now();
+  Pulled& pulled = block.pulls.emplace_back(Pulled{.end = block.asked + bytes});
+  if (pulled.end > handle.ready) {
+    early_bytes_ += pulled.early_bytes = bytes;
+  } else {
+    pulled.ticket = window_.take({.bulk = bytes}, handle.source.rank.value, now, host_.path_to(handle.source));
+  }
+  host_.send(handle.source, Pull{handle.block, block.asked, bytes});
+  block.asked = pulled.end;
 }
 
 // Under overload the oldest block would always begin just too late.
@@ -284,7 +311,7 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
   const BlockId id = block.handle.block;
   if (arrival != Arrival::kWhole)
     host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
-  for (auto& [end, ticket] : block.pulls) window_.abandon(ticket);
+  drop_pulls(block);
   filling_bytes_ -= block.progress.value.size();
   const bool is_whole = block.progress.received == block.handle.size;
   const bool may_resume = arrival != Arrival::kWhole && block.progress.received > 0 &&

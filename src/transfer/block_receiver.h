@@ -72,6 +72,11 @@ class BlockReceiver {
     std::unique_ptr<RunningHash> hash;
     uint32_t received = 0;
   };
+  struct Pulled {
+    uint32_t end = 0;
+    Window::Ticket ticket = Window::kNoTicket;
+    uint32_t early_bytes = 0;  // In place of a ticket, if the source did not have them yet.
+  };
   struct Block {
     BlockHandle handle;
     std::vector<Claim> claims;
@@ -84,7 +89,7 @@ class BlockReceiver {
     Time probed = Time::min();
     Progress progress;
     uint32_t asked = 0;
-    absl::InlinedVector<std::pair<uint32_t, Window::Ticket>, 4> pulls;  // By where they end.
+    absl::InlinedVector<Pulled, 4> pulls;
 
     [[nodiscard]] bool has_begun() const { return progress.value.size() > 0; }
   };
@@ -103,6 +108,9 @@ class BlockReceiver {
   void promote(Block& block);
   void take_up(Block& block, const BlockHandle& handle);
   Turn pull_next(Priority priority);
+  [[nodiscard]] bool may_pull_early(const Block& block) const;
+  void pull(Block& block, uint32_t bytes);
+  void drop_pulls(Block& block);
   [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
   Progress resume(const BlockHandle& handle);
@@ -121,6 +129,7 @@ class BlockReceiver {
   bool copies_turn_ = false;
   bool is_overloaded_ = false;
   size_t filling_bytes_ = 0;
+  uint64_t early_bytes_ = 0;
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;
 };

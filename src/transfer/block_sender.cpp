@@ -89,7 +89,14 @@ void BlockSender::on_filling(BlockId id, const Value& value) {
 void BlockSender::on_filled(BlockId id, uint32_t bytes) {
   const auto block = blocks_.find(id);
   block->second.ready = bytes;
-  for (const auto& [to, receiver] : block->second.receivers) host_.send(to, Ready{id, bytes});
+  for (auto& [to, receiver] : block->second.receivers) {
+    std::erase_if(receiver.early, [&, to = to](const Pull& pull) {
+      if (pull.offset + pull.bytes > bytes) return false;
+      answer(to, block->second, pull);
+      return true;
+    });
+    if (receiver.early.empty()) host_.send(to, Ready{id, bytes});
+  }
   if (bytes < block->second.value.size()) return;
   block->second.state = State::kWhole;
   note_ended(id);
@@ -119,17 +126,26 @@ void BlockSender::on(Member from, const Pull& pull) {
       std::ranges::count(ended_, pull.block) == 0) {
     found = blocks_.try_emplace(pull.block).first;
   }
-  if (found == blocks_.end() || uint64_t{pull.offset} + pull.bytes > found->second.ready) {
+  if (found == blocks_.end() || uint64_t{pull.offset} + pull.bytes > found->second.value.size()) {
     return host_.send(from, Ready{pull.block, 0, Supply::kGone});
   }
   Block& block = found->second;
   const auto [receiver, is_new] = block.receivers.try_emplace(from);
   if (is_new || block.state != State::kAskedFor) receiver->second.heard = host_.now();
-  // This answer comes after the pieces of all earlier pulls, so those that are missing are lost.
-  if (pull.bytes == 0)
-    return host_.send(from, Ready{pull.block, block.ready, Supply::kInterrupted});
+  if (pull.bytes == 0) {
+    // This answer comes after the pieces of all earlier pulls, so those that are missing are lost.
+    receiver->second.early.clear();
+    host_.send(from, Ready{pull.block, block.ready, Supply::kInterrupted});
+  } else if (pull.offset + pull.bytes > block.ready) {
+    receiver->second.early.push_back(pull);
+  } else {
+    answer(from, block, pull);
+  }
+}
+
+void BlockSender::answer(Member to, Block& block, const Pull& pull) {
   block.sent = std::max(block.sent, pull.offset + pull.bytes);
-  host_.send(from, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
+  host_.send(to, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
 }
 
 void BlockSender::on(Member from, const Release& release) {

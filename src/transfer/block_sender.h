@@ -50,6 +50,7 @@ class BlockSender {
   struct Receiver {
     uint32_t offers = 0;
     Time heard;
+    std::vector<Pull> early;  // For bytes that have yet to arrive here.
   };
   struct Block {
     State state = State::kAskedFor;
@@ -65,6 +66,7 @@ class BlockSender {
   Blocks::iterator block_for(const Value& value);
   [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
   void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
+  void answer(Member to, Block& block, const Pull& pull);
   void keep(BlockId id);
   void note_ended(BlockId id);
   Blocks::iterator forget(Blocks::iterator block);
