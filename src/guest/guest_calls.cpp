@@ -128,8 +128,10 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   const uint64_t link_bytes = kHeaderBytes + call.key.size() + (goes_whole ? value_bytes : 0);
   const uint64_t charge =
       charge_for(call.op == Op::kWait && answer_bytes == 0, call.key.size(), value_bytes);
+  // Each call keeps its part for longer on a long path.
+  const uint64_t allowance = kGuestAllowance * (1 + link_->round_trip() / kLeastQueueDelay);
   if (is_large ? !has_room(large_window_.room_at(charge))
-               : charge > 0 && small_bytes_ + charge > kGuestAllowance && small_bytes_ > 0) {
+               : charge > 0 && small_bytes_ + charge > allowance && small_bytes_ > 0) {
     return false;
   }
   const Lane lane = is_large ? Lane::kBulk : Lane::kSmall;

@@ -1,12 +1,15 @@
 #include "guest/guest_link.h"
 
+#include "runtime/socket.h"
+
 namespace holdfast::core {
 
 GuestLink::GuestLink(const Reactor& reactor, Connection& connection, End end)
     : reactor_(reactor),
       connection_(connection),
       self_{Rank{end == End::kGuest ? 0U : 1U}},
-      peer_{Rank{end == End::kGuest ? 1U : 0U}} {
+      peer_{Rank{end == End::kGuest ? 1U : 0U}},
+      round_trip_(remote_round_trip(connection.socket())) {
   connection.on.room_for = [this](const Piece& piece) { return receiver_.room_for(peer_, piece); };
 }
 

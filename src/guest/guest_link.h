@@ -22,6 +22,11 @@ class GuestLink final : private TransferHost {
   void decline(const BlockHandle& handle) { send(peer_, Release{handle.block, 1}); }
   void review(BlockId id) { receiver_.review(id); }
 
+  [[nodiscard]] Duration round_trip() const { return std::min(round_trip_, kMostQueueDelay); }
+  [[nodiscard]] std::shared_ptr<BaseDelays> make_bases() const override {
+    return std::make_shared<BaseDelays>(round_trip_);
+  }
+
   void on(Envelope&& envelope);
   Time tick() { return std::min(receiver_.tick(), sender_.tick()); }
 
@@ -34,6 +39,7 @@ class GuestLink final : private TransferHost {
   Connection& connection_;
   Member self_;
   Member peer_;
+  Duration round_trip_;
   Lateness lateness_;
   BlockSender sender_{*this};
   BlockReceiver receiver_{*this, sender_, /*sharers=*/1, lateness_, /*seed=*/1};

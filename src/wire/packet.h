@@ -14,8 +14,8 @@ struct Goodbye {
   HOLDFAST_FIELDS()
 };
 
-// A guest's small calls are charged at most this much at once, and its gateway keeps at most this
-// much of small answers for it.
+// A nearby guest's small calls are charged at most this much at once, and a gateway keeps at most
+// this much of answers that a guest has not read.
 inline constexpr uint64_t kGuestAllowance = uint64_t{1} << 20;
 
 struct GuestCall {
