@@ -22,7 +22,8 @@ BlockWindow::BlockWindow(uint32_t sharers, uint64_t seed)
 
 Time BlockWindow::room_at(uint64_t bytes) const {
   if (flights_ >= 2 && used_ + std::min(bytes, size_ / 2) > size_) return kNever;
-  return bytes > size_ && pause_ > Duration{} ? last_began_ + pause_ : Time::min();
+  if (bytes <= size_ || pause_ == Duration{}) return Time::min();
+  return flights_ > 0 ? kNever : last_began_ + pause_;
 }
 
 BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now) {
