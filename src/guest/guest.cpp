@@ -161,7 +161,8 @@ void Guest::use(ConnectionPtr gateway) {
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
   link_ = std::make_unique<GuestLink>(reactor_, *gateway_, GuestLink::End::kGuest);
   // A small start: the writes that a stopped gateway has been sent end unknown.
-  window_.emplace(/*ranks_per_node=*/4, /*crossings=*/4, lateness_, reactor_.now(), link_->make_bases());
+  window_.emplace(/*ranks_per_node=*/4, /*crossings=*/4, lateness_, reactor_.now(),
+                  link_->make_bases());
   echoes_.clear();
   unconfirmed_ = 0;
   echo_sent_.reset();

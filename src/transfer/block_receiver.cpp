@@ -225,7 +225,8 @@ BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
     Block& block = blocks_.at(id);
     const BlockHandle& handle = block.handle;
     const bool is_early = block.asked >= handle.ready;
-    if ((is_early && !may_pull_early(block)) || window_.is_stuck(handle.source.rank.value)) continue;
+    if ((is_early && !may_pull_early(block)) || window_.is_stuck(handle.source.rank.value))
+      continue;
     if (!block.has_begun() && filling_bytes_ + handle.size > kMostFillingBytes) continue;
     const uint64_t piece =
         std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
@@ -264,7 +265,8 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
   if (pulled.end > handle.ready) {
     early_bytes_ += pulled.early_bytes = bytes;
   } else {
-    pulled.ticket = window_.take({.bulk = bytes}, handle.source.rank.value, now, host_.path_to(handle.source));
+    pulled.ticket =
+        window_.take({.bulk = bytes}, handle.source.rank.value, now, host_.path_to(handle.source));
   }
   host_.send(handle.source, Pull{handle.block, block.asked, bytes});
   block.asked = pulled.end;

@@ -158,7 +158,7 @@ void BlockSender::on(Member from, const Release& release) {
   if (release.may_resume && release.block.first_sender == host_.self()) keep(release.block);
   receiver->second.offers -= std::min(receiver->second.offers, release.offers);
   if (receiver->second.offers == 0) block.receivers.erase(receiver);
-  if (block.readers.is_headed_by(from)) block.readers.clear();
+  block.readers.on_left(from);
   forget_if_unused(found);
 }
 
@@ -198,7 +198,7 @@ void BlockSender::drop_receivers(
     Block& block = found->second;
     absl::erase_if(block.receivers, [&](const auto& entry) {
       if (!unwanted(block, entry.first, entry.second)) return false;
-      if (block.readers.is_headed_by(entry.first)) block.readers.clear();
+      block.readers.on_left(entry.first);
       return true;
     });
   }

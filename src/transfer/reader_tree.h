@@ -24,11 +24,8 @@ class ReaderTree {
 
   // No source means the value's sender.
   std::optional<Member> add(const Reader& reader);
-  // A reader that pulls from the sender is done, so the others will be soon.
-  void clear() { *this = {}; }
-  [[nodiscard]] bool is_headed_by(Member member) const {
-    return !branches_.empty() && branches_.front().member == member;
-  }
+  // The reader has let go of the sender: it is done, has given up, or is gone.
+  void on_left(Member reader);
 
  private:
   struct Branch {

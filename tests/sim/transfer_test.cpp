@@ -123,7 +123,8 @@ TEST(Transfer, ABlockThatAllWantEntersEachNodeOnce) {
     ASSERT_EQ(job.put(block).status, Status::kOk);
     const Stampede stampede = get_from_all(job, block.size());
     EXPECT_EQ(stampede.failed, 0);
-    EXPECT_LT(stampede.transfers, 1.2 * kNodes) << link_budget;
+    EXPECT_LT(stampede.transfers, 1.2 * kNodes)
+        << link_budget << ", lost " << job.count("block_lost");
     EXPECT_LT(stampede.took, 300ms) << link_budget;  // One transfer takes 70 ms.
   }
 }
