@@ -99,8 +99,15 @@ size_t Connection::on_work() {
 
 size_t Connection::read_some() {
   if (!is_open() || !readable_) return 0;
+  if (!acks_.consume()) {
+    end(Ending::kBroken);
+    return 0;
+  }
   const std::span<char> buffer = reader_.next_buffer(reactor_.scratch());
-  const ssize_t result = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  const bool peeks = !is_bulk() && !reader_.mid_frame();
+  if (peeks && !std::exchange(send_planned_, true)) reactor_.send_later(socket_);
+  const ssize_t result =
+      peeks ? acks_.peek(buffer) : recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (result < 0 && errno == EAGAIN) {
     readable_ = hung_up_ = false;
     return 0;
@@ -169,6 +176,7 @@ size_t Connection::write_some() {
   const auto bytes = static_cast<size_t>(result);
   last_moved_ = reactor_.now();
   writer_.consume(bytes);
+  if (!is_bulk()) acks_.on_sent();
   writable_ = bytes == wanted;
   // The end of the stream tells the peer that all of its packets have been read.
   if (has_parted()) shutdown(socket_.get(), SHUT_WR);
@@ -193,6 +201,7 @@ void Connection::end(Ending ending) {
 void Connection::close() {
   stage_ = Stage::kClosed;
   deadline_.cancel();
+  acks_.consume();  // Unread bytes would turn the close into a reset.
   reactor_.forget(socket_);
   socket_.reset();
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "flow/transport.h"
+#include "runtime/ack_saver.h"
 #include "runtime/handshake.h"
 #include "runtime/reactor.h"
 #include "wire/frame.h"
@@ -84,6 +85,8 @@ class Connection final : public Watcher, public Stream {
   void drop() override;
   void on_events(uint32_t events) override;
   void on_send() override;
+  void on_all_sent() override { acks_.consume(); }
+  void on_reminder() override { acks_.on_reminder(); }
   size_t on_work() override;
   void on_deadline();
 
@@ -112,6 +115,7 @@ class Connection final : public Watcher, public Stream {
   Reactor& reactor_;
   const Identity* listener_ = nullptr;
   Descriptor socket_;
+  AckSaver acks_{reactor_, socket_};  // Only for the small lane.
   Stage stage_;
   Purpose purpose_ = Purpose::kProbe;
   Member peer_;

@@ -78,7 +78,15 @@ void Reactor::send_all() {
   for (const int socket : senders_) {
     if (Watcher* watcher = watcher_of(socket)) watcher->on_send();
   }
+  for (const int socket : senders_) {
+    if (Watcher* watcher = watcher_of(socket)) watcher->on_all_sent();
+  }
   senders_.clear();
+  while (!reminders_.empty() && reminders_.front().first <= now_) {
+    Watcher* watcher = watcher_of(reminders_.front().second);
+    reminders_.pop_front();
+    if (watcher != nullptr) watcher->on_reminder();
+  }
 }
 
 void Reactor::work() {

@@ -21,6 +21,8 @@ class Watcher {
   virtual ~Watcher() = default;
   virtual void on_events(uint32_t events) = 0;  // Edge-triggered.
   virtual void on_send() {}
+  virtual void on_all_sent() {}
+  virtual void on_reminder() {}
   // Does one bounded slice of work, and returns its cost in bytes moved.
   virtual size_t on_work() = 0;
 };
@@ -34,6 +36,9 @@ class Reactor {
     std::array<epoll_event, 256> list;
     size_t count = 0;
   };
+
+  // Linux delays an acknowledgement by 40 ms, and its timer may be a few ticks late.
+  static constexpr Duration kReminderDelay = 55ms;
 
   Reactor();  // Throws StartError.
 
@@ -51,9 +56,14 @@ class Reactor {
   void forget(const Descriptor& socket);
   [[nodiscard]] size_t socket_count() const { return socket_count_; }
   // Asks for on_send at the end of this turn, so that a turn's messages share a system call.
+  // on_all_sent follows, once every watcher has sent.
   void send_later(const Descriptor& socket) { senders_.push_back(socket.get()); }
   // Asks for on_work, which watchers get in rotation, a few of them a turn.
   void work_later(const Descriptor& socket) { workers_.push_back(socket.get()); }
+  // Asks for on_reminder in the first turn after kReminderDelay. No turn is taken for its sake.
+  void remind_later(const Descriptor& socket) {
+    reminders_.emplace_back(now_ + kReminderDelay, socket.get());
+  }
   // Destroys `watcher` once none of its methods can be running.
   void retire(std::unique_ptr<Watcher> watcher) { retired_.push_back(std::move(watcher)); }
 
@@ -106,6 +116,7 @@ class Reactor {
   size_t socket_count_ = 0;
   std::vector<int> senders_;
   std::deque<int> workers_;
+  std::deque<std::pair<Time, int>> reminders_;
   Timers timers_;
   std::vector<std::unique_ptr<Watcher>> retired_;
   std::unique_ptr<Scratch> scratch_ = std::make_unique_for_overwrite<Scratch>();

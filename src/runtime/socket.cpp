@@ -126,6 +126,8 @@ Duration remote_round_trip(const Descriptor& socket) {
   return std::chrono::microseconds(info.tcpi_rtt);
 }
 
+void delay_acks(const Descriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
+
 bool is_backing_off(const Descriptor& socket) {
   tcp_info info{};
   socklen_t length = sizeof info;

@@ -17,6 +17,9 @@ Descriptor dial_socket(const Address& target, const Address& source);
 // Empty on failure, with errno set.
 Descriptor accept_socket(const Descriptor& listener);
 
+// Has TCP hold back acknowledgements for an answer to carry, until one has waited in vain.
+void delay_acks(const Descriptor& socket);
+
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
 

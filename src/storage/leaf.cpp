@@ -104,7 +104,7 @@ std::optional<size_t> Leaf::defragment(size_t number) {
     Value moved = Value::or_refused(
         bytes.size(), [&] { return Value::uninitialized(bytes.size(), value.checksum()); });
     if (moved.is_refused()) return;
-    std::ranges::copy(bytes, moved.writable().data());
+    bytes.copy(moved.writable().data(), bytes.size());
     value = std::move(moved);
     value.note_stored();
     moved_bytes = bytes.size();

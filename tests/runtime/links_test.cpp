@@ -1,4 +1,6 @@
 #include <linux/filter.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -63,6 +65,47 @@ TEST_F(LinkPair, BothDirectionsShareOneConnection) {
   b.send(a, 8);
   ASSERT_TRUE(run([&] { return !at_a.empty(); }));
   EXPECT_EQ(a.connections(), 1);
+}
+
+// The bare acknowledgements that have left this process's sockets at `port`.
+uint32_t bare_acks_from(uint16_t port) {
+  uint32_t count = 0;
+  for (int number = 0; number < 256; ++number) {
+    SocketAddress own;
+    if (getsockname(number, own.get(), &own.length) != 0) continue;
+    if (address_of(own.get()).port != port) continue;
+    tcp_info info{};
+    socklen_t length = sizeof info;
+    getsockopt(number, IPPROTO_TCP, TCP_INFO, &info, &length);
+    count += info.tcpi_segs_out - info.tcpi_data_segs_out;
+  }
+  return count;
+}
+
+// Each exchange ends with b hearing an answer, so its next request finds an idle connection whose
+// last acknowledgement went alone. A slow machine may miss the kernel's 40 ms, but not every time.
+TEST_F(LinkPair, AnAnswerCarriesTheAcknowledgementOfItsRequests) {
+  ASSERT_TRUE(arrives(0));
+  uint64_t number = 0;
+  EXPECT_TRUE(eventually([&] {
+    b.send(a, ++number);
+    run([&] { return !at_a.empty() && at_a.back() == number; });
+    arrives(number);
+    run_for({&a, &b}, 3 * Reactor::kReminderDelay);
+
+    const uint32_t before = bare_acks_from(b.address.port);
+    for (int request = 0; request < 2; ++request) {
+      a.send(b, ++number);
+      a.turn();
+    }
+    b.net.reactor.tick();
+    Reactor::Events events;
+    b.net.reactor.wait(events, false);
+    b.net.reactor.dispatch(events);
+    b.send(a, number);
+    b.turn();
+    return at_b.back() == number && bare_acks_from(b.address.port) == before;
+  }));
 }
 
 TEST(Links, EndsThatDialAtOnceKeepOneConnectionAndTheOrder) {

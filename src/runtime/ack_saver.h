@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+
+#include "runtime/reactor.h"
+
+namespace holdfast::core {
+
+// Lets TCP's acknowledgements ride on a connection's answers. Left alone, Linux sends one bare
+// acknowledgement for every two or three small messages, and each costs what a message does.
+// journal/packets.md has what each rule saves.
+class AckSaver {
+ public:
+  AckSaver(Reactor& reactor, const Descriptor& socket) : reactor_(reactor), socket_(socket) {}
+
+  // Like recv, but leaves the bytes in the socket: a read that empties it after two small segments
+  // sends an acknowledgement, just before the answer that could have carried it. Call consume()
+  // before the next read.
+  ssize_t peek(std::span<char> buffer);
+  // Takes the peeked bytes out of the socket. False if they are still there.
+  bool consume();
+
+  // Once a delayed acknowledgement has found no answer to ride on, the kernel sends later ones at
+  // once. These two make it delay them again: for the answer to what was just sent, and for the
+  // next request on a connection that has gone idle.
+  void on_sent();
+  void on_reminder();
+
+ private:
+  void plan_reminder();
+
+  Reactor& reactor_;
+  const Descriptor& socket_;
+  size_t peeked_ = 0;
+  Time last_heard_;
+  bool heard_last_ = true;  // Nothing has been sent since.
+  bool has_sent_ = false;   // Since the connection was last idle. If not, delaying saves nothing.
+  bool reminder_planned_ = false;
+};
+
+}  // namespace holdfast::core
