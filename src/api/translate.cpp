@@ -32,7 +32,8 @@ void copy_value(const Shape& shape, const Value& value, holdfast_result& result)
     result.message = "the value is larger than the buffer; pass a buffer of the value's size";
     return;
   }
-  std::ranges::copy(value.bytes(), static_cast<char*>(shape.buffer));
+  // GCC 12's std::ranges::copy would move one byte at a time.
+  value.bytes().copy(static_cast<char*>(shape.buffer), value.size());
 }
 
 void share_value(Value&& value, holdfast_result& result) {
