@@ -98,8 +98,9 @@ Rank Router::other_hop(Rank target, Rank usual, uint32_t choice) const {
     int shared = 0;
     for (const Rank end : {self_, usual}) {
       shared += layout_.node_of(rank) == layout_.node_of(end) ? 4 : 0;
+      shared += layout_.domain_of(rank) == layout_.domain_of(end) ? 2 : 0;
     }
-    return shared + (layout_.domain_of(rank) == layout_.domain_of(usual) ? 2 : 0);
+    return shared;
   };
   absl::InlinedVector<std::pair<int, Rank>, kDetours> hops;
   const auto consider = [&](std::span<const Rank> ranks, uint32_t first, int extra_hop) {

@@ -173,6 +173,17 @@ TEST_P(BadLinks, OfTwoChassisThatAreCutFromEachOtherOneStaysOut) {
   expect_all_to_return(job);
 }
 
+TEST_P(BadLinks, CallsGoRoundACutBetweenChassisThatShareNoRange) {
+  BusyJob job({.nodes = 64, .nodes_per_domain = 8}, GetParam());
+  job.pass(1s);
+  job.cut(job.domain(0), job.domain(1), 10s);
+  job.pass(10s);
+  const Experience experience = job.load.take_experience();
+  EXPECT_LT(experience.stall, 1s);
+  EXPECT_EQ(experience.errors, 0U);
+  EXPECT_EQ(job.views(), 0U);
+}
+
 TEST_P(BadLinks, TwelveCutPairsOfNodesSettle) {
   BusyJob job(kFourChassis, GetParam());
   job.pass(1s);
@@ -227,6 +238,20 @@ TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   EXPECT_THAT(job.log, Contains(HasSubstr("large packets are lost or slow")));
   expect_all_to_return(job);
   EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
+// The port carries blocks at 300 Mbit/s, but has too many small packets.
+TEST_P(BadLinks, ANodeWhosePortIsOnlyFullIsNotSuspended) {
+  BusyJob::Shape shape = kEightNodes;
+  shape.link = {.packets = 20'000, .queue_ms = 200, .packet_bytes = 60'000};
+  shape.calls_per_rank = 200;
+  BusyJob job(shape, GetParam());
+  job.put_blocks({0}, 200'000, 500ms);
+  job.pass(1s);
+  job.faults.slow_links(job.node(GetParam()), 30, 8s);
+  job.pass(10s);
+  EXPECT_GT(job.cluster.count("path_tested"), 0U);
+  EXPECT_EQ(job.views(), 0U);
 }
 
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
