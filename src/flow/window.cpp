@@ -46,8 +46,9 @@ uint64_t Window::initial() const {
 Duration Window::target_for(uint64_t size) const {
   const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
+  const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
   const Duration all =
-      crossings_ * (std::clamp(queued, kLeastQueueDelay, kMostQueueDelay) + lateness_.usual());
+      crossings_ * (std::clamp(queued, least, kMostQueueDelay) + lateness_.usual());
   // A base that was learnt under load includes a queue, so it must not simply add to the target.
   return std::max({all - distance_, distance_ / 2,
                    std::min(kRampRoundTrips * round_trip_, crossings_ * kMostQueueDelay)});

@@ -201,6 +201,7 @@ Time BlockReceiver::tick() {
   if (now >= sweep_at_) sweep();
 
   room_at_ = kNever;
+  window_.set_urgent(!line(Priority::kUrgent).empty());
   if (!blocks_.empty()) window_.review(now);
   for (Turn turn = Turn::kMoved; turn == Turn::kMoved && !blocks_.empty();) {
     turn = pull_next(Priority::kUrgent);
