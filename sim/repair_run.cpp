@@ -15,6 +15,7 @@ namespace {
 constexpr Span kFloodLead = 5s;  // For the queues to fill before the fault.
 constexpr Span kRepairPollInterval = 10ms;
 constexpr double kSmallCallsPerRank = 5;  // A second.
+constexpr int kTurnsAfterwards = 10;
 constexpr size_t kKeysBesideBlocks = 20;  // In each range.
 
 class RepairRun {
@@ -46,6 +47,7 @@ class RepairRun {
       report_["goodput_before"] = std::round(flood_.tally().done / seconds_of(kFloodLead));
       strike();
       watch();
+      report_calm();
       check_history(history_);
     } catch (const Violation& violation) {
       report_["violation"] = violation.what();
@@ -138,6 +140,19 @@ class RepairRun {
     if (!report_.contains("full_copies_s")) {
       throw Violation("full copies", fmt::format("not after {} s", options_.patience));
     }
+  }
+
+  // Once the flood has ended too, no rest may keep a call like its own from any range.
+  void report_calm() {
+    flood_.stop();
+    cluster_.agenda().run_until([this] { return flood_.is_drained(); }, 1min);
+    Flood trickle(cluster_, first_ranks(size_), std::bind_front(&RepairRun::call, this), 1);
+    for (int turn = 0; turn < kTurnsAfterwards; ++turn) {
+      trickle.burst(1);
+      cluster_.agenda().run_for(100ms);
+    }
+    cluster_.agenda().run_until([&] { return trickle.is_drained(); }, 1min);
+    report_["errors_afterwards"] = trickle.tally().unavailable + trickle.tally().unknown;
   }
 
   [[nodiscard]] bool is_full(RangeId id) const {

@@ -51,11 +51,17 @@ bool Precedence::is_share_spent(Time now) const {
   return served_until_ > now + kLongestRest - kResendBackstop;
 }
 
-Time Precedence::ready_at(Traffic call) const {
+Time Precedence::ready_at(Traffic call, Time now) {
   if (call.bytes < kLeastHeldBytes) return Time::min();
   const Time own = is_copying() ? called_until_ : Time::min();
-  const auto rest = rests_.find({call.range, call.is_write});
-  return rest == rests_.end() ? own : std::max(own, rest->second);
+  const auto found = rests_.find({call.range, call.is_write});
+  if (found == rests_.end() || now >= found->second.until) return own;
+  Rest& rest = found->second;
+  if (now >= rest.check_at) {
+    checks_.push_back(call);
+    rest.check_at = now + kResendBackstop;
+  }
+  return std::min(rest.until, rest.check_at);
 }
 
 void Precedence::on_call(Traffic call, Time now) {
@@ -63,7 +69,7 @@ void Precedence::on_call(Traffic call, Time now) {
   if (is_copying()) add_to(called_until_, call.bytes, now);
   // After a rest, one call finds out whether there is to be another.
   const auto rest = rests_.find({call.range, call.is_write});
-  if (rest != rests_.end()) rest->second = now + kWayBack;
+  if (rest != rests_.end()) rest->second = {now + kWayBack, now + kResendBackstop};
 }
 
 // Light calls start no rest, or a steady flow of them would keep the heavy ones out for good.
@@ -71,15 +77,16 @@ void Precedence::on_reply(Traffic call, Duration rest, Time now) {
   if (rest == Duration{}) {
     if (!rests_.empty()) rests_.erase({call.range, call.is_write});
   } else if (call.bytes >= kLeastHeldBytes) {
-    rests_[{call.range, call.is_write}] = now + std::min(rest, kLongestRest);
+    rests_[{call.range, call.is_write}] = {now + std::min(rest, kLongestRest),
+                                           now + kResendBackstop};
+  } else if (const auto found = rests_.find({call.range, call.is_write}); found != rests_.end()) {
+    found->second.until = std::min(found->second.until, now + rest);
   }
 }
 
-void Precedence::on_view(Time now, std::minstd_rand& random) {
-  absl::erase_if(rests_, [&](const auto& rest) { return rest.second + kLongestRest < now; });
-  for (auto& [kind, until] : rests_) {
-    until = std::min(until, now + Duration(random() % kResendBackstop.count()));
-  }
+void Precedence::on_view(Time now) {
+  absl::erase_if(rests_, [&](const auto& rest) { return rest.second.until + kLongestRest < now; });
+  for (auto& [kind, rest] : rests_) rest.check_at = std::min(rest.check_at, now + kWayBack);
 }
 
 }  // namespace holdfast::core

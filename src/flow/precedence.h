@@ -3,7 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
-#include <random>
+#include <utility>
+#include <vector>
 
 #include "flow/lateness.h"
 
@@ -59,6 +60,7 @@ class Precedence {
 
   // At a holder: calls have moved so many bytes. Returns how long their origins are to rest.
   Duration charge(uint64_t bytes, Time now) {
+    if (!is_copying()) served_until_ = Time::min();
     return is_copying() ? add_to(served_until_, bytes, now) : Duration{};
   }
   // Whether the debt is about as long as a rest can be, so that resting no longer bounds the calls.
@@ -70,11 +72,14 @@ class Precedence {
     bool is_write = false;
     uint64_t bytes = 0;  // Of the value.
   };
-  [[nodiscard]] Time ready_at(Traffic call) const;
+  // When to ask again, if the call may not be sent now.
+  [[nodiscard]] Time ready_at(Traffic call, Time now);
+  // The rests that hold a call, and of which nothing has been heard for a backstop.
+  std::vector<Traffic> take_checks() { return std::exchange(checks_, {}); }
   void on_call(Traffic call, Time now);
   void on_reply(Traffic call, Duration rest, Time now);
-  // A copy ends with a view, so each resting range is soon tried again.
-  void on_view(Time now, std::minstd_rand& random);
+  // Most copies end with a view, so each rest is soon checked.
+  void on_view(Time now);
 
  private:
   Duration add_to(Time& debt_ends, uint64_t bytes, Time now);
@@ -92,7 +97,12 @@ class Precedence {
 
   Time served_until_ = Time::min();
   Time called_until_ = Time::min();
-  absl::btree_map<std::pair<RangeId, bool>, Time> rests_;
+  struct Rest {
+    Time until;
+    Time check_at;
+  };
+  absl::btree_map<std::pair<RangeId, bool>, Rest> rests_;
+  std::vector<Traffic> checks_;
 };
 
 }  // namespace holdfast::core

@@ -56,8 +56,8 @@ class Window {
   void abandon(Ticket& ticket);
   // The flight waits in a queue that is its destination's own, so from now on it counts only there.
   void set_aside(Ticket ticket);
-  // While it carries an urgent copy's blocks, it aims for a long delay at any size. Otherwise the delay that
-  // others cause would keep it small.
+  // While it carries an urgent copy's blocks, it aims for a long delay at any size. Otherwise the
+  // delay that others cause would keep it small.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   // The silence that shrank it was a cut, and that has ended.
   void start_afresh();

@@ -79,7 +79,7 @@ bool CallGate::is_held(const Demand& demand) {
   if (is_scout(demand)) return false;
   return window_.is_stuck(destination_of(demand)) ||
          window_.has_its_share(destination_of(demand)) ||
-         !is_ready(context_.precedence.ready_at(traffic_of(demand))) ||
+         !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now)) ||
          (kind_of(demand) != kBlock &&
           !is_ready(range_windows_.room_at(demand.range, cost_of(demand))));
 }

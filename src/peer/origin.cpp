@@ -227,6 +227,7 @@ void Origin::on_held(Pending& pending) {
 }
 
 void Origin::on(Reply&& reply) {
+  if (rest_checks_.on(reply)) return;
   const uint64_t number = reply.path.number;
   const auto found = sent_.find(number);
   if (found == sent_.end()) return;

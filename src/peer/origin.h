@@ -8,6 +8,7 @@
 #include "membership/membership.h"
 #include "peer/call_gate.h"
 #include "peer/refusals.h"
+#include "peer/rest_checks.h"
 #include "peer/tickets.h"
 #include "transfer/block_sender.h"
 
@@ -122,6 +123,7 @@ class Origin : private CallGate::Caller {
   Refusals refusals_;
   Duration margin_{};  // How much sooner than their deadlines calls end.
   Time margin_reviewed_;
+  RestChecks rest_checks_{context_, router_};
   uint64_t last_number_ = 0;
   // By number. A call gets a new one when it is first sent, so numbers rise in that order.
   absl::flat_hash_map<uint64_t, Pending> sent_;

@@ -146,6 +146,7 @@ Time Origin::tick() {
   margin_ = margin;
   if (now >= due_at_) run_due();
   const Time admit_at = gate_.tick(margin, *this);
+  rest_checks_.send(own);
   return std::min({due_at_, admit_at, tickets_.tick(margin)});
 }
 

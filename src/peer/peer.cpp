@@ -127,7 +127,7 @@ class Peer::Parts final : private RouterHost {
 
   void on_view(const ViewNews& news) {
     view_changed_ = true;
-    context.precedence.on_view(context.now, context.random);
+    context.precedence.on_view(context.now);
     const auto is_down = [&](Member peer) {
       return std::ranges::count(news.down, peer.rank) > 0 || !context.view->is_current(peer);
     };

@@ -142,6 +142,7 @@ void Primary::advance() {
   for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
        !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
     Request& request = unconfirmed_.front().request;
+    if (request.op == Op::kWait) request.path.ask_for_rest(pipeline_.rest());
     if (services_.context.now < request.expires) reads_.answer(std::move(request));
   }
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();

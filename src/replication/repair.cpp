@@ -142,7 +142,10 @@ void Repair::plan() {
   Members learners;
   for (const Copy& copy : copies_) learners.push_back(copy.learner());
   for (const Member learner : learners) {
-    if (!contains(next_list_, learner)) stop(learner);
+    if (contains(next_list_, learner)) continue;
+    context.send(learner,
+                 CopyStop{term_, std::ranges::find(copies_, learner, &Copy::learner)->number()});
+    stop(learner);
   }
   if (!meets_floor) thin_if_no_room();
   const bool is_urgent = context.view->needs_urgent_copy(term_.range);

@@ -25,7 +25,7 @@ class Yielding : public testing::Test {
       holder.on_copied(kCopyRate / 1000, now);
       holder.on_quickest_answer(round_trip, lateness, now);
       Precedence& origin = origins[step % origin_count];
-      if (origin.ready_at(kHeavy) > now) continue;
+      if (origin.ready_at(kHeavy, now) > now) continue;
       origin.on_call(kHeavy, now);
       origin.on_reply(kHeavy, holder.charge(kHeavy.bytes, now), now);
       if (step >= kSteps / 2) bytes += kHeavy.bytes;
@@ -61,20 +61,24 @@ TEST_F(Yielding, CallsDoNotYieldToACopyThatNeedsNothing) {
 TEST_F(Yielding, ARestHoldsOnlyHeavyCallsOfItsRangeAndKind) {
   Precedence origin;
   origin.on_reply(kLight, seconds(5), now);
-  EXPECT_LE(origin.ready_at(kHeavy), now);
+  EXPECT_LE(origin.ready_at(kHeavy, now), now);
   origin.on_reply(kHeavy, seconds(5), now);
-  EXPECT_EQ(origin.ready_at(kHeavy), now + seconds(5));
-  EXPECT_LE(origin.ready_at(kLight), now);
-  EXPECT_LE(origin.ready_at({{1}, true, kHeavy.bytes}), now);
-  EXPECT_LE(origin.ready_at({kHeavy.range, false, kHeavy.bytes}), now);
+  EXPECT_GT(origin.ready_at(kHeavy, now + milliseconds(4999)), now + milliseconds(4999));
+  EXPECT_LE(origin.ready_at(kLight, now), now);
+  EXPECT_LE(origin.ready_at({{1}, true, kHeavy.bytes}, now), now);
+  EXPECT_LE(origin.ready_at({kHeavy.range, false, kHeavy.bytes}, now), now);
 }
 
-TEST_F(Yielding, AViewCutsARestShortOfAnyCallsDeadline) {
+TEST_F(Yielding, ALongRestIsCheckedWhileItHoldsACall) {
   Precedence origin;
   origin.on_reply(kHeavy, seconds(5), now);
-  std::minstd_rand random(now.time_since_epoch().count());
-  origin.on_view(now, random);
-  EXPECT_LE(origin.ready_at(kHeavy), now + kCallDeadline / 2);
+  now = origin.ready_at(kHeavy, now);
+  EXPECT_LE(now, Time{} + kCallDeadline / 2);
+  EXPECT_TRUE(origin.take_checks().empty());
+  EXPECT_GT(origin.ready_at(kHeavy, now), now);
+  EXPECT_EQ(origin.take_checks().size(), 1);
+  origin.on_reply(kLight, {}, now);
+  EXPECT_LE(origin.ready_at(kHeavy, now), now);
 }
 
 }  // namespace

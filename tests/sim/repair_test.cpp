@@ -104,6 +104,7 @@ Report repaired(RepairOptions options, double load) {
   const Report report = run_repair(options);
   EXPECT_EQ(report["ok"], true) << report.dump(2);
   EXPECT_EQ(report["suspensions_of_healthy_ranks"], 0) << "load " << load;
+  EXPECT_EQ(report["errors_afterwards"], 0) << "load " << load;
   return report;
 }
 
