@@ -131,6 +131,7 @@ std::string silent_list(const HealthReport& silent) {
   if (!ranks.empty()) {
     text += fmt::format("{}ranks {}", text.empty() ? "" : "; ", fmt::join(ranks, ","));
   }
+  if (text.empty()) return "none";
   return cut_short ? text + "; --json lists the rest" : text;
 }
 
@@ -191,9 +192,7 @@ std::string health_text(const HealthReport& health) {
                             of("ranks", "up") - of("ranks", "not_answering"),
                             of("ranks", "not_answering"), of("ranks", "down")));
   text += down_list(health["ranks"]["down_by_domain"]);
-  if (const std::string silent = silent_list(health["silent"]); !silent.empty()) {
-    line("silent", silent);
-  }
+  line("silent", silent_list(health["silent"]));
   line("council", fmt::format("{} of {} answering", of("council", "up"), of("council", "seats")));
   line("ranges", fmt::format("{} short of copies, {} unavailable, {} lost; the weakest has {} up",
                              of("ranges", "short_of_copies"), of("ranges", "unavailable"),
