@@ -1,0 +1,81 @@
+# Slow or silent
+
+This supersedes "Patience" in [detector.md](detector.md). [quiet-failures.md](quiet-failures.md) has the links' half of the same work, and the simulated job.
+
+## The problem
+
+The detector took the longest of four stretches: its own late timers, a mean round trip, the job's recent false alarms, and "mass suspicion".
+The last two slowed every rank for trouble anywhere, and began only after healthy ranks had been suspended. The mean learned late. And each rank was judged alone, by three
+probes, though a node's ranks fail together and a full queue loses packets one at a time.
+
+| Estimators of slowness that membership reads | Before | Now |
+|---|---|---|
+| Own late timers | Yes | Yes |
+| Round trips | A mean | A fading peak, kept for all answers and for each round's first |
+| False alarms, job-wide | Yes | No |
+| Mass suspicion, job-wide | Yes | No |
+| Doubling life of an accusation at the seat | Yes | No ([the council's](membership.md) own change) |
+| A returning rank's strikes | Yes | Its probation |
+| Count | 6 | 3, or 4 if the two peaks count apart |
+
+Routing also reads, from the rounds' first answers, whether a queue stands. No verdict depends on that.
+
+## The rules
+
+1. **One peak**, which halves each second after the first. One answer can raise it by 150 ms and a factor of two, so a paused peer teaches little. The first 50 ms stretch nothing.
+2. **A rank says how slow it is**, in its heartbeats. Its watcher cannot know that it is starved; it does.
+3. **The watcher probes the suspect's whole node**, over lasting links. If none answers, one accusation names the node, and eight lost answers need less patience than one.
+4. **A sibling is the best witness.** If it finds the suspect running, the fault is in connections, and TCP gets 2 s.
+5. **A node is watched from four nodes.** On the old ring all its ranks had their watchers on one.
+
+## What each gains by itself
+
+Simulated, single runs, with one rule switched off. Lossy: `--drop-share 0.05` for 10 s on 32 nodes, two seeds. Starved: `saturate:percent=12` for 20 s on the same.
+Full: a chassis loses power on links of 3,000 packets a second, three seeds.
+
+```sh
+holdfast sim --scale --block-megabytes 1 --ledger-entries 10 --nodes 32 --nodes-per-domain 4 --drop-share 0.05 --seconds 10 --peak-seconds 10
+```
+
+| | Lossy: healthy suspended | Starved: views | Full: healthy suspended | Seeds of 3,000 `--overload-alone` with a suspension |
+|---|---|---|---|---|
+| b7aa303 | 4, 3 | 33 | 6, 6, 6 | 11 |
+| Expiry and lasting links | 3, 2 | 35 | 0, 0, 0 | 12 |
+| And rules 1 to 3 | 0, 0 | 0 | 0, 0, 0 | 7 |
+| Without rule 2 | 0, 1 | 0 | 0, 0, 0 | |
+| Without rule 3 | 2, 0 | 19 | 0, 0, 0 | |
+
+The last column is not like for like: values of up to 128 KiB began to ride the log in between, which made overload worse.
+
+With two of 16 machines at 70% of the packets that they need, and a cut of 5 s (the last table but one of quiet-failures.md):
+
+| Simulated | Healthy suspended | Views at the cut | Stall at the cut, and at the return |
+|---|---|---|---|
+| All rules | 0 | 3 | 1.14 s, 0.60 s |
+| No peak | 8 | 16 | 1.36 s, 0.61 s |
+| No rule 3 | 0 | 7 | 1.29 s, 0.95 s |
+| No rule 2, or no rule 4 | 0 | 3 | The same as all |
+| No rule 5 | 0 | 3 | 1.13 s, 0.60 s |
+| The peak of all answers instead of the first | 0 | 3 | 1.16 s, 0.52 s |
+
+So the peak and the node do the work here. Rules 2, 4 and 5 show only in the scripted tests that were written for them (`tests/membership/detector_test.cpp`), and rule 4 on
+machines at 40% of what they need, where 2 healthy suspensions became 0. They answer what real machines showed: ranks of a machine with a full queue were suspended one at a time, and a pause took 515 ms to report where one node did all
+the watching. That they cure it there is not shown apart from the rest.
+
+The peak of first answers exists because a slow machine is a follower of over a quarter of all ranges, whose primaries all became patient. In the simulator that cost nothing,
+as one prompt watcher in eight is enough. Slow hops need the first answers anyway.
+
+## Tried, and wrong guesses
+
+- **Stretching only the witnesses' wait, not the overdue step.** The cut stalled 660 ms instead of 670 on links 92% full, and at 2.5 times the load made no difference. The stretch stays, as each needless
+  inquiry now costs 24 packets.
+- **The peak only for a suspect that is still heard from**, and none for a silent node. Not built: the siblings' answers need a round trip too. A silent node gets the slack once and any other suspect three times.
+- We expected the stall after a silent chassis to be detection. On the simulated job the view is out after 235 ms. The rest, 150 ms on sound machines and 400 to 900 ms with two slow ones, is the stalled calls going again on links that were 80% full.
+- The test of a silent chassis at 3,000 packets a second seemed to stall 8 s. The chassis was suspended after 0.7 s. The links carry half of that load, so calls fail until the peak ends; after it a range got one call
+  a second, and its last error counted until the next. With failing ranges asked again at once, the stall is 1.9 to 2.2 s.
+- A testimony of silence could overwrite a later one that had reached the suspect, and a follower that only held up a range got the short wait. Both suspended healthy ranks under overload.
+
+## What is left
+
+A node of one or two ranks whose own queue overflows, with no warning, can lose its heartbeat and all three answers twice over. For 450 ms nobody who is asked hears it. Only a longer timeout for all would forgive that.
+The seat still waits for the rest of a domain once two of its nodes are accused (`covers_part_of_a_domain`), since a fixed gap would give an idle job four views for one chassis.
