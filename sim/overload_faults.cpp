@@ -100,12 +100,12 @@ void OverloadFaults::demand_no_harm() {
   cluster_.agenda().run_until(is_over, 1min);
   const bool calm = light_.await_calm(cluster_.now(), kPromisedCalm).has_value();
   light_.set_rate(0);
-  if (!calm) throw Violation("overload", "the job is not calm 2 s after its end");
 
   const std::vector<uint32_t>& suspensions = survey_.suspensions();
   if (const uint32_t count = std::reduce(suspensions.begin(), suspensions.end()); count > 0) {
     throw Violation("overload", fmt::format("healthy ranks were suspended, {} in all", count));
   }
+  if (!calm) throw Violation("overload", "the job is not calm 2 s after its end");
   uint64_t unknown = 0;
   for (const Flood& flood : floods_) unknown += flood.tally().unknown;
   if (unknown > 1 + writes_ / 100) {

@@ -16,6 +16,8 @@ class Host {
   virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
   // Of the small lane.
   [[nodiscard]] virtual LinkState link_to(Member /*peer*/) const { return LinkState::kOpen; }
+  // When a byte from the peer last came, on either lane, if only as part of a message.
+  [[nodiscard]] virtual Time last_heard(Member /*peer*/) const { return Time::min(); }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;

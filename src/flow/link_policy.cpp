@@ -109,6 +109,16 @@ LinkState LinkPolicy::state_of(Member peer) const {
   return link.current || link.dials > 0 ? LinkState::kDialing : LinkState::kNone;
 }
 
+Time LinkPolicy::last_heard(Member peer) const {
+  Time last = Time::min();
+  for (const Lane lane : {Lane::kSmall, Lane::kBulk}) {
+    const auto found = links_.find({peer, lane});
+    if (found == links_.end() || !found->second.is_open()) continue;
+    last = std::max(last, found->second.current->last_heard());
+  }
+  return last;
+}
+
 size_t LinkPolicy::queue_limit(Lane lane) const {
   if (lane == Lane::kBulk) return kBulkQueueBytes;
   return transport_.is_short_of_memory() ? kCriticalQueueBytes : kSmallQueueBytes;

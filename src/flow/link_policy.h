@@ -48,6 +48,7 @@ class LinkPolicy {
   bool wind_down();
 
   [[nodiscard]] LinkState state_of(Member peer) const;  // Of the small lane.
+  [[nodiscard]] Time last_heard(Member peer) const;
 
   // Events from the transport.
   void on_opened(LinkId id);                      // Our dial.

@@ -136,6 +136,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     links_->send(to, address, std::move(envelope));
   }
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
+  [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void log(std::string_view line) override {
     if (config_.log)

@@ -29,6 +29,7 @@ class Links : Transport {
   void send(Member to, const Address& address, Envelope&& envelope);
   void on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf member_of);
   [[nodiscard]] LinkState state_of(Member peer) const { return policy_.state_of(peer); }
+  [[nodiscard]] Time last_heard(Member peer) const { return policy_.last_heard(peer); }
   bool wind_down() { return policy_.wind_down(); }
 
  private:

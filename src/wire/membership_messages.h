@@ -46,7 +46,8 @@ struct Testimony {
   Member suspect;
   uint64_t stamp = 0;
   Finding finding = Finding::kAnswers;
-  HOLDFAST_FIELDS(suspect, stamp, finding)
+  bool node_heard = false;  // Bytes came from the suspect's node all the same.
+  HOLDFAST_FIELDS(suspect, stamp, finding, node_heard)
 };
 
 // A probe that fills whole packets, and travels with large values. Its answer is as large.

@@ -287,6 +287,22 @@ TEST(NodeEvidence, ANodeIsMissedAsSoonThoughOneNodeThatWatchesItFindsNoWitness) 
   EXPECT_LT(job.settle(node, 2s), 350ms);
 }
 
+TEST(NodeEvidence, ANodeThatAnswersNobodyIsSparedWhileAWitnessGetsItsBytes) {
+  WarmTroupe job(16, 4, 4);
+  const std::vector<Rank> node = job.node_of({8});
+  const auto is_on_node = [&](Member who) { return std::ranges::count(node, who.rank) > 0; };
+  std::set<Member> watchers;
+  for (const Rank rank : node) watchers.insert(watchers_of(job.view(), rank).front());
+  job.streams = [&](Member from, Member to) {
+    return from.rank == node.back() && !watchers.contains(to);
+  };
+  job.hold([&](const Letter& letter) { return is_on_node(letter.from) && !is_on_node(letter.to); });
+  job.run(1200ms);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.streams = nullptr;
+  EXPECT_LT(job.settle(node, 2s), 800ms);
+}
+
 TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   Troupe job(16, 8, 4);
   job.stagger();

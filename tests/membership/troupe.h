@@ -40,6 +40,9 @@ class Troupe {
     [[nodiscard]] LinkState link_to(Member peer) const override {
       return troupe_.link_state ? troupe_.link_state(context.self, peer) : LinkState::kOpen;
     }
+    [[nodiscard]] Time last_heard(Member peer) const override {
+      return troupe_.streams && troupe_.streams(peer, context.self) ? context.now : Time::min();
+    }
     void complete(CallId call, Outcome&& outcome) override;
     void log(std::string_view line) override { troupe_.log.emplace_back(line); }
     Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
@@ -109,6 +112,7 @@ class Troupe {
 
   std::function<Fate(const Letter&)> fate;
   std::function<LinkState(Member from, Member to)> link_state;  // If unset, all are open.
+  std::function<bool(Member from, Member to)> streams;  // Bytes of a long message are arriving.
   bool directory_reachable = false;
   bool one_machine = true;  // So that a rank can tell when another has exited.
   std::vector<std::string> log;

@@ -7,6 +7,18 @@
 namespace holdfast::sim {
 namespace {
 
+TEST(Search, OverloadAloneSuspendsNoRank) {
+  const SearchResult result =
+      search({.first = 1, .last = 100, .jobs = 2, .most_failures = 100, .overload_alone = true});
+  for (const auto& [seed, violation] : result.failures) {
+    // A few seeds still miss the other two demands of such a run: see docs/overload.md.
+    const bool only_slow = violation.starts_with("overload: writes ended unknown") ||
+                           violation.starts_with("overload: the job is not calm");
+    EXPECT_TRUE(only_slow) << "holdfast sim --overload-alone --seed " << seed << ": " << violation;
+  }
+  EXPECT_LE(result.failures.size(), 10U);
+}
+
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   const SearchResult result = search({.first = 1, .last = 1000, .jobs = 2});
   for (const auto& [seed, violation] : result.failures) {

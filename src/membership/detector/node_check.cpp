@@ -22,6 +22,14 @@ Members siblings_of(const View& view, Rank rank, Rank asker) {
   return siblings;
 }
 
+Time node_last_heard(const Context& context, Rank rank) {
+  Time last = context.host.last_heard(context.view->member(rank));
+  for (const Member sibling : siblings_of(*context.view, rank, context.self.rank)) {
+    last = std::max(last, context.host.last_heard(sibling));
+  }
+  return last;
+}
+
 NodeCheck::NodeCheck(const Context& context, Rank suspect)
     : probed_(siblings_of(*context.view, suspect, context.self.rank)),
       awaited_(probed_),

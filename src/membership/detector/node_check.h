@@ -9,6 +9,10 @@ namespace holdfast::core {
 // The other ranks of `rank`'s node that `asker` probes when it doubts `rank`. None on its own node.
 Members siblings_of(const View& view, Rank rank, Rank asker);
 
+// When a byte last came from `rank` or those siblings. A node that has just queued more than its
+// link carries answers no probe for a while, but is anything but silent.
+Time node_last_heard(const Context& context, Rank rank);
+
 // Finds out what has become of a suspect's node, by probing the other ranks there, its siblings.
 // If none answers, the node is gone. The first that does is the best witness of the suspect, as no
 // queue or lost packet lies between the two.

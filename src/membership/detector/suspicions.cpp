@@ -93,6 +93,7 @@ void Suspicions::on_testimony(Member from, const Testimony& testimony) {
     if (testimony.finding == Finding::kAnswers) return context_.count("suspect_seen_running");
     suspicion->may_run = false;
   }
+  if (testimony.node_heard) suspicion->witness_heard_node = context_.now;
   if (testimony.finding == Finding::kAnswers) {
     context_.count("suspect_vouched_for");
     close_if([&](const Suspicion& each) { return each.suspect == testimony.suspect; });
@@ -265,6 +266,14 @@ Time Suspicions::judge(Suspicion& suspicion) {
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
   if (suspicion.only_blocks()) wait = kFollowerWait;
   if (suspicion.may_run) wait = kRunningRankWait;
+  // Once a sibling has answered, it has the last word. And a deaf node is heard too.
+  if (node && !node->first_heard() && !suspicion.needs_answer) {
+    const Time heard = std::max(suspicion.witness_heard_node, node_last_heard(context_, suspicion.suspect.rank));
+    // The witnesses' next reports say whether it is still sending.
+    if (heard > node->began()) {
+      wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);
+    }
+  }
   const Duration asked = heartbeats_.slack_asked_by(suspicion.suspect);
   wait += node && node->is_silent() && node->is_broad() ? timeouts_.slack(asked)
                                                         : timeouts_.slack_for_few_probes(asked);

@@ -64,6 +64,7 @@ class Suspicions {
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
     std::optional<NodeCheck> node;
+    Time witness_heard_node = Time::min();
     bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
     std::optional<Member> accused;
     bool accused_dead = false;

@@ -1,5 +1,7 @@
 #include "membership/detector/witness.h"
 
+#include "membership/detector/node_check.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -53,7 +55,8 @@ void Witness::on_ask(Member asker, const AskWitness& ask) {
 void Witness::testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies) {
   std::erase_if(checks_, [&](const Check& check) {
     if (!applies(check)) return false;
-    context_.send(check.asker, Testimony{check.suspect, check.stamp, finding});
+    const bool heard = finding == Finding::kSilent && node_last_heard(context_, check.suspect.rank) > check.began;
+    context_.send(check.asker, Testimony{check.suspect, check.stamp, finding, heard});
     return true;
   });
 }
