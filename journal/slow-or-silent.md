@@ -14,7 +14,7 @@ probes, though a node's ranks fail together and a full queue loses packets one a
 | Round trips | A mean | A fading peak, kept for all answers and for each round's first |
 | False alarms, job-wide | Yes | No |
 | Mass suspicion, job-wide | Yes | No |
-| Doubling life of an accusation at the seat | Yes | No ([the council's](membership.md) own change) |
+| Doubling life of an accusation at the seat | Yes | No (it went with the single proposer) |
 | A returning rank's strikes | Yes | Its probation |
 | Count | 6 | 3, or 4 if the two peaks count apart |
 
@@ -27,6 +27,7 @@ Routing also reads, from the rounds' first answers, whether a queue stands. No v
 3. **The watcher probes the suspect's whole node**, over lasting links. If none answers, one accusation names the node, and eight lost answers need less patience than one.
 4. **A sibling is the best witness.** If it finds the suspect running, the fault is in connections, and TCP gets 2 s.
 5. **A node is watched from four nodes.** On the old ring all its ranks had their watchers on one.
+6. **Bytes count.** A node that answers no probe, but whose block is still arriving at the watcher or a witness, has up to 2 s.
 
 ## What each gains by itself
 
@@ -40,7 +41,7 @@ holdfast sim --scale --block-megabytes 1 --ledger-entries 10 --nodes 32 --nodes-
 | | Lossy: healthy suspended | Starved: views | Full: healthy suspended | Seeds of 3,000 `--overload-alone` with a suspension |
 |---|---|---|---|---|
 | b7aa303 | 4, 3 | 33 | 6, 6, 6 | 11 |
-| Expiry and lasting links | 3, 2 | 35 | 0, 0, 0 | 12 |
+| Expiry and lasting links | 3, 2 | 35 | 0, 0, 0 | 13 |
 | And rules 1 to 3 | 0, 0 | 0 | 0, 0, 0 | 7 |
 | Without rule 2 | 0, 1 | 0 | 0, 0, 0 | |
 | Without rule 3 | 2, 0 | 19 | 0, 0, 0 | |
@@ -58,12 +59,16 @@ With two of 16 machines at 70% of the packets that they need, and a cut of 5 s (
 | No rule 5 | 0 | 3 | 1.13 s, 0.60 s |
 | The peak of all answers instead of the first | 0 | 3 | 1.16 s, 0.52 s |
 
-So the peak and the node do the work here. Rules 2, 4 and 5 show only in the scripted tests that were written for them (`tests/membership/detector_test.cpp`), and rule 4 on
-machines at 40% of what they need, where 2 healthy suspensions became 0. They answer what real machines showed: ranks of a machine with a full queue were suspended one at a time, and a pause took 515 ms to report where one node did all
+So the peak and the node do the work here. Rules 2, 4 and 5 show only in the scripted tests that were written for them (`tests/membership/detector_test.cpp`). On
+machines at half of what they need, rules 4 and 5 together took healthy suspensions from 2 to 0 with a long queue, and from 8 to 14 with a short one; the verdict on cut links, since
+replaced, is the likely cause of those. They answer what real machines showed: ranks of a machine with a full queue were suspended one at a time, and a pause took 515 ms to report where one node did all
 the watching. That they cure it there is not shown apart from the rest.
 
 The peak of first answers exists because a slow machine is a follower of over a quarter of all ranges, whose primaries all became patient. In the simulator that cost nothing,
 as one prompt watcher in eight is enough. Slow hops need the first answers anyway.
+
+Rule 6 came from widening the seed search to 8 ranks a node. Ranks that each push a block at once queue 500 ms in one instant, so no heartbeat warns of it, and rule 3 then
+suspended the whole node. Of five such seeds it cured four.
 
 ## Tried, and wrong guesses
 
@@ -77,5 +82,6 @@ as one prompt watcher in eight is enough. Slow hops need the first answers anywa
 
 ## What is left
 
-A node of one or two ranks whose own queue overflows, with no warning, can lose its heartbeat and all three answers twice over. For 450 ms nobody who is asked hears it. Only a longer timeout for all would forgive that.
+8 of 3,000 seeds of `--overload-alone` still suspend a healthy rank or node, with the wider jobs. In those that we traced, a node's own queue fills or overflows with no warning, and for 300 to 500 ms none of the three
+ranks that look hears a byte of it. The cure is a data path that cannot queue so much at once, or a longer timeout for all. A false accusation now costs a whole node, where it cost a rank or two.
 The seat still waits for the rest of a domain once two of its nodes are accused (`covers_part_of_a_domain`), since a fixed gap would give an idle job four views for one chassis.

@@ -7,16 +7,14 @@
 namespace holdfast::sim {
 namespace {
 
-TEST(Search, OverloadAloneSuspendsNoRank) {
-  const SearchResult result =
-      search({.first = 1, .last = 100, .jobs = 2, .most_failures = 100, .overload_alone = true});
+TEST(Search, OverloadAloneSuspendsNoRankAndEndsCalm) {
+  const SearchResult result = search({.first = 1, .last = 100, .overload_alone = true, .jobs = 2});
   for (const auto& [seed, violation] : result.failures) {
-    // A few seeds still miss the other two demands of such a run: see docs/overload.md.
-    const bool only_slow = violation.starts_with("overload: writes ended unknown") ||
-                           violation.starts_with("overload: the job is not calm");
-    EXPECT_TRUE(only_slow) << "holdfast sim --overload-alone --seed " << seed << ": " << violation;
+    // A few seeds still leave too many writes unknown, which is checked last: see docs/overload.md.
+    EXPECT_TRUE(violation.starts_with("overload: writes ended unknown"))
+        << "holdfast sim --overload-alone --seed " << seed << ": " << violation;
   }
-  EXPECT_LE(result.failures.size(), 10U);
+  EXPECT_LE(result.failures.size(), 5U);
 }
 
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {

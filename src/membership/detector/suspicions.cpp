@@ -268,7 +268,8 @@ Time Suspicions::judge(Suspicion& suspicion) {
   if (suspicion.may_run) wait = kRunningRankWait;
   // Once a sibling has answered, it has the last word. And a deaf node is heard too.
   if (node && !node->first_heard() && !suspicion.needs_answer) {
-    const Time heard = std::max(suspicion.witness_heard_node, node_last_heard(context_, suspicion.suspect.rank));
+    const Time heard =
+        std::max(suspicion.witness_heard_node, node_last_heard(context_, suspicion.suspect.rank));
     // The witnesses' next reports say whether it is still sending.
     if (heard > node->began()) {
       wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);

@@ -55,7 +55,8 @@ void Witness::on_ask(Member asker, const AskWitness& ask) {
 void Witness::testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies) {
   std::erase_if(checks_, [&](const Check& check) {
     if (!applies(check)) return false;
-    const bool heard = finding == Finding::kSilent && node_last_heard(context_, check.suspect.rank) > check.began;
+    const bool heard =
+        finding == Finding::kSilent && node_last_heard(context_, check.suspect.rank) > check.began;
     context_.send(check.asker, Testimony{check.suspect, check.stamp, finding, heard});
     return true;
   });
