@@ -97,4 +97,6 @@ In the second run all healthy suspensions were on three machines that lost 15 to
 - A seat never goes quiet. It is the one that logs a council without a majority.
 - A rank counts as cut off only after a probe to another domain has gone unanswered too. An idle rank hears only one other, and where most ranks are in one domain that is often a neighbour.
 - A deaf rank used to say so to its witnesses. Once quiet it asks none, so its heartbeats say it.
+- One return in four still stalled one call for 816 ms. A returning rank's read had a millisecond left, the primary dropped it in silence, and a hop held
+  the next read of that key behind it until the backstop. A hop now moves on when the read that it sent expires.
 - The last message in a queue never expires, or nothing would get through where a connection takes a second to open.

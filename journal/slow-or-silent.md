@@ -82,6 +82,6 @@ suspended the whole node. Of five such seeds it cured four.
 
 ## What is left
 
-8 of 3,000 seeds of `--overload-alone` still suspend a healthy rank or node, with the wider jobs. In those that we traced, a node's own queue fills or overflows with no warning, and for 300 to 500 ms none of the three
+8 of 3,000 seeds of `--overload-alone` still suspend a healthy rank or node, with the wider jobs. Five are verdicts on paths, and three on silence. In those of that kind that we traced, a node's own queue fills or overflows with no warning, and for 300 to 500 ms none of the three
 ranks that look hears a byte of it. The cure is a data path that cannot queue so much at once, or a longer timeout for all. A false accusation now costs a whole node, where it cost a rank or two.
 The seat still waits for the rest of a domain once two of its nodes are accused (`covers_part_of_a_domain`), since a fixed gap would give an idle job four views for one chassis.

@@ -85,6 +85,10 @@ void Relay::forward(Request&& request) {
 void Relay::send_upstream(Group& group) {
   group.overdue_at =
       context_.now + kResendBackstop + (group.upstream.hold ? 2 * kWaitHold : Duration{});
+  // A primary drops a late read in silence, and those who came later must not wait for its answer.
+  if (group.upstream.op == Op::kGet) {
+    group.overdue_at = std::min(group.overdue_at, group.upstream.expires);
+  }
   sweep_at_ = std::min(sweep_at_, group.overdue_at);
   group.next_hop = next_hop_of(group.upstream);
   if (!gate_.admit(group.upstream)) return on_held(group);

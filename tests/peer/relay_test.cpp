@@ -29,6 +29,17 @@ class LaggingHop : public testing::TestWithParam<Op>, private Host {
     peer_.flush();
   }
 
+  void read(uint64_t number, Duration time_left) {
+    target_ = {40};
+    Request request{.path = {kSender, number}, .target = target_, .op = Op::kGet, .key = "key"};
+    request.time_left = TimeLeft::until(Time{} + time_left, {});
+    peer_.receive(kSender, {{}, request});
+  }
+  void run_to(Duration time) {
+    peer_.set_time(Time{} + time);
+    peer_.flush();
+  }
+
   std::vector<Rank> hops;
 
  private:
@@ -61,6 +72,17 @@ TEST_P(LaggingHop, ForwardsOnceIfTheViewSuspendsAnother) {
   const Rank first = forward_early();
   hear_of({.silent = {{Rank{first.value == 63 ? 62U : 63U}}}});
   EXPECT_THAT(hops, ElementsAre(first));
+}
+
+using MergingHop = LaggingHop;
+
+TEST_F(MergingHop, HoldsNoReadBehindOneThatHasExpired) {
+  read(1, milliseconds(5));
+  read(2, seconds(1));
+  run_to(milliseconds(1));
+  EXPECT_EQ(hops.size(), 1U);
+  run_to(milliseconds(10));
+  EXPECT_EQ(hops.size(), 2U);
 }
 
 INSTANTIATE_TEST_SUITE_P(ReadsAndWrites, LaggingHop, testing::Values(Op::kGet, Op::kPut));
