@@ -107,6 +107,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
   for (Test& test : tests_) {
     for (End* end : {&test.suspect, &test.control}) {
       if (end->who != from || sent < test.opened) continue;
+      end->slowest = std::max(end->slowest, context_.now - sent);
       end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
       end->round_trip = std::min(end->round_trip, context_.now - sent);
     }
@@ -121,11 +122,13 @@ void PathTests::on_probe_answer(Member from, Time sent) {
 void PathTests::on_full_answer(Member from, Time sent) {
   for (Test& test : tests_) {
     const auto note = [&](End& end, Time awaited) {
-      if (end.who == from && sent == awaited)
-        end.answered_full = std::min(end.answered_full, context_.now);
+      if (end.who != from || test.bytes == 0 || sent < awaited) return;
+      end.answered_full = std::min(end.answered_full, context_.now);
     };
     note(test.control, test.step_began);
-    note(test.suspect, test.repeated == kNever ? test.step_began : test.repeated);
+    // Any answer shows that large packets pass. Only that to the repeat shows a useful rate.
+    const bool awaits_repeat = test.repeated != kNever && test.bytes > kFullProbeBytes;
+    note(test.suspect, awaits_repeat ? test.repeated : test.step_began);
   }
 }
 
@@ -138,9 +141,13 @@ void PathTests::on_vouched(Member witness, Member suspect) {
 void PathTests::on_broken(Member peer) {
   for (Test& test : tests_) {
     if (test.bytes == 0 || (peer != test.suspect.who && peer != test.control.who)) continue;
-    // A dial that times out is no such break.
-    const bool is_prompt = context_.now < test.step_began + kAllowance;
-    if (is_prompt && test.breaks++ < kBreaksForgiven) begin_step(test, test.bytes);
+    if (test.breaks++ >= kBreaksForgiven) continue;
+    // A dial that times out is no such break, and must not put the verdict off.
+    if (context_.now < test.step_began + kAllowance) {
+      begin_step(test, test.bytes);
+    } else if (test.bytes == kFullProbeBytes) {
+      send_full_probe(context_, peer, test.bytes);
+    }
   }
 }
 
@@ -189,11 +196,24 @@ Time PathTests::grow(Test& test) {
   // A queue of blocks drains now and then. One of too many calls does not.
   const Duration patience = test.purpose == Purpose::kReturn ? kFailureHolds : kPassHolds;
   if (now >= test.opened + patience) return pass(test, kFailureHolds);
-  if (test.probe_at == kNever || now >= test.probe_at) {
-    context_.send(test.suspect.who, Probe{stamp_of(now)});
-    test.probe_at = now + kPrompt;
+  return probe_again(test);
+}
+
+Time PathTests::probe_again(Test& test) {
+  if (test.probe_at == kNever || context_.now >= test.probe_at) {
+    context_.send(test.suspect.who, Probe{stamp_of(context_.now)});
+    test.probe_at = context_.now + kPrompt + (test.repeated == kNever ? Duration::zero() : kHeartbeatPeriod);
   }
   return test.probe_at;
+}
+
+// Where queues are full, TCP loses packets and backs off for longer than any round trip shows. So
+// the verdict that nothing passes waits many times the slowest round trip of the test.
+Time PathTests::verdict_at(const Test& test) const {
+  if (test.bytes > kFullProbeBytes) return test.repeated + kRepeatAllowance;
+  const Duration slowest = std::max({test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
+  return slack_for(2 * kRoundTrips, slowest) +
+         (test.suspect.answered_small() ? test.repeated + kRepeatAllowance : test.opened + kCutWait);
 }
 
 Time PathTests::on_late(Test& test) {
@@ -214,10 +234,7 @@ Time PathTests::on_late(Test& test) {
       context_.send(test.control.who, AskPathTest{suspect, test.bytes > kFullProbeBytes});
     }
   }
-  const Time due = is_heard ? test.repeated + kRepeatAllowance +
-                                  (test.bytes == kFullProbeBytes ? queued : Duration::zero())
-                            : test.opened + kCutWait + slack_for(kTimesSlower, context_.slack());
-  if (now < due) return due;
+  if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
   const PathFault fault = is_heard ? PathFault::kSlow : PathFault::kCut;
   context_.count(is_heard ? "slow_path_reported" : "cut_path_reported");
   council_client_.complain(suspect, fault);

@@ -49,6 +49,7 @@ class PathTests {
   struct End {
     Member who;
     Duration round_trip = Duration::max();  // The least, of small probes.
+    Duration slowest{};
     uint32_t prompt_answers = 0;            // To small probes, in a row.
     Time answered_full = kNever;            // In the current step.
 
@@ -67,7 +68,7 @@ class PathTests {
     size_t bytes = 0;  // In the current step. None until the suspect is known to run.
     Time step_began;
     Time repeated = kNever;  // When the step was late, and its probe was sent once more.
-    Time probe_at = kNever;  // The next small probe, while the test waits for a queue to drain.
+    Time probe_at = kNever;  // The next small probe.
     Members returning;       // Suspended ranks of the suspect's node that wait for the result.
   };
   struct Result {
@@ -87,6 +88,8 @@ class PathTests {
   Time pass(const Test& test, Duration holds);
   Time grow(Test& test);
   Time on_late(Test& test);
+  [[nodiscard]] Time verdict_at(const Test& test) const;
+  Time probe_again(Test& test);
   Time abstain(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);
