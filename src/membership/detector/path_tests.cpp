@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "membership/council/council_client.h"
+#include "membership/detector/node_check.h"
 #include "membership/detector/witness.h"
 
 namespace holdfast::core {
@@ -235,8 +236,10 @@ Time PathTests::on_late(Test& test) {
     }
   }
   if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
-  const PathFault fault = is_heard ? PathFault::kSlow : PathFault::kCut;
-  context_.count(is_heard ? "slow_path_reported" : "cut_path_reported");
+  // A path that still delivers bytes is not cut, so this rank's word alone suspends nobody.
+  const bool is_cut = !is_heard && node_last_heard(context_, suspect.rank) < test.step_began;
+  const PathFault fault = is_cut ? PathFault::kCut : PathFault::kSlow;
+  context_.count(is_cut ? "cut_path_reported" : "slow_path_reported");
   council_client_.complain(suspect, fault);
   complaints_[suspect] = {fault, now};
   return give_up(test);
