@@ -1,5 +1,7 @@
 # Membership: one agreed view
 
+[one-proposer.md](one-proposer.md) supersedes what this entry says of rotating seats and of the pace of views.
+
 Replication is safe only if all ranks agree on who holds each range. The view gives that answer,
 and a council of up to nine ranks decides each next view by one round of Paxos. How failures are
 noticed is in [detector.md](detector.md); how a job ends or is rescued, in

@@ -203,7 +203,8 @@ Time PathTests::grow(Test& test) {
 Time PathTests::probe_again(Test& test) {
   if (test.probe_at == kNever || context_.now >= test.probe_at) {
     context_.send(test.suspect.who, Probe{stamp_of(context_.now)});
-    test.probe_at = context_.now + kPrompt + (test.repeated == kNever ? Duration::zero() : kHeartbeatPeriod);
+    test.probe_at =
+        context_.now + kPrompt + (test.repeated == kNever ? Duration::zero() : kHeartbeatPeriod);
   }
   return test.probe_at;
 }
@@ -212,9 +213,11 @@ Time PathTests::probe_again(Test& test) {
 // the verdict that nothing passes waits many times the slowest round trip of the test.
 Time PathTests::verdict_at(const Test& test) const {
   if (test.bytes > kFullProbeBytes) return test.repeated + kRepeatAllowance;
-  const Duration slowest = std::max({test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
-  return slack_for(2 * kRoundTrips, slowest) +
-         (test.suspect.answered_small() ? test.repeated + kRepeatAllowance : test.opened + kCutWait);
+  const Duration slowest = std::max(
+      {test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
+  return slack_for(2 * kRoundTrips, slowest) + (test.suspect.answered_small()
+                                                    ? test.repeated + kRepeatAllowance
+                                                    : test.opened + kCutWait);
 }
 
 Time PathTests::on_late(Test& test) {

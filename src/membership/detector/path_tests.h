@@ -50,8 +50,8 @@ class PathTests {
     Member who;
     Duration round_trip = Duration::max();  // The least, of small probes.
     Duration slowest{};
-    uint32_t prompt_answers = 0;            // To small probes, in a row.
-    Time answered_full = kNever;            // In the current step.
+    uint32_t prompt_answers = 0;  // To small probes, in a row.
+    Time answered_full = kNever;  // In the current step.
 
     [[nodiscard]] bool answered_small() const { return round_trip != Duration::max(); }
   };

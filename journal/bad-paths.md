@@ -1,0 +1,72 @@
+# Cut links, half-broken nodes, and return on proof
+
+Supersedes the hold-off and the settling of cut links in [detector.md](detector.md). Figures are simulated unless they say real: 32 nodes of 2 ranks in 4 chassis, 4 seeds.
+Real runs have 16 one-rank nodes in network namespaces, with nftables and `tc`. "Without" means that one rule was switched off in a throwaway build.
+
+## The problem
+
+Each primary settled a cut by itself: it accused the follower, or itself if that was its second cut. So both sides of a cut lost ranks, ranges fell below the floor, and a
+rank that a range needed was let back at once, to be accused again. A node that answered small probes was never suspended, whatever it did to large writes.
+
+| Fault | Before | After |
+|---|---|---|
+| Two chassis cut from each other for 20 s | 196 to 242 views; stalls of 7 to 14 s | 2 views; 1.8 to 1.9 s |
+| The same for 12 s, real | 36 changes of standing; 7.5 s | 1 change; 1.2 s |
+| 12 random pairs of nodes | 32 to 60 views; up to 18.7 s | 1 or 2 views; 1.5 to 1.7 s |
+| The same, real | 20 changes; 7.4 s | 1 to 3 changes; 2.0 to 2.7 s in four runs, 3.65 s in one |
+| A node drops large packets, inbound | Never out | Out after 1.2 to 1.7 s |
+| Outbound, where only its own ranges' writes show it | Never out | 1.3 to 4.6 s |
+| Inbound, real, with 5 large puts a second | Never out | 2.3 s for 64 KiB; 3.6 and 4.9 s for 1 MB from the start |
+| Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s; real, 3.0 and 6.2 s |
+
+Times count from the fault, and include the wait for a write that meets it. The last row misses its target of 3 s, for the reason under "A full port is no bad path".
+
+## What each rule gains
+
+| Without | Result |
+|---|---|
+| Proof before a return | Two chassis: 41 to 55 views and stalls of 10 s. Large packets: 11 to 14 views, and the node is back while still broken |
+| Taking a whole domain when most cuts lie between two | The same with 4 chassis. With 5 or 6, fewer nodes go, and calls to the rest of that chassis take 0.8 s for as long as the cut lasts |
+| A retry through a third domain | Chassis that share no range suspend nobody, and calls between them stall 1.7 s and some fail; with it, 0.8 s and none |
+| A run without stalls after a relapse | No change for starved nodes, which the detector now waits for. It stays for faults that come and go, which no probe shows |
+
+## A test with a control, not reports alone
+
+The plan was passive: a write names the follower that held it up, and reports from several nodes are evidence. Three things spoke against using that alone.
+A block goes through its followers in a chain, so all who come after the slow one are late too. A job that writes one key has one reporter. And a
+return needs an active test anyway, with some measure of "a useful rate" that holds on links of 10 Mbit/s and of 25 Gbit/s.
+
+So a write only raises the doubt. The primary sends one probe to both the follower and a third node, which gives the measure, and asks that node for a second opinion.
+
+What went wrong on the way:
+
+- **The broken node accused the others.** A large message that is stuck holds up the small ones behind it, so to a node that drops large packets each partner seemed cut, and three
+  healthy nodes went in turn. Now a complaint needs the control's answer, and a rank whose control answers only small probes asks to be tested itself.
+- **A slow node was suspended for silence, and came back on one probe of 12 KB.** Every return now tests the rate, once for a node.
+- **A connection that had died during the fault lost the probe of the return.** A step is repeated after a prompt break.
+- **A dead follower would have cost two bulk dials for each primary**, in the failure where that hurts most. Nothing large is sent until someone has heard the suspect.
+
+## A full port is no bad path
+
+The first version (a055044) had a slow node out in about 2 s. On 32 real machines it also suspended 120 healthy ranks, all on one machine that was short of processor time. They passed the test
+once they were idle, came back, and went again. To one flow, a port that is full of small calls and a port that is narrow look the same.
+
+They differ only in what they do when no block is under way. So the rate is tested only after a block was held up, and only after three prompt small probes in a row; and a late probe is repeated before it counts.
+
+| | First version | Now |
+|---|---|---|
+| 1,024 ranks, one machine's port over capacity: healthy ranks suspended | 48 to 64 | 0 |
+| 5% of messages resent by TCP | 32 to 65 | 0 to 1 |
+| 20 Mbit/s: out after | 1.9 to 5 s | 4 to 10 s |
+
+Blocks that keep coming keep the narrow link's queue full, and that is the delay. Measuring the gap between two packets of a burst would show the link's rate through any queue, but at
+20 Mbit/s that gap is 5 ms, which a starved machine fakes. It was not tried.
+
+Under overload TCP backs off for seconds on a path that is sound. Five of 3,000 seeds of `--overload-alone` took that for a bad path. Waiting 16 of the test's slowest round trips left three,
+and calling no path cut while it delivers bytes left one, seed 2957.
+
+## Left open
+
+- A node is found out only by a write that it holds up as a follower. A test at start-up would find a wrong MTU sooner, but cold links make it the worst moment for a verdict.
+- A cut between two nodes that share no range suspends nobody, and each call across it first waits 0.8 s. Routes do not remember it.
+- Complaints are gathered for 200 ms. With few writes they come further apart, and the council may take one end and then the other. That was the real run of 3.65 s.
