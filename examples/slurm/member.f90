@@ -10,6 +10,7 @@ program member
   integer, parameter :: points = 64, steps_per_cycle = 250
   double precision, parameter :: forcing = 8d0, step_length = 0.001d0
   type(holdfast_store) :: store
+  type(holdfast_checkpoints) :: saved
   type(holdfast_result) :: found
   double precision :: x(points), total
   integer :: part, parts, cycles, seconds, done, number, error
@@ -25,52 +26,36 @@ program member
   read (word, *) seconds
   call holdfast_check(holdfast_attach(store))
 
-  done = 0
-  if (part == 0) then
-    found = store%get_into("member/"//trim(name)//"/done", done)
-    if (found%status /= HOLDFAST_NOT_FOUND) call found%check()
-    print '("member ", a, " starts after cycle ", i0)', trim(name), done
-    flush (6)
-  end if
-  call MPI_Bcast(done, 1, MPI_INTEGER, 0, MPI_COMM_WORLD, error)
-  if (done > 0) then
-    call holdfast_check(store%get_into(key_of(done), x))
-  else
+  call holdfast_check(store%checkpoints("member/"//trim(name), parts, saved))
+  found = saved%latest()
+  if (found%status == HOLDFAST_NOT_FOUND) then
+    done = 0
     read (name, *) number
     x = forcing
     x(1) = forcing + 0.01d0*(1 + number*parts + part)
+  else
+    call found%check()
+    done = int(found%number)
+    call holdfast_check(saved%get(done, part, x))
   end if
+  if (part == 0) print '("member ", a, " starts after cycle ", i0)', trim(name), done
+  flush (6)
+  call MPI_Barrier(MPI_COMM_WORLD, error)  ! No part is put before all have resumed.
 
   do while (done < cycles)
     call integrate()
     call sleep(seconds)  ! Stands for a larger model.
     done = done + 1
-    call checkpoint()
+    call holdfast_check(saved%put(done, part, x))
   end do
 
   call MPI_Reduce(sum(x), total, 1, MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, error)
   if (part == 0) print '("member ", a, " ends with ", z16)', trim(name), total
+  call saved%free()
   call holdfast_check(store%close())
   call MPI_Finalize(error)
 
 contains
-
-  function key_of(after_cycle) result(key)
-    integer, intent(in) :: after_cycle
-    character(:), allocatable :: key
-    character(80) :: text
-    write (text, '("member/", a, "/", i0, "/", i0)') trim(name), after_cycle, part
-    key = trim(text)
-  end function
-
-  ! A checkpoint counts once all its parts are stored, and only then may the one before it go.
-  subroutine checkpoint()
-    call holdfast_check(store%put(key_of(done), x))
-    call MPI_Barrier(MPI_COMM_WORLD, error)
-    if (part == 0) call holdfast_check(store%put("member/"//trim(name)//"/done", done))
-    call MPI_Barrier(MPI_COMM_WORLD, error)
-    found = store%erase(key_of(done - 1))
-  end subroutine
 
   ! Each process has a ring of points, whose forcing follows its neighbour's ring.
   subroutine integrate()

@@ -31,33 +31,32 @@ void Autosaver::stop() {
   thread_.join();
 }
 
-Autosaver::Survey Autosaver::survey() {
-  Survey found;
+// A rank that is paused or cut off may still write, so it is waited for as close waits for it.
+bool Autosaver::may_still_write(const Peer& peer, Rank rank) {
+  const View& view = peer.view();
+  const RankState& state = view.state(rank);
+  const bool is_absent = !view.is_up(rank) && !peer.has_exited(view.member(rank));
+  if (is_absent && state.since > last_silence_) {
+    last_silence_ = state.since;
+    silent_until_ = peer.awake() + kExpectedBack;
+  }
+  return !state.is_down() || (is_absent && peer.awake() < silent_until_);
+}
+
+Autosaver::Survey Autosaver::survey(const Peer& peer) {
   const Rank self = rank_.self().rank;
-  rank_.inspect([&](const Peer& peer) {
-    const Time now = peer.awake();
-    const View& view = peer.view();
-    const bool is_out = peer.replaced() || peer.job_ended();
-    found.is_lowest = !is_out && !view.state(self).is_down();
-    for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-      const RankState& state = view.state(rank);
-      if (rank < self && !state.is_down()) found.is_lowest = false;
-      if (state.finished) continue;
-      if (!found.lowest_open && (rank == self ? !is_out : !state.is_down())) {
-        found.lowest_open = rank;
-      }
-      if (rank == self) continue;
-      if (found.lowest_open.value_or(self) < self) break;
-      const bool is_absent = !view.is_up(rank) && !peer.has_exited(view.member(rank));
-      if (is_absent && state.since > last_silence_) {
-        last_silence_ = state.since;
-        silent_until_ = now + kExpectedBack;
-      }
-      // A rank that is paused or cut off may still write, so it is waited for as close waits for
-      // it.
-      found.others_are_open |= !state.is_down() || (is_absent && now < silent_until_);
-    }
-  });
+  const View& view = peer.view();
+  const bool is_out = peer.replaced() || peer.job_ended();
+  Survey found{.is_lowest = !is_out && !view.state(self).is_down()};
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const RankState& state = view.state(rank);
+    if (rank < self && !state.is_down()) found.is_lowest = false;
+    if (state.finished) continue;
+    if (!found.lowest_open && (rank == self ? !is_out : !state.is_down())) found.lowest_open = rank;
+    if (rank == self) continue;
+    if (found.lowest_open.value_or(self) < self) break;
+    found.others_are_open |= may_still_write(peer, rank);
+  }
   return found;
 }
 
@@ -104,7 +103,8 @@ void Autosaver::work() {
   while (!stopped_ && !last_save_) {
     const bool holds_close = closing_ && !may_close_;
     lock.unlock();
-    const Survey found = survey();
+    Survey found;
+    rank_.inspect([&](const Peer& peer) { found = survey(peer); });
     const bool saves_last = found.lowest_open == rank_.self().rank;
     std::optional<std::string> last;
     if (holds_close && saves_last && !found.others_are_open) {

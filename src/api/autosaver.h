@@ -36,7 +36,8 @@ class Autosaver {
     bool others_are_open = false;
   };
 
-  Survey survey();
+  bool may_still_write(const Peer& peer, Rank rank);
+  Survey survey(const Peer& peer);
   bool has_lost_council();
   void work();
   std::string save();  // Returns the failure, if any.

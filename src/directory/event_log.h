@@ -21,7 +21,7 @@ struct Event {
 class EventLog {
  public:
   // An empty directory keeps nothing.
-  EventLog(const std::filesystem::path& directory, std::string writer, std::string node);
+  EventLog(const std::filesystem::path& directory, std::string writer, std::string_view node);
 
   // Returns the event's line, whether or not it could be kept. It may block on the file system.
   std::string add(std::string_view text) const;  // NOLINT(modernize-use-nodiscard)

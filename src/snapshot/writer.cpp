@@ -16,6 +16,12 @@ using Clock = Retrier::Clock;
 constexpr size_t kMaxTasks = 1024;
 constexpr Duration kExportPatience = std::chrono::seconds(60);
 
+// The asker deletes the directory when it gives up, and renames it when it is done.
+void refuse_if_removed(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
+}
+
 }  // namespace
 
 std::string unique_suffix() {
@@ -109,9 +115,7 @@ std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::
   for (Call next{.op = Op::kExport, .key = directory, .target = range.value};;) {
     const Clock::time_point began = Clock::now();
     if (began >= next_check) {
-      // The asker deletes the directory when it gives up, and renames it when it is done.
-      std::error_code error;
-      if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
+      refuse_if_removed(path);
       next_check = began + std::chrono::seconds(1);
     }
     const Outcome outcome = endpoint_->run(Call(next));

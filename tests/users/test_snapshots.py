@@ -1,4 +1,4 @@
-"""Snapshots of a job that is busy, that loses ranks, or that is full; and a job that saves itself."""
+"""Snapshots of a job that is busy, failing or full; and a job that saves itself."""
 
 import signal
 import sys
@@ -92,7 +92,8 @@ class Series(Test):
         output = run_job(sys.executable, "-c", COUNT_RUNS, nodes=1, env=env, code=1)
         self.assertIn("names no usable snapshot", output)
         series = self.scratch / "series"
-        spoil = f"import holdfast, os\nwith holdfast.open(): os.rmdir('{series}'); open('{series}', 'w')"
+        spoil = f"import holdfast, os\nwith holdfast.open(): os.rmdir('{series}')"
+        spoil += f"; open('{series}', 'w')"
         env = {"HOLDFAST_SNAPSHOT_DIR": series}
         output = run_job(sys.executable, "-c", spoil, nodes=1, env=env, code=1)
         self.assertIn("without its last snapshot", output)

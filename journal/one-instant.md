@@ -1,0 +1,59 @@
+# A snapshot as one instant
+
+This supersedes "Saving" in [snapshots.md](snapshots.md), which held that a snapshot need not be one instant.
+
+## The problem
+
+It needs to be. A program puts a result and then marks its task done. With each range saved at its own moment, a snapshot
+can have the mark and lack the result, and the restored job waits for ever. In `tests/users/test_snapshots.py` two writers count up
+through 24 keys in turn; at b7aa303 its first run failed, with steps `1 1 1 1 1 0 0 0 1 0 …`.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Why not, or why |
+|---|---|
+| Colour each call with the last cut that its origin knows, and hold nothing | It follows only causes that pass through the store. Ranks also talk by MPI and by files |
+| Cut at a wall-clock time | Safety would rest on clocks, which nothing else in the store does |
+| Put the cut in the view | It spreads fast, but the answers must still be gathered, and each attempt costs the whole job two views |
+| A marker in each log, so that every holder keeps the cut | A new primary could finish the old one's file. But each rank would keep old values for all its copies, which can double its memory, and a learner would still lack them |
+| **Read every range twice, and hold commits in between** | If no range changed between its reads, all were as read at one instant. Both are ordinary confirmed reads, so safety needs no new rule, and the hold only makes success likely |
+
+- **Commits are held, not ordering.** Writes are still ordered and shipped, and commit at once on release. In the primary it is one condition.
+- **Only the primary keeps old rows**, and only those that its file has yet to reach. A row stored after the cut is known by its version, so new keys cost
+  nothing. The worst case is one more copy of one range, a fifth or a quarter of a rank's data.
+- **A primary that changes before its file is complete costs a new cut.** The snapshot still ends whole, at a later instant. That is the price of the row above.
+- **A pass without a hold goes first.** A range that is down then delays only the snapshot.
+
+Two races were found on paper. A late repeat of an earlier attempt's check could confirm a later attempt too soon, so both reads carry the attempt's number.
+A late repeat of the first read could make a second cut of that name on a new primary, so every page carries its cut's version, and the asker compares.
+
+## Figures
+
+| | Both passes | How |
+|---|---|---|
+| 256 ranks with hops, at Tidewater's peak rate | 1.7 ms | Simulated: `sim_test --gtest_filter='Cut.*'` |
+| 16,000 ranks, 750,000 calls a second | 99 ms, at the first attempt | The same with `--gtest_also_run_disabled_tests` |
+
+No write is held for longer than that. On 8 real ranks on two shared cores, with 160,000 keys and two writers, through 40 snapshots in a row, the slowest put took 44 and 51 ms,
+against 49 and 46 ms at b7aa303: making a page costs more than the hold. A snapshot took 0.15 s against 0.11 s, but the new build was `-O1` and the old a release.
+
+On links so slow that a pass takes over 200 ms, a fixed hold would mean no snapshot at all. So it doubles after 7 failed attempts and after 15. That was not measured.
+
+## The last snapshot
+
+It must hold all that any rank wrote before `close`, yet ranks leave once the job has closed. So the lowest rank that is still open keeps its own
+`close` back until the view shows all others finished, saves, and then closes. The protocol is unchanged. If that rank dies while saving, the job closes
+without the snapshot, and `close` says so on one rank. A first version waited for ever when the council was dead, as no view could then show the others finished.
+
+## A full store
+
+Several primaries spend one follower's room at once, so a full store is a little over the limit for writes, and its snapshot did not fit that limit. A restore may now
+use the whole budget. Such a job starts with less room for repair, as the job that saved it had.
+
+## Still weak
+
+- A job whose primaries change more often than a snapshot takes cannot save. It gives up after 32 cuts.
+- Old rows are outside the figure that `status` shows for memory.
+- The seed search takes no snapshots. The cut is checked by a model test of its pages, and on real processes through a kill.
