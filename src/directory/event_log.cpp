@@ -37,7 +37,8 @@ std::string time_text() {
 
 std::string Event::line() const { return fmt::format("{} {} on {}: {}", time, writer, node, text); }
 
-EventLog::EventLog(const std::filesystem::path& directory, std::string writer, std::string_view node)
+EventLog::EventLog(const std::filesystem::path& directory, std::string writer,
+                   std::string_view node)
     : writer_(std::move(writer)), node_(printable(node)) {
   if (directory.empty()) return;
   file_ = absolute(directory) / kEventFolder / fmt::format("{:016x}", hash_of(writer_ + node_));

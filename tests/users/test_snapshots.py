@@ -1,6 +1,7 @@
 """Snapshots of a job that is busy, failing or full; and a job that saves itself."""
 
 import signal
+import subprocess
 import sys
 import threading
 import unittest
@@ -114,6 +115,23 @@ class Periodic(JobTest):
         wanted = newest() + 5
         eventually(lambda: newest() >= wanted)
         eventually(lambda: len(list(series.iterdir())) == 3)
+
+
+class DeadCouncil(JobTest):
+    size = 5
+
+    def test_close_ends_and_says_that_the_last_snapshot_is_missing(self):
+        program = "import holdfast\nwith holdfast.open(): print('open'); input()"
+        settings = {"stdin": subprocess.PIPE, "SNAPSHOT_DIR": self.scratch / "series"}
+        self.ranks = {rank: self.start_rank(rank, program, **settings) for rank in range(5)}
+        for process in self.ranks.values():
+            self.assertEqual(process.stdout.readline(), "open\n")
+        self.signal(signal.SIGSTOP, 2, 3, 4)
+        self.signal(signal.SIGKILL, 2, 3, 4)
+        for rank in (0, 1):
+            print(file=self.ranks[rank].stdin, flush=True)
+        self.assertEqual(self.ranks[0].wait(120), 1)
+        self.assertIn("without its last snapshot", self.ranks[0].stdout.read())
 
 
 if __name__ == "__main__":
