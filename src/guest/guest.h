@@ -77,6 +77,7 @@ class Guest final : public Machine {
   [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
   bool dispatch(CallId id, GuestLine& served);
   bool has_room(Time room_at);
+  bool has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_bytes);
   bool forward(CallId id, Pending& pending, uint64_t answer_bytes);
   void send_echo(Window::Cost cost = {});
   void on_held(CallId id);

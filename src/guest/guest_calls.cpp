@@ -118,6 +118,20 @@ bool Guest::has_room(Time room_at) {
   return room_at <= reactor_.now();
 }
 
+bool Guest::has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_bytes) {
+  const bool is_large = value_bytes >= kLargeValueBytes;
+  // Each call keeps its part for longer on a long path.
+  const uint64_t allowance = kGuestAllowance * (1 + link_->round_trip() / kLeastQueueDelay);
+  if (is_large ? !has_room(large_window_.room_at(charge))
+               : charge > 0 && small_bytes_ > 0 && small_bytes_ + charge > allowance) {
+    return false;
+  }
+  if (value_bytes > kMostLoggedBytes) return true;  // Its receiver paces it.
+  const Lane lane = is_large ? Lane::kBulk : Lane::kSmall;
+  return !window_->is_stuck(0) &&
+         has_room(window_->room_at(lane, std::max(link_bytes, kBytesPerEcho)));
+}
+
 // Returns false if the call has to wait.
 bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   const Time now = reactor_.now();
@@ -128,17 +142,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   const uint64_t link_bytes = kHeaderBytes + call.key.size() + (goes_whole ? value_bytes : 0);
   const uint64_t charge =
       charge_for(call.op == Op::kWait && answer_bytes == 0, call.key.size(), value_bytes);
-  // Each call keeps its part for longer on a long path.
-  const uint64_t allowance = kGuestAllowance * (1 + link_->round_trip() / kLeastQueueDelay);
-  if (is_large ? !has_room(large_window_.room_at(charge))
-               : charge > 0 && small_bytes_ + charge > allowance && small_bytes_ > 0) {
-    return false;
-  }
-  const Lane lane = is_large ? Lane::kBulk : Lane::kSmall;
-  if (goes_whole && (window_->is_stuck(0) ||
-                     !has_room(window_->room_at(lane, std::max(link_bytes, kBytesPerEcho))))) {
-    return false;
-  }
+  if (!has_room_for(value_bytes, charge, link_bytes)) return false;
   if (is_write(call.op) && call.op != Op::kSettle && !pending.is_settling) {
     if (!writes_.has_grant()) {
       if (!std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});

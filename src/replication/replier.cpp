@@ -12,12 +12,13 @@ constexpr size_t kMaxSent = size_t{1} << 14;
 void Replier::answer(ReturnPath path, Outcome outcome) {
   const auto size = static_cast<int64_t>(outcome.value.size());
   const bool is_large = outcome.value.large();
-  if (path.origin == context_.self && path.hops.empty()) {
-    pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
-  } else if (is_large ? path.sharing == Sharing::kMerged : path.credit != 0 && size > path.credit) {
+  const bool is_own = path.origin == context_.self && path.hops.empty();
+  const bool is_oversize =
+      is_large ? path.sharing == Sharing::kMerged : path.credit != 0 && size > path.credit;
+  if (is_oversize && !is_own) {
     context_.count("answer_oversize");
     pass_back({std::move(path), Verdict::kOversize, {.number = size}});
-  } else if (!is_large) {
+  } else if (is_own || !is_large) {
     pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
   } else if (size <= path.credit && !outcome.value.is_block() && path.sharing != Sharing::kAlone) {
     send_directly(std::move(path), std::move(outcome));

@@ -70,7 +70,7 @@ class BlockSender {
   void keep(BlockId id);
   void note_ended(BlockId id);
   Blocks::iterator forget(Blocks::iterator block);
-  Blocks::iterator forget_if_unused(Blocks::iterator block);
+  Blocks::iterator forget_if_unused(Blocks::iterator found);
 
   TransferHost& host_;
   Blocks blocks_;

@@ -82,6 +82,34 @@ TEST(Guest, ItsWaitsEndWhenItCancelsThemOrGoes) {
   }
 }
 
+// With one of three ranks stopped, no range has the copies to serve.
+TEST(Guest, CallsForARangeThatDoesNotServeWaitAsideAndNeverHappenLate) {
+  TestJob job(3);
+  Child zero(job.config(0));
+  const Ranks ranks = job.open(nullptr, 1);
+  const auto guest = attach({job.dir(), Rank{1}});
+  ASSERT_TRUE(stores(*guest, "key", "first"));
+  zero.pause();
+  ASSERT_TRUE(eventually([&] { return guest->run({.op = Op::kGet, .key = "key"}).status == Status::kUnavailable; }));
+
+  std::vector<Outcome> refused;
+  std::vector<Outcome> patient;
+  for (const size_t size : {size_t{100}, kMostLoggedBytes, size_t{1} << 20}) {
+    const Value value = Value::copy_of(std::string(size, 'x'));
+    start(*guest, std::vector(6, Call{.op = Op::kPut, .key = "key", .value = value}), refused);
+    Call put{.op = Op::kPut, .key = std::to_string(size), .value = value};
+    put.retry_for = kLong;
+    start(*guest, {put}, patient);
+  }
+  ASSERT_TRUE(guest->drive([&] { return refused.size() == 18; }, kLong));
+  EXPECT_EQ(count(refused, Status::kUnavailable), 18);
+
+  zero.resume();
+  ASSERT_TRUE(guest->drive([&] { return patient.size() == 3; }, kLong));
+  EXPECT_EQ(count(patient, Status::kOk), 3);
+  EXPECT_EQ(fetch(*guest, "key"), "first");
+}
+
 TEST(Guest, SaysWhyItCannotAttach) {
   const TestJob job(2);
   const auto error = [&] { return error_of([&] { attach(job.dir()); }); };
