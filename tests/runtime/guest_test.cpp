@@ -90,7 +90,8 @@ TEST(Guest, CallsForARangeThatDoesNotServeWaitAsideAndNeverHappenLate) {
   const auto guest = attach({job.dir(), Rank{1}});
   ASSERT_TRUE(stores(*guest, "key", "first"));
   zero.pause();
-  ASSERT_TRUE(eventually([&] { return guest->run({.op = Op::kGet, .key = "key"}).status == Status::kUnavailable; }));
+  ASSERT_TRUE(eventually(
+      [&] { return guest->run({.op = Op::kGet, .key = "key"}).status == Status::kUnavailable; }));
 
   std::vector<Outcome> refused;
   std::vector<Outcome> patient;
