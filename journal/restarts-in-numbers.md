@@ -84,6 +84,9 @@ A forced join takes effect in its first step. If that answer was lost, the resta
 It wanted a vote from every rank that the user did not name, even one that the view listed as dead, since that view may be old. In a long job that meant naming every node ever lost.
 The known dead are now probed, and left out unless they answer or a restart of theirs is on record. They count as dead when it decides about its flag, as they did when the user named them.
 
+In one fresh seed of 20,000, a recovery among 48 ranks never finished: its probes of the dead had spent the budget for dials, and a dial to a voter then waited over a second.
+It now opens its links to the voters before it probes, if there are at most 128. That seed then passes, but only after 10 s of tries, so this is no whole cure: dials to ranks that have just answered should not share a budget with dials to the dead.
+
 `status` said safe by counting copies. After a recovery a range can have all of them in one domain, so it now also compares each range with the floor at launch.
 
 ## The seeds that were left

@@ -65,6 +65,19 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
   std::stable_partition(to_probe_.begin(), to_probe_.end(),
                         [&](Member who) { return view.is_up(who); });
   std::ranges::copy(attempt_->known_dead, std::back_inserter(to_probe_));
+  if (id) greet_voters();
+}
+
+// Probes of the dead use up the budget for dials, so the links to the voters are opened first. A
+// larger job's voters are reached through canvassers.
+void Recoveries::greet_voters() const {
+  const View& view = *context_.view;
+  const Recovery gone = all_gone();
+  if (!dead_could_have_decided(gone, view)) return;
+  if (view.layout().size() - gone.dead.size() > 2 * kProbesInRound) return;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (!std::ranges::binary_search(gone.dead, rank)) context_.send(rank, Nudge{});
+  }
 }
 
 std::vector<Restart> Recoveries::unseen_restarts() const {
