@@ -109,6 +109,21 @@ TEST_F(Copying, TheRecordsOfManyOriginsArePaged) {
   EXPECT_TRUE(encode(learned.records.image()) == encode(replica.records.image()));
 }
 
+// The learner would clear the records again when the CopyStart, on the other lane, caught up.
+TEST_F(Copying, NoChangesAreSentUntilTheLearnerFollowsTheLog) {
+  Pipeline pipeline(services, replica, kTerm);
+  pipeline.remove_learner(kOther);
+  Copy copy(services, replica, pipeline, kTerm, kOther, 1, /*is_urgent=*/false);
+  const auto has_sent_page = [&] {
+    copy.tick();
+    return std::holds_alternative<CopyPage>(sent.back());
+  };
+  copy.on({kTerm, 1, CopyStep::kChanges});
+  EXPECT_FALSE(has_sent_page());
+  pipeline.on(kOther, {.term = kTerm, .copy = 1, .round = pipeline.round()});
+  EXPECT_TRUE(has_sent_page());
+}
+
 TEST_F(Copying, CopiesThatStartTogetherShareTheRoom) {
   const CopyStart start{
       .term = kTerm, .copy = 1, .memory_bytes = context.settings.memory_budget / 5 * 2};
