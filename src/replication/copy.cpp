@@ -123,7 +123,11 @@ Time Copy::tick() {
     has_waited_for_rate_ = false;
     return std::min({room_at, review_at, start_again_at_});
   }
-  send_page(limit);
+  // The window swings in step with the copies, and would favour one of them. The range that came
+  // back first would then draw its calls onto the link that the others still need.
+  size_t& steady = services_.repair.page_bytes;
+  steady = limit > 4 * steady || 4 * limit < steady ? limit : (7 * steady + limit) / 8;
+  send_page(is_urgent_ ? steady : limit);
   return start_again_at_;
 }
 

@@ -44,6 +44,7 @@ class Learner;
 struct RepairShare {
   Window pages;  // Those that this rank has sent, until their learners ask for the next.
   Pacer rate;
+  size_t page_bytes = 0;  // What the window has lately allowed a page.
   std::vector<const Learner*> learners;
 };
 
