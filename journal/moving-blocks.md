@@ -103,6 +103,21 @@ Real: `tests/promises/run.py wanted_block` never finished. Now the longest get t
 `AnswerSizes` stays. A gateway cannot learn an answer's size without fetching it, so without the guess it would fetch blocks only to drop them. The cure is for
 the gateway to pass a handle on and pull when the guest does. That would also let a guest's put move on while it arrives, which it does not: 64 MiB at a round trip of 20 ms is at the edge of its time.
 
+## What a calm job gets
+
+`bench/calm.py` offers 34 loads to 20 jobs. In one run, 678 of the 680 were served in full. The two others were a guest's, at 20 ms beside busy cores: a put of 64 MiB, and
+1,000 puts of 64 KiB. They fail in about half of their runs. `ebc0968` serves them in 1.0 to 1.5 s; we take as long, but a put has only 1.3 s, so that its refusal is certain.
+
+| Round trip, ranks | 0.6 ms | 2 ms | 5 ms | 20 ms |
+|---|---|---|---|---|
+| One put of 64 KiB, ms | 2.3 | 5.6 | 12.4 | 42 |
+| The same at `ebc0968` | | 7.4 | | 63 |
+| 1,000 of them, on cold links, s | 0.41 | 0.37 | 0.59 | 1.09 |
+| The same at `ebc0968` | | 0.45 | | 1.05 |
+
+A block is now always pulled, also when its reader has credit. We expected gets of 1 MiB on loopback to pay for that round trip. With like builds
+and 4 calls in flight on each of 8 ranks they do not: 3,400 to 4,300 a second before, and 4,000 to 4,200 after.
+
 ## Estimators
 
 | Before: 9 | After: 4 |
