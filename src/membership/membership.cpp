@@ -52,6 +52,7 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
+    timeouts_.on_view(news);
     canvasser_.on_view();
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();

@@ -36,7 +36,7 @@ struct ProbeAnswer {
 struct AskWitness {
   Member suspect;
   uint64_t stamp = 0;
-  uint16_t slack_ms = 0;  // As in the suspect's last heartbeat.
+  uint16_t slack_ms = 0;  // What the asker allows the suspect beyond the usual wait.
   HOLDFAST_FIELDS(suspect, stamp, slack_ms)
 };
 

@@ -318,6 +318,37 @@ TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   EXPECT_EQ(job.log.size(), 1U) << testing::PrintToString(job.log);
 }
 
+TEST_F(Detector, ASeriesOfSuspensionsBrakesItselfButNotTheNewsOfAKill) {
+  for (uint32_t turn = 0; turn < 16; ++turn) {
+    const std::vector<Rank> node = job.node_of({turn * 10 % 32});
+    job.hold([&](const Letter& letter) { return std::ranges::count(node, letter.from.rank) > 0; });
+    job.run(900ms);  // A queue that no answer has told of.
+    job.fate = nullptr;
+    job.release_held();
+    job.run(400ms);
+  }
+  EXPECT_LE(job.ever_suspended.size(), 4U);
+  job.set({{31}}, State::kKilled);
+  EXPECT_LT(settle({{31}}), 40ms);
+  job.run(31s);
+  job.set({{13}}, State::kSilent);
+  EXPECT_LT(settle({{13}, {31}}), 350ms);
+}
+
+TEST_F(Detector, ANodeThatWasSoonBackNeedsSecondsOfSilenceForAWhile) {
+  const std::vector<Rank> node = job.node_of({6});
+  for (int turn = 0; turn < 5; ++turn) {
+    job.set(node, State::kPaused);
+    job.run(2500ms);
+    job.set(node, State::kRunning);
+    job.run(10s);
+  }
+  EXPECT_EQ(job.count("self_suspended"), node.size());
+  job.run(60s);
+  job.set(node, State::kSilent);
+  EXPECT_LT(settle(node), 350ms);
+}
+
 TEST_F(Detector, OneDomainThatPausesBrieflyTeachesNoPatience) {
   job.set(job.domain_of({0}), State::kPaused);
   job.run(1s);

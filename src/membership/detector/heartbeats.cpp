@@ -126,7 +126,8 @@ Time Heartbeats::tick() {
   }
   Time next = next_beat_;
   for (Watch& watch : watches_) {
-    const Duration overdue = kOverdue + timeouts_.slack(watch.slack);
+    const Duration overdue =
+        kOverdue + timeouts_.slack(watch.slack) + timeouts_.wariness(watch.who.rank);
     if (now >= watch.expected + overdue) {
       watch.expected = now + kHeartbeatPeriod;
       if (!may_be_starting(watch.who)) suspicions_.open(watch.who, Doubt::kOverdue);

@@ -177,8 +177,8 @@ bool Suspicions::same_node(Member one, Member other) const {
 }
 
 void Suspicions::ask(Member witness, Member suspect) {
-  const auto slack_ms =
-      static_cast<uint16_t>(heartbeats_.slack_asked_by(suspect) / milliseconds(1));
+  const Duration slack = heartbeats_.slack_asked_by(suspect) + timeouts_.wariness(suspect.rank);
+  const auto slack_ms = static_cast<uint16_t>(slack / milliseconds(1));
   context_.send(witness, AskWitness{suspect, stamp_of(context_.now), slack_ms});
 }
 
@@ -201,6 +201,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   suspicion.first_asked = std::min(suspicion.first_asked, now);
   if (suspicion.rounds++ > 0) return;
   context_.count("witnesses_asked");
+  if (timeouts_.wariness(suspect.rank) > Duration::zero()) context_.count("witnesses_asked_warily");
 
   // If the suspect has failed, nobody is watching the ranks that it watched.
   const uint32_t depth = suspicion.depth + 1;
@@ -213,7 +214,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
 Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   const View& view = *context_.view;
   const Rank self = context_.self.rank;
-  const Members first = first_witnesses(view, self, suspect);
+  Members first = first_witnesses(view, self, suspect);
   const auto is_linked = [&](Rank rank) { return context_.is_linked(rank); };
   if (round == 0 && std::ranges::any_of(first, is_linked, &Member::rank)) return first;
   // The preferred witnesses, which share no hardware with either end, may all be dead with nobody
@@ -239,7 +240,7 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
 }
 
 Duration Suspicions::slack_for(Member suspect) const {
-  return timeouts_.slack(heartbeats_.slack_asked_by(suspect));
+  return timeouts_.slack(heartbeats_.slack_asked_by(suspect)) + timeouts_.wariness(suspect.rank);
 }
 
 // Linux frees a process's memory before it closes its sockets, so ranks that were killed together
@@ -249,8 +250,8 @@ Time Suspicions::judge_death(Suspicion& suspicion) {
   if (suspicion.accused_dead) return kNever;
   const std::optional<NodeCheck>& node = suspicion.node;
   if (node && node->awaits_answers()) {
-    const Time due =
-        node->began() + kKilledNodeWait + context_.slack() + slack_for(suspicion.suspect);
+    const Time due = node->began() + kKilledNodeWait + context_.slack() +
+                     timeouts_.slack(heartbeats_.slack_asked_by(suspicion.suspect));
     if (context_.now < due) return due;
   }
   accuse(suspicion, suspicion.suspect, true, node && node->is_silent() && node->has_lost_a_link());
@@ -276,8 +277,8 @@ Time Suspicions::judge(Suspicion& suspicion) {
     }
   }
   const Duration asked = heartbeats_.slack_asked_by(suspicion.suspect);
-  wait += node && node->is_silent() && node->is_broad() ? timeouts_.slack(asked)
-                                                        : timeouts_.slack_for_few_probes(asked);
+  wait += timeouts_.slack_for_verdict(asked, node && node->is_silent() && node->is_broad()) +
+          timeouts_.wariness(suspicion.suspect.rank);
   const Time began = node ? node->began() : suspicion.first_asked;
   const Time due = began + wait;
   if (context_.now < due) return due;
