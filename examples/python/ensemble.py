@@ -1,5 +1,7 @@
 """An ensemble that ends with the result of a calm run, whichever ranks die or pause."""
 
+from typing import Any
+
 import numpy
 
 import holdfast
@@ -7,10 +9,8 @@ import holdfast
 MEMBERS, CYCLES, CELLS = 24, 20, 10_000
 
 
-def advance(member: int, cycle: int, mean: numpy.ndarray) -> numpy.ndarray:
-    noise = numpy.random.default_rng([member, cycle]).normal(size=CELLS)
-    state: numpy.ndarray = 0.9 * numpy.roll(mean, 1) + noise
-    return state
+def advance(member: int, cycle: int, mean: Any) -> Any:
+    return 0.9 * numpy.roll(mean, 1) + numpy.random.default_rng([member, cycle]).normal(size=CELLS)
 
 
 with holdfast.open(retry_for=60) as store:
@@ -20,5 +20,5 @@ with holdfast.open(retry_for=60) as store:
             store.put_array(f"state/{cycle}/{task.index}", advance(task.index, cycle, mean))
             task.finish()
         states = [store.get_array(f"state/{cycle}/{member}") for member in range(MEMBERS)]
-        mean = numpy.mean(states, axis=0)
+        mean = numpy.array(states).mean(axis=0)
         print(f"rank {store.rank}: cycle {cycle}, sum {float(mean.sum())!r}\n", end="", flush=True)

@@ -19,7 +19,7 @@ class Checkpoints {
   void put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements);
   std::optional<int64_t> latest();
   // Returns 0 unless the step is whole.
-  Version get(int64_t step, int64_t part, const ArrayRead& read);
+  Version get(int64_t step, int64_t part, const ArrayRead& array);
 
  private:
   struct Step {

@@ -4,10 +4,11 @@ import random
 import signal
 import threading
 
-import holdfast
 import numpy
-from jobs import BUILD, JobTest, eventually, shell
 from numpy.testing import assert_array_equal
+
+import holdfast
+from jobs import BUILD, JobTest, eventually, shell
 
 MIB = 1 << 20
 DIES_IN_A_PUT = """

@@ -24,7 +24,7 @@ def dense(values: Array) -> Array:
     """The values as a contiguous array in the machine's byte order, copied only if need be."""
     import numpy
 
-    if isinstance(values, numpy.ma.MaskedArray) and numpy.ma.is_masked(values):
+    if isinstance(values, numpy.ma.MaskedArray) and numpy.any(values.mask):
         raise InvalidArgument("the array has masked elements; put its filled() and its mask apart")
     array = numpy.asarray(values)
     if not array.dtype.isnative:

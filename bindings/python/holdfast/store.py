@@ -174,7 +174,7 @@ class Store:
         return Checkpoints(_native.Checkpoints(self._capsule, name, *numbers))
 
     def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
-        """Waits until every rank has arrived or is down. All get the same list of those that did."""
+        """Waits until every rank has arrived or is down. All get one list of those that did."""
         return _native.barrier(self._capsule, name, timeout)
 
     def ledger(self, name: Key, count: int, lease: float | None = 60) -> Ledger:

@@ -1,6 +1,6 @@
 """Times arrays, checkpoints, the barrier and the ledger beside the plain calls that they stand on.
 
-holdfast run --nodes 6 -- python3 bench/ensemble.py
+holdfast run --nodes 6 -- python3 bench/ensemble_calls.py
 """
 
 from __future__ import annotations
