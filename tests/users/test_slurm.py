@@ -10,7 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from jobs import BUILD, LIBRARY, SOURCE, shell
+from jobs import BUILD, LIBRARY, SOURCE, blocks, shell
 
 PRIVATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # Ranks store a block each, and read them all once the faults are over and the file "go" is there.
@@ -45,9 +45,13 @@ SUBMIT = 'sbatch --nodes=8 {} job.sbatch "$PYTHON" program.py; await test -e rea
 STAYS_IN_JOB = ["ReturnToService=2", "KillWait=1"]
 ABORTED = "Aborting, (io error and missing step|step missing and io error)"
 
-FORTRAN = f"-I{BUILD}/fortran member.f90 -lholdfast_fortran {' '.join(LIBRARY)}"
-BUILD_MEMBER = f"""mpif90.openmpi {FORTRAN} -o member
-export OMPI_MCA_btl=tcp,self OMPI_MCA_pml=ob1 OMPI_MCA_mpi_yield_when_idle=1"""
+FORTRAN = f"-I{BUILD}/fortran -lholdfast_fortran {' '.join(LIBRARY)}"
+OVER_TCP = "export OMPI_MCA_btl=tcp,self OMPI_MCA_pml=ob1 OMPI_MCA_mpi_yield_when_idle=1\n"
+# The manual's commands, cut down to this cluster.
+SUBMIT_MODEL, RUN_ENSEMBLE = blocks("slurm.md", "sh")
+SUBMIT_MODEL = SUBMIT_MODEL.replace("=66", "=5").replace("=8", "=2")
+RUN_ENSEMBLE = OVER_TCP + re.sub(r"\$\(pkg-config.*\)", FORTRAN, RUN_ENSEMBLE)
+RUN_ENSEMBLE = RUN_ENSEMBLE.replace("mpif90", "mpif90.openmpi").strip()
 
 # Each is the arguments of slurm_cluster.
 SCENARIOS = {
@@ -122,10 +126,11 @@ SCENARIOS = {
         """sbatch --nodes=3 job.sbatch "$PYTHON" counter.py; await test -e count-3; sleep 2
         scancel 1; sleep 4"""
     ],
-    "calm_ensemble": [f"{BUILD_MEMBER}; sbatch ensemble.sbatch ./member 60 0"],
+    "calm_ensemble": [RUN_ENSEMBLE.replace("60 1", "60 0")],
+    "manual": ["touch go; " + SUBMIT_MODEL.replace("./model input", '"$PYTHON" counter.py')],
     # The reboot and the batch node take the two spares, so the drain ends in a requeue.
     "ensemble": [
-        f"""{BUILD_MEMBER}; sbatch ensemble.sbatch --lost-after 5 ./member 60 1
+        f"""{RUN_ENSEMBLE.replace("./member", "--lost-after 5 ./member")}
         starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
         is_safe() {{ holdfast status --dir holdfast-1 | grep -q ^SAFE; }}
         await starts 3; sleep 3; reboot n3; await starts 4; await is_safe
@@ -195,6 +200,11 @@ class Slurm(unittest.TestCase):
 
     def test_the_job_ends_though_a_task_was_killed_with_its_rank(self):
         self.assertIn("ExitCode=137:0", self.played["killed_task"].result())
+
+    def test_spares_run_no_ranks_in_a_calm_job(self):
+        output = self.played["manual"].result()
+        self.assertCountEqual(re.findall(r"^rank \d on n(\d)", output, re.M), "001122", output)
+        self.assertIn("ExitCode=0:0", output)
 
     def test_spares_take_over_from_a_rebooted_node_and_from_a_drained_one(self):
         output = self.played["spares"].result()
