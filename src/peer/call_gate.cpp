@@ -11,7 +11,7 @@ constexpr size_t kShortQueueCalls = 2048;
 // A queue that is gone for less than this still stands.
 constexpr Duration kLongestBreak = kCallDeadline / 8;
 // On a full link a few calls take so many times as long as the mean.
-constexpr int kSlowestPerMean = 8;
+constexpr uint64_t kSlowestPerMean = 8;
 constexpr Duration kScoutInterval = milliseconds(100);
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
@@ -84,14 +84,20 @@ bool CallGate::is_held(const Demand& demand) {
           !is_ready(range_windows_.room_at(demand.range, cost_of(demand))));
 }
 
-// A burst may use nearly all of its time. But once calls are turned away, each that is served has
-// waited for as long as it may, so that must leave time for a slow one.
+// Once calls are turned away, each that is served has waited for as long as it may, so that must
+// leave time for a slow one. Until then, a queue that can drain in time is left to do so.
 bool CallGate::has_time(const Demand& demand) const {
-  const bool is_block = kind_of(demand) == kBlock;
-  Duration needs = std::clamp(kSlowestPerMean * window_.delay(),
-                              is_block ? kWayBack : kMostQueueDelay, 2 * kWayBack);
-  if (is_overloaded()) {
-    needs = std::max(kCallDeadline / 2, is_block ? kWayBack + 2 * blocks_.delay() : Duration{});
+  Duration needs;
+  if (kind_of(demand) == kBlock) {
+    needs =
+        is_overloaded() ? std::max(kCallDeadline / 2, kWayBack + 2 * blocks_.delay()) : kWayBack;
+  } else if (is_overloaded()) {
+    needs = (kCallDeadline - margin_) / 2;
+  } else {
+    const Window::Cost cost = cost_of(demand);
+    const uint64_t windows = deadlines_.size() * (cost.small + cost.bulk) / window_.size();
+    const auto rounds = static_cast<int64_t>(std::min(windows + 1, kSlowestPerMean));
+    needs = std::clamp(rounds * window_.delay(), kMostQueueDelay, 2 * kWayBack);
   }
   return demand.must_try ||
          can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
@@ -205,9 +211,9 @@ void CallGate::abandon(Permit& permit) {
 }
 
 bool CallGate::is_backed_up() const {
-  return deadlines_.size() >= held_calls_ + kShortQueueCalls &&
-         context_.now - kLongestBreak < queue_seen_ &&
-         queue_seen_ - queue_began_ >= kCallDeadline / 2;
+  const bool stands =
+      context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
+  return deadlines_.size() >= held_calls_ + kShortQueueCalls && (stands || is_overloaded());
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {
@@ -229,7 +235,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     if (next == nullptr) break;
     serve(*next, pass, caller);
   }
-  if (std::ranges::count(pass.is_full, true) > 0) {
+  if (deadlines_.size() > held_calls_) {
     if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;
   }
@@ -249,13 +255,17 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
          ++head) {
       const Line& line = lines_.at(head->second);
       const Demand& first = line.begin()->second;
+      const bool serves = context_.view->serves(first.range);
+      if (serves && is_overloaded() && !has_time(first)) return &first;
       if (is_held(first)) {
         pass.from[index] = *head;
-        held_calls_ += line.size();
+        held_calls_ += serves ? 0 : line.size();
         continue;
       }
+      const Limit limit = limit_of(first);
+      if (!pass.is_full[limit] && owed_to_[limit] == index) return &first;
       const bool is_older = found == nullptr || head->first < Place(found->began, found->number);
-      if (is_older && !pass.is_full[limit_of(first)]) found = &first;
+      if (is_older && !pass.is_full[limit]) found = &first;
       break;
     }
   }
@@ -275,17 +285,17 @@ void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
     return caller.on_too_late(demand.number);
   }
   std::optional<Permit> given = permit(demand);
+  owed_to_[limit_of(demand)] = given ? std::nullopt : std::optional(class_of(demand));
   if (!given) {
     pass.is_full[limit_of(demand)] = true;
     return;
   }
   is_turn_ahead_ = !demand.goes_ahead;
-  // The oldest call begins a run, which lasts for a part of the window.
-  const uint64_t bytes = cost_of(demand).small;
+  // The oldest call begins a run, which lasts for a part of the window, whatever its kind.
   if (run_.line == line_of(demand) && run_.calls_left > 0) {
     --run_.calls_left;
-  } else if (!demand.goes_ahead && limit_of(demand) == kSmallLane && bytes < kHeavyBytes) {
-    run_ = {line_of(demand), window_.size() / kRunsPerWindow / bytes};
+  } else if (!demand.goes_ahead && limit_of(demand) == kSmallLane) {
+    run_ = {line_of(demand), window_.flights() / kRunsPerWindow};
   }
   withdraw(demand);
   caller.on_admitted(demand.number, std::move(*given));

@@ -143,12 +143,15 @@ class CallGate {
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
   absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
-  size_t held_calls_ = 0;                                 // Those that wait for their range.
+  size_t held_calls_ = 0;                                 // Those whose range is down.
   bool is_turn_ahead_ = true;
   Run run_;
+  // The class whose call last found no room. It keeps the turn if that call is turned away, or
+  // smaller calls would take all the room, bit by bit.
+  std::array<std::optional<size_t>, kLimits> owed_to_;
   Time last_admitted_;
   Time overloaded_until_ = Time::min();  // Soon after a call was last turned away for want of room.
-  // The first and the last time that a call found no room, with no long break between.
+  // The first and the last time that a call had to wait, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();
   AnswerSizes answer_sizes_;

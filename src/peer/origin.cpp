@@ -11,6 +11,10 @@ constexpr size_t kMaxPending = size_t{1} << 17;
 // So many calls fit in the reserve, or in what is left of it. More need memory to spare.
 constexpr size_t kPendingOnReserve = 4096;
 constexpr size_t kPendingIfCritical = 256;
+// For ranges that are down: half of what a blocking batch keeps under way, and of a share of
+// memory.
+constexpr size_t kMostAwaitingCalls = 2048;
+constexpr uint64_t kBudgetPerAwaitingByte = 32;
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
 bool can_be_cancelled(const Call& call) {
@@ -50,6 +54,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   }
   pending.goes_ahead =
       pending.call.is_alone || (gate_.is_overloaded() && refusals_.take(pending.call.key));
+  if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
   waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
@@ -86,6 +91,30 @@ void Origin::cancel(CallId id) {
 
 void Origin::note_number(uint64_t number, const Pending& pending) {
   if (can_be_cancelled(pending.call)) numbers_[pending.id] = number;
+}
+
+// Calls to ranges that are down must not take up the memory for calls, or the places of a batch.
+bool Origin::may_await_range(Pending& pending) {
+  const Call& call = pending.call;
+  if (!is_user_call(call.op) || can_be_cancelled(call) || context_.view->serves(pending.range)) {
+    return true;
+  }
+  const uint64_t bytes = call.key.size() + call.value.size();
+  if (awaiting_calls_ >= kMostAwaitingCalls ||
+      awaiting_bytes_ + bytes > context_.settings.memory_budget / kBudgetPerAwaitingByte) {
+    context_.count("call_shed_for_down_range");
+    return false;
+  }
+  pending.awaits_range = true;
+  ++awaiting_calls_;
+  awaiting_bytes_ += bytes;
+  return true;
+}
+
+void Origin::stop_awaiting(Pending& pending) {
+  if (!std::exchange(pending.awaits_range, false)) return;
+  --awaiting_calls_;
+  awaiting_bytes_ -= pending.call.key.size() + pending.call.value.size();
 }
 
 // A restore and a settle wait for the range to be reset.
@@ -148,6 +177,7 @@ void Origin::start(uint64_t number, Pending&& pending, CallGate::Permit permit) 
   Pending& sent = sent_.emplace(number, std::move(pending)).first->second;
   if (is_write(sent.call.op)) open_writes_.emplace(sent.range, number);
   note_number(number, sent);
+  stop_awaiting(sent);
   sent.permit = std::move(permit);
   due_at_ = std::min(due_at_, give_up_at(sent));
   send(number, sent);
@@ -293,6 +323,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   Pending& pending = node.mapped();
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   gate_.abandon(pending.permit);
+  stop_awaiting(pending);
   if (was_sent && is_write(pending.call.op)) open_writes_.erase({pending.range, number});
   if (can_be_cancelled(pending.call)) numbers_.erase(pending.id);
   waits_ -= pending.call.op == Op::kWait ? 1 : 0;

@@ -71,6 +71,7 @@ class Origin : private CallGate::Caller {
     AnswerSizes::Kind key_kind = 0;  // These two are as in Demand.
     bool is_light_read = false;
     bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
+    bool awaits_range = false;  // That was down when the call was made.
     bool had_setback = false;   // In its last attempt.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
@@ -92,6 +93,8 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] Duration time_allowed(Call& call) const;
   [[nodiscard]] static CallGate::Demand demand_of(uint64_t number, const Pending& pending);
   [[nodiscard]] Pending& find(uint64_t number);
+  bool may_await_range(Pending& pending);
+  void stop_awaiting(Pending& pending);
   void note_number(uint64_t number, const Pending& pending);
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
@@ -132,6 +135,8 @@ class Origin : private CallGate::Caller {
   absl::btree_set<std::pair<RangeId, uint64_t>> open_writes_;
   absl::flat_hash_map<CallId, uint64_t> numbers_;  // Of the calls that can be cancelled.
   size_t waits_ = 0;
+  size_t awaiting_calls_ = 0;
+  uint64_t awaiting_bytes_ = 0;
   Time due_at_ = kNever;
 };
 

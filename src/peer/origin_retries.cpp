@@ -185,7 +185,11 @@ void Origin::on_too_late(uint64_t number) {
   finish(number, {Status::kUnavailable});
 }
 
-void Origin::on_waited_out(uint64_t number) { expire(number, find(number)); }
+void Origin::on_waited_out(uint64_t number) {
+  Pending& pending = find(number);
+  refusals_.note(pending.call.key);
+  expire(number, pending);
+}
 
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();

@@ -104,6 +104,31 @@ TEST_F(OneWindow, OverdueFlightsCountAgainstTheirDestinationAlone) {
   EXPECT_FALSE(window.is_stuck(7));
 }
 
+// Returns the window after 100 rounds, each of a whole window over that path.
+uint64_t fill(Window& window, Time& now, BaseDelays::Path path, Duration delay) {
+  for (int round = 0; round < 100; ++round) {
+    window.review(now);
+    Window::Ticket ticket =
+        window.take({std::min<uint64_t>(window.size(), 64 << 20)}, 0, now, path);
+    window.on_answer(ticket, now += delay);
+  }
+  return window.size();
+}
+
+TEST_F(OneWindow, ALongerPathIsNotTakenForAQueue) {
+  Time now;
+  EXPECT_GE(fill(window, now, 1, 200us), 64 << 20);
+  EXPECT_GE(fill(window, now, 2, 25ms), 64 << 20);
+}
+
+TEST_F(OneWindow, APathThatHasBecomeLongerIsRelearnt) {
+  Time now;
+  fill(window, now, 1, 200us);
+  EXPECT_LT(fill(window, now, 1, 25ms), 1 << 20);
+  while (now < Time(25s)) fill(window, now, 1, 25ms);
+  EXPECT_GE(window.size(), 64 << 20);
+}
+
 TEST_F(OneWindow, GrowsOnlyWithUseAndFadesWithout) {
   Time now;
   const auto exchange = [&](uint64_t bytes) {

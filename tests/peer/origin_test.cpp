@@ -24,6 +24,25 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     }
   }
 
+  void submit(Call call) { origin_.submit(++last_call_, std::move(call), context_.now); }
+  std::string remote_key() {
+    for (std::string key = "own";; key += 'x') {
+      if (context_.view->primary(context_.layout().range_of(key)) != context_.self) return key;
+    }
+  }
+  void take_down(const std::string& key) {
+    const auto holders = context_.view->range(context_.layout().range_of(key)).holders;
+    context_.view = View::advance(context_.view, {.silent = {holders.begin(), holders.end()}});
+  }
+  // Answers all that is sent, a round trip later.
+  void serve_for(Duration span, Duration round_trip) {
+    for (Duration passed{}; passed < span; passed += round_trip) {
+      const std::vector<Request> requests = take_sent();
+      pass(round_trip);
+      answer(requests);
+    }
+  }
+
   // Ticks only when the origin asks for it.
   void pass(Duration span) {
     const Time end = context_.now + span;
@@ -56,6 +75,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     origin_.tick();
   }
   void run_late(Duration late) { context_.lateness.note(late, context_.now); }
+  [[nodiscard]] CallId last_call() const { return last_call_; }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
@@ -224,6 +244,60 @@ TEST_F(Unanswered, AWriteThatWaitedIsNotReleasedByOneThatWentAhead) {
       released[request.range] = request.released;
     }
     answer(requests);
+  }
+}
+
+TEST_F(Unanswered, ACallersOnlyCallPassesAFlood) {
+  start(Op::kPut, 50'000);
+  const std::vector<Request> first = take_sent();
+  submit({.op = Op::kPut, .key = remote_key(), .is_alone = true});
+  answer(first);
+  EXPECT_EQ(std::ranges::count(take_sent(), remote_key(), &Request::key), 1);
+}
+
+TEST_F(Unanswered, ACallThatIsRepeatedAfterARefusalPassesAFlood) {
+  start(Op::kPut, 10'000);
+  const std::vector<Request> first = take_sent();
+  start(Op::kPut, 1, kCallDeadline - 1ms);
+  pass(1us);
+  ASSERT_EQ(ended(Status::kUnavailable), 1);
+  const std::string again = std::to_string(last_call());
+  submit({Op::kPut, again});
+  answer(first);
+  EXPECT_EQ(std::ranges::count(take_sent(), again, &Request::key), 1);
+}
+
+TEST_F(Unanswered, TheEndOfABurstIsSentWhileOneRoundTripIsLeft) {
+  start(Op::kPut, 1);
+  serve_for(90ms, 90ms);
+  start(Op::kPut, 100, kCallDeadline - 200ms);
+  serve_for(180ms, 90ms);
+  EXPECT_EQ(ended(Status::kOk), 101);
+}
+
+TEST_F(Unanswered, AWriteWithRetryForStartsOverOnceCancelledAndKeepsItsAge) {
+  submit({.op = Op::kAdd, .key = remote_key(), .retry_for = 10s});
+  const Request first = take_sent().at(0);
+  pass(5s);
+  for (const Request& again : take_sent()) EXPECT_EQ(again.write_id(), first.write_id());
+  reply({first.path, Verdict::kAnswered, {Status::kCancelled}});
+  pass(1s);
+  const Request second = take_sent().at(0);
+  EXPECT_NE(second.write_id(), first.write_id());
+  EXPECT_GE(second.age, 5s);
+  answer({second});
+  EXPECT_EQ(ended(Status::kOk), 1);
+  EXPECT_EQ(ended(Status::kUnavailable) + ended(Status::kUnknown), 0);
+}
+
+TEST_F(Unanswered, CallsToARangeThatIsDownHoldOnlySoMuchMemory) {
+  const std::string key = remote_key();
+  take_down(key);
+  const Value block = Value::hollow("block", size_t{8} << 20);
+  for (int round = 1; round <= 2; ++round) {
+    for (int put = 0; put < 10; ++put) submit({Op::kPut, key, block});
+    EXPECT_EQ(ended(Status::kUnavailable), 10 * round - 3);
+    pass(kCallDeadline);
   }
 }
 

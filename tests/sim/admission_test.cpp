@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "sim/overload.h"
+
+namespace holdfast::sim {
+namespace {
+
+TEST(Admission, AHotRangeInAJobWithHopsIsNoOutage) {
+  const Report report = run_overload({.nodes = 32,
+                                      .ranks_per_node = 16,
+                                      .domains = 8,
+                                      .skew = 2,
+                                      .light_calls = 1,
+                                      .warm_up = 1.5,
+                                      .rate = 4000,
+                                      .seconds = 2});
+  ASSERT_TRUE(report["ok"]) << report;
+  EXPECT_GT(report["rare_paths"].value("request_waited_at_hop", 0), 0) << report;
+  EXPECT_LT(report["flood"]["unknown_share"], 0.01);
+  EXPECT_EQ(report["light_calls"]["errors"], 0);
+  EXPECT_EQ(report["suspensions_of_healthy_ranks"], 0);
+}
+
+TEST(Admission, ACalmBurstIsServedAtAnyRoundTrip) {
+  for (const double round_trip_ms : {0.6, 5.0, 20.0}) {
+    for (const uint32_t ranks_per_node : {1U, 8U}) {
+      const Report report = run_overload({.ranks_per_node = ranks_per_node,
+                                          .link = {},
+                                          .round_trip_ms = round_trip_ms,
+                                          .value_bytes = 64 << 10,
+                                          .senders = 1,
+                                          .light_calls = 1,
+                                          .burst = 500});
+      EXPECT_EQ(report["flood"]["done"], 500) << round_trip_ms << " ms, " << ranks_per_node;
+    }
+  }
+}
+
+TEST(Admission, RefusalsAreSpreadEvenlyAndARepeatedCallIsServed) {
+  const Report report = run_overload({.ranks_per_node = 4,
+                                      .link = {.packets = 500, .queue_ms = 100},
+                                      .value_bytes = 1000,
+                                      .get_share = 0.5,
+                                      .light_calls = 1,
+                                      .probes = 2,
+                                      .warm_up = 2,
+                                      .rate = 5000,
+                                      .seconds = 8});
+  const Report& flood = report["flood"];
+  ASSERT_LT(flood["gets_served_share"], 0.5) << report;
+  EXPECT_NEAR(flood["puts_served_share"], flood["gets_served_share"], 0.1);
+  EXPECT_EQ(report["probes"]["over_2_s"], 0) << report;
+}
+
+}  // namespace
+}  // namespace holdfast::sim
