@@ -149,7 +149,8 @@ SeriesOptions series_options(const Environment& environment) {
 
 Duration retry_for_of(const holdfast_options& options, const Environment& environment) {
   if (options.retry_for == HOLDFAST_NO_RETRY) return {};
-  const Setting setting = Sources(environment).number("retry_for", options.retry_for);
+  const Sources sources(environment);
+  const Setting setting = sources.number("retry_for", options.retry_for);
   double seconds = 0;
   if (setting.given() && (!absl::SimpleAtod(setting.text, &seconds) || !(seconds >= 0))) {
     setting.refuse("give 0 or more seconds");

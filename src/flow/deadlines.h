@@ -16,7 +16,7 @@ inline constexpr Duration kGuestDeadline = kPromisedBound * 95 / 100;
 // Only a wait that asks for more than the bound may be kept past it.
 inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
 // A caller leaves even if its rank or guest has not ended the call.
-inline constexpr Duration kBackstop = kPromisedBound * 975 / 1000;
+inline constexpr Duration kLongestCall = kPromisedBound * 975 / 1000;
 
 // Whether a call's retry_for gives it longer than any call has.
 constexpr bool is_patient(Duration retry_for) { return retry_for > kCallDeadline; }

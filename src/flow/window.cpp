@@ -139,8 +139,9 @@ void Window::on_answer(Ticket& ticket, Time now) {
     sample(flight, queueing);
     ++round_.answers;
     round_.bases += base;
-    if (is_silent_ && now - flight.sent <= distance_ + crossings_ * kLeastQueueDelay)
-      start_afresh();
+    const bool is_prompt = now - flight.sent <= distance_ + crossings_ * kLeastQueueDelay;
+    if (is_prompt && is_cut_off(now)) start_afresh();
+    answered_at_ = now;
   } else if (const auto late = overdue_.find(ticket); is_silent_ && late != overdue_.end()) {
     // When nothing is on time, how late it is says how far too large the window was.
     const Flight& flight = late->second;

@@ -64,6 +64,10 @@ class Window {
 
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }
+  // On a link that loses packets most answers are prompt, so a short silence does not count.
+  [[nodiscard]] bool is_cut_off(Time now) const {
+    return is_silent_ && now - answered_at_ >= kResendBackstop;
+  }
   [[nodiscard]] size_t flights() const { return flights_.size(); }
   [[nodiscard]] Duration delay() const { return distance_ + queueing_; }  // The last round's mean.
   [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * (distance_ + target_); }
@@ -120,6 +124,7 @@ class Window {
   bool is_silent_ = false;  // No flight of that round was answered in time.
   Time needed_at_;          // When the size was last put to use.
   Time now_;
+  Time answered_at_;                // Before being overdue.
   std::array<uint64_t, 2> used_{};  // By lane, like the next two.
   std::array<Time, 2> last_sent_{};
   std::array<uint64_t, 2> last_bytes_{};

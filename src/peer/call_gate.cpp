@@ -81,7 +81,7 @@ bool CallGate::is_held(const Demand& demand) {
          window_.has_its_share(destination_of(demand)) ||
          !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now)) ||
          (kind_of(demand) != kBlock &&
-          !is_ready(range_windows_.room_at(demand.range, cost_of(demand))));
+          !is_ready(node_windows_.room_at(demand.range, cost_of(demand))));
 }
 
 // Once calls are turned away, each that is served has waited for as long as it may, so that must
@@ -165,7 +165,7 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
   // A way through a hop is longer than a direct one to the same domain.
   const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
   permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
-  if (is_direct) permit.share = range_windows_.take(demand.range, cost, primary);
+  if (is_direct) permit.share = node_windows_.take(demand.range, cost, primary);
   return permit;
 }
 
@@ -201,7 +201,7 @@ void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer
 void CallGate::on_heard(Permit& permit) {
   window_.on_answer(permit.ticket, context_.now);
   permit.share.on_answer(context_.now);
-  if (std::exchange(permit.is_scout, false) && !window_.is_silent()) range_windows_.start_afresh();
+  if (std::exchange(permit.is_scout, false) && !window_.is_silent()) node_windows_.start_afresh();
 }
 
 void CallGate::abandon(Permit& permit) {

@@ -10,7 +10,7 @@
 #include "flow/block_window.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
-#include "peer/range_windows.h"
+#include "peer/node_windows.h"
 
 namespace holdfast::core {
 
@@ -41,7 +41,7 @@ class CallGate {
     uint32_t credit = 0;        // As in ReturnPath.
     BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
     bool is_scout = false;
-    RangeWindows::Share share;  // Unless a hop does that for it.
+    NodeWindows::Share share;  // Unless a hop does that for it.
   };
 
   class Caller {
@@ -73,6 +73,10 @@ class CallGate {
   // The call waits at a hop, so it holds back only calls to its own range.
   void set_aside(const Permit& permit) { window_.set_aside(permit.ticket); }
 
+  [[nodiscard]] bool is_cut_off() {
+    window_.review(context_.now);
+    return window_.is_cut_off(context_.now);
+  }
   void start_afresh() { window_.start_afresh(); }
 
   [[nodiscard]] bool is_overloaded() const { return context_.now < overloaded_until_; }
@@ -81,7 +85,7 @@ class CallGate {
   [[nodiscard]] bool is_backed_up() const;
 
   [[nodiscard]] bool expects_light_answer(AnswerSizes::Kind key_kind) const;
-  [[nodiscard]] RangeWindows& range_windows() { return range_windows_; }
+  [[nodiscard]] NodeWindows& node_windows() { return node_windows_; }
 
   // Hands back the calls that are within `margin` of their deadlines, and admits what it can.
   Time tick(Duration margin, Caller& caller);
@@ -138,7 +142,7 @@ class CallGate {
   const Router& router_;
   Window window_;
   BlockWindow blocks_;
-  RangeWindows range_windows_{context_};
+  NodeWindows node_windows_{context_};
   Duration margin_{};
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;

@@ -48,7 +48,7 @@ bool HopGate::admit(const Request& request) {
   return false;
 }
 
-void HopGate::note_flight(const Request& request, RangeWindows::Share share, Duration waited) {
+void HopGate::note_flight(const Request& request, NodeWindows::Share share, Duration waited) {
   Flight& flight = flights_[name_of(request.path)];
   flight.share.abandon(context_.now);
   flight = {std::move(share), context_.now, waited};

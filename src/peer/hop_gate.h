@@ -7,16 +7,16 @@
 #include <optional>
 
 #include "flow/answer_sizes.h"
-#include "peer/range_windows.h"
+#include "peer/node_windows.h"
 
 namespace holdfast::core {
 
-// Admits the requests that a hop passes on, by their ranges' windows. An origin may always send one
-// call, and in a large job one from each is far more than a hot range can serve. Its hops are few
-// enough to keep its queue short. See journal/hops-admit.md.
+// Admits the requests that a hop passes on, by the windows of their primaries' nodes. An origin may
+// always send one call, and in a large job one from each is far more than a hot range can serve.
+// Its hops are few enough to keep its queue short. See journal/hops-admit.md.
 class HopGate {
  public:
-  HopGate(const Context& context, RangeWindows& windows) : context_(context), windows_(windows) {}
+  HopGate(const Context& context, NodeWindows& windows) : context_(context), windows_(windows) {}
 
   // Whether the request may go now. If not, a copy of it waits here.
   bool admit(const Request& request);
@@ -42,20 +42,20 @@ class HopGate {
     Time late_at = kNever;                                     // No request is late before.
   };
   struct Flight {
-    RangeWindows::Share share;
+    NodeWindows::Share share;
     Time sent;
     Duration waited;
     std::optional<AnswerSizes::Kind> key_kind;  // Of a get.
   };
 
   static Name name_of(const ReturnPath& path) { return {path.origin, path.number}; }
-  void note_flight(const Request& request, RangeWindows::Share share, Duration waited);
+  void note_flight(const Request& request, NodeWindows::Share share, Duration waited);
   void end_late(Line& line, Send send, Send give_back);
   Time serve(Line& line, Send send);
   void forget_unanswered();
 
   const Context& context_;
-  RangeWindows& windows_;
+  NodeWindows& windows_;
   absl::btree_map<LineId, Line> lines_;  // None is empty.
   absl::flat_hash_map<Name, Flight> flights_;
   uint64_t waiting_bytes_ = 0;

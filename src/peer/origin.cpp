@@ -188,6 +188,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   const Call& call = pending.call;
   pending.state = State::kOut;
   pending.had_setback = false;
+  pending.sent = context_.now;
   pending.retry_at = kNever;
   if (goes_to_rank(call.op)) {
     pending.target = Rank{call.target};
@@ -281,6 +282,7 @@ void Origin::on(Reply&& reply) {
     return queue_again(number, pending);
   }
 
+  repeats_.on_answer();
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
   } else if (!pending.is_held_wait()) {

@@ -8,6 +8,7 @@
 #include "membership/membership.h"
 #include "peer/call_gate.h"
 #include "peer/refusals.h"
+#include "peer/repeat_budget.h"
 #include "peer/rest_checks.h"
 #include "peer/tickets.h"
 #include "transfer/block_sender.h"
@@ -44,7 +45,7 @@ class Origin : private CallGate::Caller {
   void add_to(Stats& stats) const;
   [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
 
-  [[nodiscard]] RangeWindows& range_windows() { return gate_.range_windows(); }
+  [[nodiscard]] NodeWindows& node_windows() { return gate_.node_windows(); }
 
   // A number that no call of this process has.
   uint64_t draw_number() { return ++last_number_; }
@@ -65,6 +66,7 @@ class Origin : private CallGate::Caller {
     RangeId range;
     Time began;
     Time deadline;
+    Time sent;  // The last attempt.
     Time retry_at = kNever;
     Time heard_not_yet = Time::min();  // For a wait.
     State state = State::kQueued;
@@ -109,6 +111,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] Time give_up_at(const Pending& pending) const;
   void retry_by(Pending& pending, Time time);
   void note_setback(Pending& pending);
+  bool defers_repeat(Pending& pending);
   void queue_again(uint64_t number, Pending& pending);
   void start_over(uint64_t number);
   void end_lost_calls();
@@ -124,6 +127,7 @@ class Origin : private CallGate::Caller {
   Tickets tickets_;
   CallGate gate_;
   Refusals refusals_;
+  RepeatBudget repeats_;
   Duration margin_{};  // How much sooner than their deadlines calls end.
   Time margin_reviewed_;
   RestChecks rest_checks_{context_, router_};

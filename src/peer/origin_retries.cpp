@@ -42,6 +42,19 @@ void Origin::note_setback(Pending& pending) {
   retry_by(pending, context_.now + doubled(kSetbackPause, pending.detours / 2, kResendBackstop));
 }
 
+// On an open link TCP is already sending again. A repeat by another way mends a cut link, which is
+// rare; where many calls are slow it only adds to the queue that delays them.
+bool Origin::defers_repeat(Pending& pending) {
+  const Time at_last = pending.sent + kSilentBackstops * kResendBackstop;
+  if (pending.had_setback || context_.now >= at_last) return false;
+  // While nothing is answered, the window lets only a trickle through.
+  if (gate_.is_cut_off() || repeats_.take()) return false;
+  context_.count("repeat_deferred");
+  pending.retry_at = kNever;
+  retry_by(pending, at_last);
+  return true;
+}
+
 void Origin::queue_again(uint64_t number, Pending& pending) {
   gate_.abandon(pending.permit);
   if (pending.is_held_wait() || goes_to_rank(pending.call.op)) {
@@ -105,7 +118,7 @@ void Origin::on_view(const ViewNews& news) {
   }
   if (context_.closed()) return;
   // A failure explains the silence that has shrunk the window.
-  if (!woken.empty() && !news.down.empty()) gate_.start_afresh();
+  if (!woken.empty() && !news.down.empty() && gate_.is_cut_off()) gate_.start_afresh();
   std::ranges::sort(woken);
   for (const uint64_t number : woken) {
     Pending& pending = sent_.at(number);
@@ -150,7 +163,7 @@ Time Origin::tick() {
   return std::min({due_at_, admit_at, tickets_.tick(margin)});
 }
 
-// One tick ends all that is overdue, however much: a caller at its backstop takes only one more
+// One tick ends all that is overdue, however much: a caller at kLongestCall takes only one more
 // turn, and a write that it gave up on by itself would have no ticket.
 void Origin::run_due() {
   const Time now = context_.now;
@@ -172,6 +185,7 @@ void Origin::run_due() {
       continue;
     }
     due_at_ = std::min(due_at_, give_up_at(pending));
+    if (defers_repeat(pending)) continue;
     // A block that is only slow stays on its direct link, where its pieces are kept.
     const bool is_in_doubt = pending.had_setback || !pending.call.value.is_block();
     if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;
@@ -213,7 +227,8 @@ void Origin::expire(uint64_t number, Pending& pending) {
   pending.call = {Op::kSettle};
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;
-  queue_again(number, pending);
+  // The write's own answer settles it as well.
+  if (pending.state != State::kOut || !defers_repeat(pending)) queue_again(number, pending);
 }
 
 }  // namespace holdfast::core

@@ -52,7 +52,7 @@ class Relay {
   Replier& replier_;
   BlockSender& blocks_;
   Origin& origin_;
-  HopGate gate_{context_, origin_.range_windows()};
+  HopGate gate_{context_, origin_.node_windows()};
   Groups groups_;
   Time sweep_at_ = kNever;
 };

@@ -57,7 +57,7 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   for (const Call& call : calls) longest = std::max(longest, own_timeout(call));
 
   std::optional<Visit> visit(std::in_place, *this);
-  const Time deadline = after(visit->began(), longest) + kBackstop;
+  const Time deadline = after(visit->began(), longest) + kLongestCall;
   with_source_of(calls, [&](const CallSource& source) {
     submit(visit, source, {std::shared_ptr<void>(), &group});
   });

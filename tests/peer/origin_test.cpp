@@ -218,6 +218,24 @@ TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {
   EXPECT_EQ(ended(Status::kOk), 60);
 }
 
+TEST_F(Unanswered, FewSlowCallsAreSentAgainOrSettledWhileTheirLinksAreOpen) {
+  start(Op::kPut, 300);
+  const std::vector<Request> slow = take_sent();
+  ASSERT_EQ(slow.size(), 300);
+  size_t repeats = 0;
+  for (int step = 0; step < 25; ++step) {
+    pass(100ms);
+    start(Op::kGet, 1);
+    std::vector<Request> sent = take_sent();
+    repeats += std::erase_if(sent, [](const Request& each) { return each.op != Op::kGet; });
+    answer(sent);
+  }
+  EXPECT_LE(repeats, 16);
+  answer(slow);
+  pass(10s);
+  EXPECT_EQ(take_sent().size(), 0);
+}
+
 TEST_F(Unanswered, ASilentRangeHoldsBackOnlyItsOwnCalls) {
   start(Op::kGet, 20'000);
   std::optional<Rank> silent;
@@ -339,7 +357,7 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
 TEST_F(Unanswered, OneTickEndsAnOverdueWriteEvenAmidAFlood) {
   start(Op::kPut, 1);
   start(Op::kGet, 100'000);
-  jump(kBackstop);
+  jump(kLongestCall);
   EXPECT_EQ(ended(Status::kUnknown), 1);
   EXPECT_EQ(ended(Status::kUnavailable), 100'000);
 }

@@ -9,12 +9,12 @@
 
 namespace holdfast::core {
 
-// A window for each range that this rank sends to, for its own calls and those that it passes on.
-// The rank's own window follows the mean delay of all ranges, and so cannot protect a hot or slow
-// one.
-class RangeWindows {
+// A window for each node whose primaries this rank sends to, for its own calls and those that it
+// passes on. The rank's own window follows the mean delay of all nodes, and so cannot protect a hot
+// or slow one. Overdue requests hold back only their own range.
+class NodeWindows {
  public:
-  // One request's share of a window. It outlasts the window's replacement.
+  // One request's share of a window. It may outlast the window's place here.
   class Share {
    public:
     // Both do nothing if the share has ended.
@@ -22,12 +22,12 @@ class RangeWindows {
     void abandon(Time now);
 
    private:
-    friend class RangeWindows;
+    friend class NodeWindows;
     std::shared_ptr<Window> window_;
     Window::Ticket ticket_ = Window::kNoTicket;
   };
 
-  explicit RangeWindows(const Context& context) : context_(context) {}
+  explicit NodeWindows(const Context& context) : context_(context) {}
 
   // Now or earlier if there is room. Otherwise when to ask again, unless a share ends first.
   [[nodiscard]] Time room_at(RangeId range, Window::Cost cost);
@@ -38,16 +38,16 @@ class RangeWindows {
  private:
   struct Entry {
     std::shared_ptr<Window> window;
-    Generation generation;  // A new one has other holders, so it starts afresh.
     Time used;
   };
 
+  static Window::Destination destination_of(RangeId range, Window::Cost cost);
   [[nodiscard]] Window* find(RangeId range) const;
   void forget_idle();
 
   const Context& context_;
   std::shared_ptr<BaseDelays> bases_ = std::make_shared<BaseDelays>(context_.least_round_trip);
-  absl::flat_hash_map<RangeId, Entry> entries_;
+  absl::flat_hash_map<NodeId, Entry> entries_;
   Time sweep_at_;
 };
 

@@ -1,0 +1,68 @@
+#include "peer/node_windows.h"
+
+namespace holdfast::core {
+namespace {
+
+// By then a window has faded most of the way back to its first size.
+constexpr Duration kIdleLife = 4 * kHalfLife;
+
+}  // namespace
+
+void NodeWindows::Share::on_answer(Time now) {
+  if (const auto window = std::exchange(window_, nullptr)) window->on_answer(ticket_, now);
+}
+
+// Nobody may have looked at the window since the request became overdue.
+void NodeWindows::Share::abandon(Time now) {
+  if (const auto window = std::exchange(window_, nullptr)) {
+    window->review(now);
+    window->abandon(ticket_);
+  }
+}
+
+Window::Destination NodeWindows::destination_of(RangeId range, Window::Cost cost) {
+  return uint64_t{range.value} * 2 + (cost.lane() == Lane::kBulk ? 1 : 0);
+}
+
+Window* NodeWindows::find(RangeId range) const {
+  const std::optional<Member> primary = context_.view->primary(range);
+  const auto found =
+      primary ? entries_.find(context_.layout().node_of(primary->rank)) : entries_.end();
+  return found != entries_.end() ? found->second.window.get() : nullptr;
+}
+
+Time NodeWindows::room_at(RangeId range, Window::Cost cost) {
+  Window* window = find(range);
+  if (window == nullptr) return Time::min();
+  const Time overdue_at = window->review(context_.now);
+  if (window->is_stuck(destination_of(range, cost))) return kNever;
+  return std::min(window->room_at(cost.lane(), cost.small + cost.bulk), overdue_at);
+}
+
+NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank primary) {
+  if (context_.now >= sweep_at_) forget_idle();
+  Entry& entry = entries_[context_.layout().node_of(primary)];
+  if (!entry.window) {
+    entry.window = std::make_shared<Window>(context_.ranks_per_node(), /*crossings=*/4,
+                                            context_.lateness, context_.now, bases_);
+  }
+  entry.used = context_.now;
+  Share share;
+  share.window_ = entry.window;
+  share.ticket_ = entry.window->take(cost, destination_of(range, cost), context_.now,
+                                     context_.path_to(primary));
+  return share;
+}
+
+Duration NodeWindows::delay(RangeId range) const {
+  const Window* window = find(range);
+  return window != nullptr ? window->delay() : Duration{};
+}
+
+void NodeWindows::forget_idle() {
+  sweep_at_ = context_.now + kHalfLife;
+  absl::erase_if(entries_,
+                 [&](const auto& entry) { return context_.now >= entry.second.used + kIdleLife; });
+}
+
+}  // namespace holdfast::core
