@@ -17,6 +17,7 @@ constexpr uint32_t kLearnerTries = 3;
 constexpr Duration kLongestPause = seconds(10);
 constexpr Duration kSpreadPerRank = milliseconds(1);
 constexpr Duration kWidestSpread = seconds(2);
+constexpr Duration kLongestDoubt = seconds(5);
 
 bool on_new_node(const Layout& layout, const Members& list, Member member) {
   return std::ranges::none_of(list, [&](Member other) {
@@ -36,6 +37,20 @@ Members filled_to_floor(const View& view, Members list, const Members& wanted) {
     if (view.meets_floor(fewer)) list = fewer;
   }
   return list;
+}
+
+// Whether more ranks are silent than one domain and 5%. Congestion is likelier than such a failure.
+bool too_many_are_silent(const View& view) {
+  const Layout& layout = view.layout();
+  std::vector<size_t> in_domain(layout.domain_count());
+  size_t silent = 0;
+  for (const Rank rank : view.suspended()) {
+    if (view.state(rank).standing != Standing::kSilent) continue;
+    ++silent;
+    ++in_domain[layout.domain_of(rank).value];
+  }
+  const size_t nodes = (layout.node_count() + 19) / 20;
+  return silent > std::ranges::max(in_domain) + nodes * layout.size() / layout.node_count();
 }
 
 // Neighbouring ranges have the same holders and want the same ranks. So that the copies which they
@@ -60,6 +75,7 @@ Repair::Repair(const Services& services, const Replica& replica, Pipeline& pipel
       pipeline_(pipeline),
       term_(term),
       awaited_(awaited),
+      began_(services.context.now),
       plan_at_(services.context.now) {}
 
 bool Repair::is_listed(Member member) const {
@@ -149,7 +165,8 @@ void Repair::plan() {
   }
   if (!meets_floor) thin_if_no_room();
   const bool is_urgent = context.view->needs_urgent_copy(term_.range);
-  const Time pause_ends = is_urgent || next_list_.empty() ? Time::min() : review_pause();
+  Time pause_ends = Time::min();
+  if (!next_list_.empty()) pause_ends = is_urgent ? doubt_ends() : review_pause();
   for (Copy& copy : copies_) {
     copy.set_urgent(is_urgent);
     copy.pause_until(pause_ends);
@@ -163,6 +180,14 @@ void Repair::plan() {
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
     copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent);
   }
+}
+
+// In a congested job the silent holders are soon back, and the dials and pages of thousands of
+// needless copies would silence others.
+Time Repair::doubt_ends() const {
+  const View& view = *services_.context.view;
+  if (view.lacks_only_the_dead(term_.range) || !too_many_are_silent(view)) return Time::min();
+  return began_ + std::min(kSpreadPerRank * view.layout().size(), kLongestDoubt);
 }
 
 // Returns until when this range's copies wait. All of them wait for the job's urgent ones, as ranks

@@ -34,6 +34,7 @@ class Repair {
   [[nodiscard]] Members wanted_ranks(bool skips_slow);
   [[nodiscard]] Members choose_list(const Members& wanted) const;
   [[nodiscard]] bool is_listed(Member member) const;
+  [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
   void thin_if_no_room();
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
@@ -57,6 +58,7 @@ class Repair {
   // the generation rises, whatever happens to them.
   bool asked_ = false;
   bool no_room_logged_ = false;
+  Time began_;
   Time plan_at_;
 };
 

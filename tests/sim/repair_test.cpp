@@ -98,6 +98,22 @@ TEST(Learner, OneThatLosesLargePacketsIsPassedOver) {
   }
 }
 
+TEST(Repair, CopiesWaitAMomentWhenTooManyAreSilentToHaveFailed) {
+  constexpr uint32_t kNodes = 400;
+  Script job(Script::job(kNodes, 3));
+  const auto is_out = [&](Rank rank) { return !job.view().is_up(rank); };
+  Ranks victims;
+  for (Rank rank; rank.value < kNodes; rank.value += 4) {
+    if (!job.view().is_seated(job.view().member(rank))) victims.push_back(rank);
+  }
+  job.faults.apply(FaultKind::kPause, victims, kForGood);
+  job.until([&] { return std::ranges::all_of(victims, is_out); });
+  job.pass(50ms);
+  const uint64_t at_once = job.count("copy_while_too_few");
+  job.pass(1s);
+  EXPECT_LT(at_once, job.count("copy_while_too_few") / 4);
+}
+
 // Simulated time does not depend on the machine, so these limits are safe in a test.
 Report repaired(RepairOptions options, double load) {
   options.job.load = load;
