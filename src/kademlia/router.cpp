@@ -119,6 +119,11 @@ Rank Router::other_hop(Rank target, Rank usual, uint32_t choice) const {
   for (uint32_t other = buckets_.count(); other-- > 0 && hops.size() < kDetours;) {
     if (other != bucket) consider(buckets_.contacts(other), 0, 1);
   }
+  // A retry most often means congestion, and a dial would add to it.
+  const auto is_cold = [&](const auto& hop) { return !host_.is_linked(hop.second); };
+  if (!std::ranges::all_of(hops, is_cold)) {
+    hops.erase(std::remove_if(hops.begin(), hops.end(), is_cold), hops.end());
+  }
   if (hops.empty()) return usual;
   std::ranges::stable_sort(hops, {}, [](const auto& hop) { return hop.first; });
   return hops[(choice - 1) % hops.size()].second;

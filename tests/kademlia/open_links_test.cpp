@@ -55,6 +55,15 @@ TEST_F(OpenLinks, CarryAllCallsJustAfterADomainIsLostAndAfterItReturns) {
   }
 }
 
+TEST_F(OpenLinks, CarryEveryRetry) {
+  const Rank to = layout.by_id().back();
+  for (const Rank from : layout.by_id()) {
+    for (uint32_t choice = 1; from != to && choice < 10; ++choice) {
+      EXPECT_TRUE(mesh.linked(from, mesh[from].first_hop(to, choice)));
+    }
+  }
+}
+
 TEST_F(OpenLinks, ASlowContactIsAvoidedForAWhileUnlessAllAre) {
   const Rank from = layout.by_id().front();
   const Rank to = layout.by_id().back();

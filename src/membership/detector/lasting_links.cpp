@@ -42,7 +42,7 @@ bool LastingLinks::on_probe_answer(Member from) {
   // A slow dial has met a queue, in which calls wait too. They go first.
   const Duration queued = context_.now - dial->began - kPromptDial;
   if (queued > Duration::zero() && !delays_return()) {
-    rest_until_ = context_.now + std::min(kRestPerDelay * queued, kConnectTimeout);
+    rest_until_ = context_.now + kRestPerDelay * queued;
   }
   dials_.erase(dial);
   return true;
@@ -104,7 +104,8 @@ Time LastingLinks::tick() {
     review_at_ = kNever;
     left_ = !view.is_dead(context_.self) ? wanted() : std::vector<Rank>{};
   }
-  std::erase_if(dials_, [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; });
+  const auto is_lost = [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; };
+  if (std::erase_if(dials_, is_lost) > 0) rest_until_ = now + kRestPerDelay * kConnectTimeout;
   if (now < rest_until_ && !delays_return()) return std::min(rest_until_, review_at_);
   for (; !left_.empty() && dials_.size() < kDialsAtOnce; left_.pop_back()) {
     const Member peer = view.member(left_.back());

@@ -35,7 +35,7 @@ Suspicions::Suspicion* Suspicions::start(Member suspect, uint32_t depth) {
   suspicions_.push_back({.suspect = suspect,
                          .epoch = view.epoch(),
                          .opened = context_.now,
-                         .ask_at = context_.now + kOverdue + slack_for(suspect),
+                         .ask_at = context_.now + kOverdue + slack_for(suspect, false),
                          .probe_at = context_.now,
                          .depth = depth});
   return &suspicions_.back();
@@ -93,6 +93,7 @@ void Suspicions::on_testimony(Member from, const Testimony& testimony) {
     if (testimony.finding == Finding::kAnswers) return context_.count("suspect_seen_running");
     suspicion->may_run = false;
   }
+  if (std::ranges::count(suspicion->witnesses, from) > 0) suspicion->witness_answered = true;
   if (testimony.node_heard) suspicion->witness_heard_node = context_.now;
   if (testimony.finding == Finding::kAnswers) {
     context_.count("suspect_vouched_for");
@@ -185,7 +186,11 @@ void Suspicions::ask(Member witness, Member suspect) {
 void Suspicions::ask_witnesses(Suspicion& suspicion) {
   const Time now = context_.now;
   const Member suspect = suspicion.suspect;
-  const Members witnesses = witnesses_for(suspect.rank, suspicion.rounds);
+  // Each new witness dials the suspect, so those that have answered stay.
+  if (!std::exchange(suspicion.witness_answered, false)) {
+    suspicion.witnesses = witnesses_for(suspect.rank, suspicion.rounds);
+  }
+  const Members witnesses = suspicion.witnesses;
   for (const Member witness : witnesses) ask(witness, suspect);
   if (suspicion.may_run) ask(*suspicion.node->first_heard(), suspect);
   if (!suspicion.node && !suspicion.only_blocks()) suspicion.node.emplace(context_, suspect.rank);
@@ -195,7 +200,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   if (witnesses.empty() || last_alive) {
     suspicion.finding = suspicion.refused ? Finding::kRefuses : Finding::kSilent;
   }
-  const Duration round = kWitnessWait + slack_for(suspect) + kRoundMargin;
+  const Duration round = kWitnessWait + slack_for(suspect, true) + kRoundMargin;
   suspicion.ask_at =
       now + (suspicion.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
   suspicion.first_asked = std::min(suspicion.first_asked, now);
@@ -239,8 +244,9 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   return best_witnesses(view, self, suspect, linked);
 }
 
-Duration Suspicions::slack_for(Member suspect) const {
-  return timeouts_.slack(heartbeats_.slack_asked_by(suspect)) + timeouts_.wariness(suspect.rank);
+Duration Suspicions::slack_for(Member suspect, bool many_probes) const {
+  return timeouts_.slack_for_verdict(heartbeats_.slack_asked_by(suspect), many_probes) +
+         timeouts_.wariness(suspect.rank);
 }
 
 // Linux frees a process's memory before it closes its sockets, so ranks that were killed together
@@ -276,9 +282,7 @@ Time Suspicions::judge(Suspicion& suspicion) {
       wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);
     }
   }
-  const Duration asked = heartbeats_.slack_asked_by(suspicion.suspect);
-  wait += timeouts_.slack_for_verdict(asked, node && node->is_silent() && node->is_broad()) +
-          timeouts_.wariness(suspicion.suspect.rank);
+  wait += slack_for(suspicion.suspect, node && node->is_silent() && node->is_broad());
   const Time began = node ? node->began() : suspicion.first_asked;
   const Time due = began + wait;
   if (context_.now < due) return due;

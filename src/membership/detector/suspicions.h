@@ -63,6 +63,8 @@ class Suspicions {
     bool missed = false;  // Its heartbeat is overdue, or it is deaf.
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
+    Members witnesses;
+    bool witness_answered = false;  // Since they were last asked.
     std::optional<NodeCheck> node;
     Time witness_heard_node = Time::min();
     bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
@@ -79,7 +81,7 @@ class Suspicions {
   void ask(Member witness, Member suspect);
   void ask_witnesses(Suspicion& suspicion);
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
-  [[nodiscard]] Duration slack_for(Member suspect) const;
+  [[nodiscard]] Duration slack_for(Member suspect, bool many_probes) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
   void accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node);
