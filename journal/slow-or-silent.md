@@ -12,11 +12,11 @@ probes, though a node's ranks fail together and a full queue loses packets one a
 |---|---|---|
 | Own late timers | Yes | Yes |
 | Round trips | A mean | A fading peak, kept for all answers and for each round's first |
-| False alarms, job-wide | Yes | No |
-| Mass suspicion, job-wide | Yes | No |
+| False alarms, job-wide | Yes | [One brake](#the-brake-that-we-should-not-have-removed) for both |
+| Mass suspicion, job-wide | Yes | |
 | Doubling life of an accusation at the seat | Yes | No (it went with the single proposer) |
 | A returning rank's strikes | Yes | Its probation |
-| Count | 6 | 3, or 4 if the two peaks count apart |
+| Count | 6 | 4, or 5 if the two peaks count apart |
 
 Routing also reads, from the rounds' first answers, whether a queue stands. No verdict depends on that.
 
@@ -69,6 +69,25 @@ as one prompt watcher in eight is enough. Slow hops need the first answers anywa
 
 Rule 6 came from widening the seed search to 8 ranks a node. Ranks that each push a block at once queue 500 ms in one instant, so no heartbeat warns of it, and rule 3 then
 suspended the whole node. Of five such seeds it cured four.
+
+## The brake that we should not have removed
+
+With only local estimators, 2,048 ranks ran with 0 or 1 healthy suspensions for silence. Then 8,192 ranks on 128 machines, five of which lost half their processor time, collapsed:
+23,000 healthy suspensions in 672 views, and a stall of 96 s. A starved machine dropped packets until a whole node was silent to all who looked, and the heartbeats that would have asked for patience were in the same queue.
+Its failover loaded its partners, which fell silent in the same sudden way. **Round trips learn only from answers that come, so they cannot brake a loop that is faster than they are.** The first 16 views took 4 s, and the first rank was back only
+after those, so the old count of false alarms would have come late too, and mass suspicion needed 115 nodes.
+
+So the brake counts what is known at once, incidents, and asks nothing about their cause. Two in 30 s cost nothing. It lengthens the overdue step too, so the inquiries and their dials stop.
+The price: a third real silent failure within 30 s stalls 0.8 s longer, and a node that fails for good just after a short pause 3 s. The verdict on a silent node also went back to the peak of all answers.
+
+Under loss the job also opened a quarter more sockets in six seconds. A repeated call chose another contact and dialed it, and each round of an inquiry had two new witnesses dial the congested suspect. Both now keep to open links.
+
+| Simulated, three of 16 machines slowed for 12 s: healthy suspended, views, dials | Before | The brake | And no new links |
+|---|---|---|---|
+| To 45% of what they need, with a short queue that drops; 6% of nodes starved | 48, 46, 39,000 | 24, 15, 27,000 | 0, 0, 7,000 |
+| To 23%, with a queue of 1.5 s | 248, 87, 70,000 | 166, 68, 89,000 | 192, 31, 20,000 |
+
+Other work on calls landed between the columns. The second row is beyond any rule here. No dial can finish through such a queue, and the job has more errors with the brake than without, as those machines are better out.
 
 ## Tried, and wrong guesses
 
