@@ -84,6 +84,10 @@ void Clients::call(Process& process, Call call, Answer answer, bool audit) {
   const std::string key = call.key;
   const uint64_t settled = call.op == Op::kSettle ? call.argument : 0;
   if (call.op == Op::kSettle) call.key.clear();
+  // A list of one key takes erase_prefix's way through the log, and has a single erase's results.
+  if (call.op == Op::kEraseIf && call.argument % 2 == 1) {
+    call.value = encode_value(std::vector<Fingerprint>{{key, call.argument}});
+  }
   timed(process, call, [=, this, &process](std::optional<Outcome> outcome) {
     if (outcome) {
       history_.end(record, *outcome, history_time(cluster_.now()));

@@ -21,7 +21,9 @@ bool holds(const Peer& peer, RangeId range, const std::string& key, Version vers
   const std::optional<Row> row = replica->table.find(key);
   if (row ? row->version() >= version : erasable) return true;
   return std::ranges::any_of(replica->tail(), [&](const Entry& entry) {
-    return entry.key == key && entry.result.version == version && entry.effect != Effect::kNone;
+    bool changes_key = false;
+    for_each_key(entry, [&](const std::string& each) { changes_key |= each == key; });
+    return changes_key && entry.result.version == version;
   });
 }
 

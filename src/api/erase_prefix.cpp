@@ -8,6 +8,7 @@
 #include "api/failure.h"
 #include "api/scanner.h"
 #include "api/session.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -17,6 +18,35 @@ using namespace std::chrono_literals;
 constexpr size_t kWindowCalls = 4096;
 // Every key is promised to be usable again within this time of a failure.
 constexpr auto kPatience = 30s;
+
+// Keys of one range that are erased by one write, whose value stays small.
+using List = std::span<const Item>;
+
+std::vector<List> lists_of(List items, std::span<const size_t> page_ends) {
+  constexpr size_t kMostBytesBesideKey = 12;
+  constexpr size_t kListBytes = kLargeValueBytes - kMaxKeyBytes - 2 * kMostBytesBesideKey;
+  std::vector<List> lists;
+  size_t next = 0;
+  for (const size_t end : page_ends) {
+    while (next < end) {
+      const size_t first = next;
+      for (size_t bytes = 0; next < end && bytes < kListBytes; ++next) {
+        bytes += items[next].key.size() + kMostBytesBesideKey;
+      }
+      lists.push_back(items.subspan(first, next - first));
+    }
+  }
+  return lists;
+}
+
+Call call_to_erase(List list) {
+  std::vector<Fingerprint> keys;
+  keys.reserve(list.size());
+  for (const Item& item : list) keys.push_back({item.key, item.version});
+  return {.op = Op::kEraseIf,
+          .key = list.front().key,
+          .value = Value::or_refused(encoded_size(keys), [&] { return encode_value(keys); })};
+}
 
 class Eraser {
  public:
@@ -29,13 +59,7 @@ class Eraser {
         throw Failure(HOLDFAST_LOST);
       }
       if (status != Status::kOk) tolerate(status);
-      // Items come range by range. Each window takes some from all, so that all work at once.
-      const size_t windows = (items.size() + kWindowCalls - 1) / kWindowCalls;
-      for (size_t window = 0; window < windows; ++window) {
-        std::vector<Target> targets;
-        for (size_t at = window; at < items.size(); at += windows) targets.push_back({&items[at]});
-        erase(std::move(targets));
-      }
+      erase_singly(erase_in_lists(lists_of(items, scanner.page_ends())));
     }
     return erased_;
   }
@@ -45,6 +69,36 @@ class Eraser {
     const Item* item;
     bool maybe_erased = false;
   };
+
+  // Returns the keys of the lists that failed. A list takes memory, which a full job may lack.
+  std::vector<Target> erase_in_lists(const std::vector<List>& lists) {
+    std::vector<Call> calls;
+    calls.reserve(lists.size());
+    for (const List list : lists) calls.push_back(call_to_erase(list));
+    std::vector<Outcome> outcomes(calls.size());
+    if (!calls.empty()) endpoint_.run(calls, outcomes);
+    std::vector<Target> open;
+    for (size_t index = 0; index < lists.size(); ++index) {
+      const Status status = outcomes[index].status;
+      if (status == Status::kOk || status == Status::kConflict) {
+        erased_ += outcomes[index].number;
+        last_progress_ = Clock::now();
+      } else {
+        for (const Item& item : lists[index]) open.push_back({&item, status == Status::kUnknown});
+      }
+    }
+    return open;
+  }
+
+  // Keys come range by range. Each window takes some from all, so that all work at once.
+  void erase_singly(const std::vector<Target>& all) {
+    const size_t windows = (all.size() + kWindowCalls - 1) / kWindowCalls;
+    for (size_t window = 0; window < windows; ++window) {
+      std::vector<Target> targets;
+      for (size_t at = window; at < all.size(); at += windows) targets.push_back(all[at]);
+      erase(std::move(targets));
+    }
+  }
 
   // Each erase names the version that the scan saw, so one that is repeated, or lands after the
   // task has ended, cannot take a newer value with it.

@@ -29,6 +29,7 @@ Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Durati
 
 Status Scanner::step(std::vector<Item>& items) {
   items.clear();
+  page_ends_.clear();
   if (failure_ == Status::kOk) {
     if (unread_.empty() && asked_ == 0) return Status::kNotFound;
     ask_more();
@@ -77,6 +78,7 @@ void Scanner::take_arrivals(std::vector<Item>& items) {
       continue;
     }
     std::ranges::move(page->items, std::back_inserter(items));
+    page_ends_.push_back(items.size());
     if (!page->last)
       unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});
   }

@@ -18,6 +18,8 @@ class Scanner {
   // every range has been read to its end, or why a range could not be read. A later step tries it
   // again.
   Status step(std::vector<Item>& items);
+  // Where each page ends in the last step's items. A page's keys are all of one range.
+  [[nodiscard]] const std::vector<size_t>& page_ends() const { return page_ends_; }
   // Whether the last range that could not be read has lost every copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
 
@@ -37,6 +39,7 @@ class Scanner {
   Duration retry_for_;
   bool is_lost_ = false;
   std::deque<Position> unread_;
+  std::vector<size_t> page_ends_;
   size_t asked_ = 0;
   std::shared_ptr<Arrivals> arrivals_;  // Outlives the scanner while pages are on their way.
   Status failure_ = Status::kOk;        // Not reported yet.

@@ -44,9 +44,7 @@ class CopySource::Filler {
 };
 
 void CopySource::on_commit(const Entry& entry) {
-  if (follows_log() || entry.effect == Effect::kNone) return;
-  note(entry.key);
-  for (const Item& item : parcel_of(entry)) note(item.key);
+  if (!follows_log()) for_each_key(entry, [&](const std::string& key) { note(key); });
 }
 
 void CopySource::note(const std::string& key) {

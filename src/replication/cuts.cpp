@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "flow/timing.h"
+#include "replication/replica.h"
 
 namespace holdfast::core {
 namespace {
@@ -68,15 +69,17 @@ bool Cuts::allow_commits(Time now) {
 }
 
 void Cuts::before_commit(const Entry& entry, const Table& table) {
-  if (cuts_.empty() || entry.effect == Effect::kNone) return;
-  const std::optional<Row> row = table.find(entry.key);
-  for (Cut& cut : cuts_) {
-    if (cut.stage != Stage::kChecked) {
-      cut.stage = Stage::kSpoilt;
-    } else if (row && row->version() <= cut.last && Cursor::at(entry.key) >= cut.next()) {
-      cut.replaced.store(entry.key, row->version(), row->value());
+  if (cuts_.empty()) return;
+  for_each_key(entry, [&](const std::string& key) {
+    const std::optional<Row> row = table.find(key);
+    for (Cut& cut : cuts_) {
+      if (cut.stage != Stage::kChecked) {
+        cut.stage = Stage::kSpoilt;
+      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.next()) {
+        cut.replaced.store(key, row->version(), row->value());
+      }
     }
-  }
+  });
 }
 
 std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cursor from,

@@ -147,9 +147,7 @@ void Learner::drop(const Fingerprint& fingerprint) {
 }
 
 void Learner::on_commit(const Entry& entry) {
-  if (!is_copying() || entry.effect == Effect::kNone) return;
-  written_.insert(entry.key);
-  for (const Item& item : parcel_of(entry)) written_.insert(item.key);
+  if (is_copying()) for_each_key(entry, [&](const std::string& key) { written_.insert(key); });
 }
 
 void Learner::on_link_lost(Member peer) {

@@ -20,6 +20,18 @@ inline std::vector<Item> parcel_of(const Entry& entry) {
   if (entry.effect != Effect::kStoreAll) return {};
   return decode_value<std::vector<Item>>(entry.value).value_or(std::vector<Item>{});
 }
+// The keys that an entry erases together; none unless its effect is kEraseAll.
+inline std::vector<std::string> erased_by(const Entry& entry) {
+  if (entry.effect != Effect::kEraseAll) return {};
+  return decode_value<std::vector<std::string>>(entry.value).value_or(std::vector<std::string>{});
+}
+// Visits each key that an entry changes, some perhaps twice.
+template <class Visit>
+void for_each_key(const Entry& entry, Visit visit) {
+  if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll) visit(entry.key);
+  for (const Item& item : parcel_of(entry)) visit(item.key);
+  for (const std::string& key : erased_by(entry)) visit(key);
+}
 
 // One rank's copy of a range: what is committed, and the tail of the log that may not be.
 // It outlives generations and roles.
@@ -66,6 +78,7 @@ class Replica {
       table.store(entry.key, entry.result.version, entry.value);
     }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
+    for (const std::string& key : erased_by(entry)) table.erase(key);
     records.add(entry);
     tail_growth_ -= entry.growth;
     tail_.pop_front();

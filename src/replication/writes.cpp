@@ -12,6 +12,8 @@ size_t inline_bytes_of(const Entry& entry) {
   return sizeof(Entry) + entry.key.size() + (entry.value.is_block() ? 0 : entry.value.size());
 }
 
+bool erases(Effect effect) { return effect == Effect::kErase || effect == Effect::kEraseAll; }
+
 Outcome outcome_of(const WriteResult& result) {
   return {result.status, result.version, result.number};
 }
@@ -36,9 +38,21 @@ void Writes::index(Sequence sequence) {
   // A parcel of a restore is no key's state. By the time that users may write, its items are in
   // the table or inherited, and one that this primary still has to commit is a repeat.
   if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
-  // The map's key must point into the newest entry, which is the last to leave the tail.
-  newest_by_key_.erase(entry.key);
-  newest_by_key_.emplace(entry.key, sequence);
+  if (entry.effect != Effect::kEraseAll) return index_key(entry.key, sequence);
+  for (const std::string& key : erased_lists_.emplace_back(erased_by(entry))) {
+    index_key(key, sequence);
+  }
+}
+
+// The map's key must point into the newest entry, which is the last to leave the tail.
+void Writes::index_key(std::string_view key, Sequence sequence) {
+  newest_by_key_.erase(key);
+  newest_by_key_.emplace(key, sequence);
+}
+
+void Writes::unindex_key(std::string_view key, Sequence sequence) {
+  const auto newest = newest_by_key_.find(key);
+  if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
 }
 
 bool Writes::admit(Request& request) {
@@ -67,24 +81,47 @@ bool Writes::is_new(const Request& request) const {
          !replica_.records.is_stale(id);
 }
 
-KeyState Writes::state_of(const Request& request) const {
+KeyState Writes::state_of(std::string_view key, Op op) const {
   const auto count = [&](size_t size, const auto& value) {
-    return request.op == Op::kAdd && size == kCounterBytes ? read_counter(value()) : 0;
+    return op == Op::kAdd && size == kCounterBytes ? read_counter(value()) : 0;
   };
-  if (const auto newest = newest_by_key_.find(request.key); newest != newest_by_key_.end()) {
+  if (const auto newest = newest_by_key_.find(key); newest != newest_by_key_.end()) {
     const Entry& entry = replica_.at(newest->second);
-    if (entry.effect == Effect::kErase) return {};
+    if (erases(entry.effect)) return {};
     const size_t size = entry.value.size();
     return {entry.result.version, size, count(size, [&] { return entry.value; })};
   }
-  if (const auto found = inherited_items_.find(request.key); found != inherited_items_.end()) {
+  if (const auto found = inherited_items_.find(absl::string_view(key.data(), key.size())); found != inherited_items_.end()) {
     const Item& item = found->second;
     return {item.version, item.value.size(), count(item.value.size(), [&] { return item.value; })};
   }
-  const std::optional<Row> row = replica_.table.find(request.key);
+  const std::optional<Row> row = replica_.table.find(key);
   if (!row) return {};
   const size_t size = row->value_size();
   return {row->version(), size, count(size, [&] { return row->value(); })};
+}
+
+void Writes::decide_erase_all(const Request& request, Version version, Entry& entry) const {
+  auto listed = decode_value<std::vector<Fingerprint>>(request.value);
+  if (!listed) {
+    entry.result = {request.value.is_refused() ? Status::kFull : Status::kInvalid};
+    return;
+  }
+  std::vector<std::string> keys;
+  keys.reserve(listed->size());
+  for (Fingerprint& each : *listed) {
+    if (each.version != 0 && state_of(each.key, request.op).version == each.version) {
+      keys.push_back(std::move(each.key));
+    }
+  }
+  if (keys.empty()) {
+    entry.result = {Status::kConflict, state_of(request).version};
+    return;
+  }
+  services_.context.count("keys_erased_together");
+  entry.effect = Effect::kEraseAll;
+  entry.value = encode_value(keys);
+  entry.result = {Status::kOk, version, static_cast<int64_t>(keys.size())};
 }
 
 bool Writes::would_conflict(const Request& request) const {
@@ -104,6 +141,8 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   Entry entry{generation_, request.write_id(), request.released};
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
+  } else if (request.op == Op::kEraseIf && request.value.size() > 0) {
+    decide_erase_all(request, make_version(generation_, sequence), entry);
   } else {
     decide(request, current, make_version(generation_, sequence), entry);
   }
@@ -128,7 +167,9 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     }
   }
 
-  if (entry.effect != Effect::kNone) entry.key = std::move(request.key);
+  if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll) {
+    entry.key = std::move(request.key);
+  }
   replica_.append(std::move(entry));
   index(sequence);
   askers_.emplace_back(std::move(request.path));
@@ -143,15 +184,19 @@ void Writes::commit_next() {
   if (!inherited_items_.empty()) {
     for (const Item& item : parcel_of(entry)) inherited_items_.erase(item.key);
   }
-  const auto newest = newest_by_key_.find(entry.key);
-  if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
+  if (entry.effect == Effect::kEraseAll) {
+    for (const std::string& key : erased_lists_.front()) unindex_key(key, sequence);
+    erased_lists_.pop_front();
+  } else {
+    unindex_key(entry.key, sequence);
+  }
   if (auto& asker = askers_.front()) {
     asker->ask_for_rest(pipeline_.rest());
     services_.replier.answer(std::move(*asker), outcome_of(entry.result));
   }
   askers_.pop_front();
   // Followers free the row once they hear of the commit, and another range may need the room now.
-  if (entry.effect == Effect::kErase) pipeline_.want_round();
+  if (erases(entry.effect)) pipeline_.want_round();
   replica_.commit_next();
 }
 

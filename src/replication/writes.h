@@ -33,17 +33,24 @@ class Writes {
   void commit_next();
 
  private:
-  [[nodiscard]] KeyState state_of(const Request& request) const;
+  [[nodiscard]] KeyState state_of(std::string_view key, Op op) const;
+  [[nodiscard]] KeyState state_of(const Request& request) const {
+    return state_of(request.key, request.op);
+  }
+  void decide_erase_all(const Request& request, Version version, Entry& entry) const;
   void index(Sequence sequence);
+  void index_key(std::string_view key, Sequence sequence);
+  void unindex_key(std::string_view key, Sequence sequence);
 
   const Services& services_;
   Replica& replica_;
   Pipeline& pipeline_;
   Generation generation_;
   size_t inline_bytes_ = 0;  // Of the tail.
-  // Indexes of the tail. The keys point into it.
+  // Indexes of the tail. The keys point into it, or into erased_lists_.
   absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;
   absl::flat_hash_map<WriteId, Sequence> by_id_;
+  std::deque<std::vector<std::string>> erased_lists_;  // One for each kEraseAll in the tail.
   // An earlier primary may have acknowledged a parcel in the tail, and the restore be over.
   absl::flat_hash_map<std::string, Item> inherited_items_;
   std::deque<std::optional<ReturnPath>> askers_;  // One for each entry; none if inherited.

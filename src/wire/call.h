@@ -19,7 +19,9 @@ enum class Op : uint8_t {
   kPut,
   kPutIf,    // `argument` is the expected version.
   kErase,    // kNotFound if there was nothing to erase.
-  kEraseIf,  // `argument` is the expected version.
+  // `argument` is the expected version. With a `value`, that lists the keys to erase instead, as
+  // Fingerprints of `key`'s range. Outcome::number counts them, and kConflict means none.
+  kEraseIf,
   kAdd,      // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
   // A put that keeps the version in `argument`. If that is 0, `value` is a list of Items of `key`'s
   // range, and is not large. kConflict once the restore is over.
@@ -112,6 +114,15 @@ struct Item {
   Version version = 0;
   Value value;
   HOLDFAST_FIELDS(key, version, value)
+};
+
+// One version of one key. A hash would not do, as restored keys may share a version too.
+struct Fingerprint {
+  static constexpr Version kAnyVersion = 0;
+
+  std::string key;
+  Version version = 0;
+  HOLDFAST_FIELDS(key, version)
 };
 
 // Part of a range. Positions hold across failovers, so pages never skip or repeat a key.

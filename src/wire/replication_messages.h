@@ -21,8 +21,15 @@ struct WriteResult {
   HOLDFAST_FIELDS(status, version, number)
 };
 
-// With kStoreAll, the value is a list of Items from a snapshot.
-enum class Effect : uint8_t { kNone, kStore, kStoreStaged, kStoreAll, kErase, kLast = kErase };
+enum class Effect : uint8_t {
+  kNone,
+  kStore,
+  kStoreStaged,
+  kStoreAll,  // The value is a list of Items from a snapshot.
+  kErase,
+  kEraseAll,  // The value is a list of keys, and the entry has no key of its own.
+  kLast = kEraseAll,
+};
 
 // An ordered write. It holds the effect, not the operation, so applying it needs no earlier state.
 struct Entry {
@@ -108,15 +115,6 @@ struct CopyStop {
   Term term;
   uint32_t copy = 0;
   HOLDFAST_FIELDS(term, copy)
-};
-
-// One version of one key. A hash would not do, as restored keys may share a version too.
-struct Fingerprint {
-  static constexpr Version kAnyVersion = 0;
-
-  std::string key;
-  Version version = 0;
-  HOLDFAST_FIELDS(key, version)
 };
 
 // The table comes first; then the keys that were written meanwhile, and the records.

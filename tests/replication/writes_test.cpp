@@ -66,6 +66,85 @@ TEST_F(OneRank, APageThatIsOlderThanAParcelDropsNoneOfItsKeys) {
   EXPECT_EQ(replica.table.size(), 2);
 }
 
+Entry erasing(const std::vector<std::string>& keys) {
+  return {.generation = kTerm.generation,
+          .id = {kOther, 1},
+          .effect = Effect::kEraseAll,
+          .value = encode_value(keys)};
+}
+
+void report_room(Pipeline& pipeline) {
+  for (const Pipeline::Link& link : pipeline.links()) {
+    pipeline.on(link.member, {.term = kTerm, .room_kib = 1024});
+  }
+}
+
+TEST_F(OneRank, AListErasesOnlyTheVersionsThatItNames) {
+  for (const char* key : {"newer", "in tail", "same", "unlisted"}) replica.table.store(key, 7, {});
+  Pipeline pipeline(services, replica, kTerm);
+  report_room(pipeline);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+  uint64_t number = 0;
+  const auto result_of = [&](Op op, const char* key, const Value& value = {}) {
+    Request request{.path = {kOther, ++number}, .op = op, .key = key, .value = value};
+    EXPECT_TRUE(writes.order(request, /*room_is_fresh=*/true));
+    return replica.tail().back().result;
+  };
+  const Value list = encode_value(
+      std::vector<Fingerprint>{{"newer", 6}, {"in tail", 7}, {"same", 7}, {"absent", 0}});
+
+  result_of(Op::kPut, "in tail");
+  EXPECT_EQ(result_of(Op::kEraseIf, "newer", list).number, 1);
+  EXPECT_EQ(result_of(Op::kEraseIf, "newer", list).status, Status::kConflict);
+  EXPECT_EQ(result_of(Op::kEraseIf, "newer", Value::refused(100)).status, Status::kFull);
+  EXPECT_EQ(result_of(Op::kErase, "same").status, Status::kNotFound);
+  while (!replica.tail().empty()) writes.commit_next();
+  EXPECT_EQ(replica.table.size(), 3);
+  EXPECT_EQ(result_of(Op::kPutIf, "same").status, Status::kOk);
+}
+
+TEST_F(OneRank, AnInheritedListOfErasesCountsUntilItsKeyIsWrittenAgain) {
+  for (const char* key : {"a", "b"}) replica.table.store(key, 7, {});
+  replica.append(erasing({"a", "b"}));
+  Pipeline pipeline(services, replica, kTerm);
+  report_room(pipeline);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+  uint64_t number = 1;
+  const auto claim = [&] {
+    Request request{.path = {kOther, ++number}, .op = Op::kPutIf, .key = "b"};
+    EXPECT_TRUE(writes.order(request, /*room_is_fresh=*/true));
+    return replica.tail().back().result.status;
+  };
+
+  EXPECT_EQ(claim(), Status::kOk);
+  writes.commit_next();
+  EXPECT_EQ(replica.table.size(), 0);
+  EXPECT_EQ(claim(), Status::kConflict);
+}
+
+TEST_F(OneRank, APageThatIsOlderThanAListOfErasesBringsNoneOfItsKeysBack) {
+  CopyPage page{kTerm, 1};
+  page.items = {{"a", 7}, {"b", 8}, {"c", 9}};
+  Learner learner(services, replica, kOther, CopyStart{kTerm, 1});
+  learner.on_commit(erasing({"b", "c"}));
+  learner.on(std::move(page));
+  EXPECT_EQ(replica.table.size(), 1);
+}
+
+TEST_F(OneRank, ACutKeepsTheRowsThatAListErases) {
+  for (const char* key : {"a", "b", "c"}) replica.table.store(key, 7, {});
+  const Request ask{.key = "cut", .argument = 1};
+  replica.cuts.take(ask, 7, context.now);
+  ASSERT_EQ(replica.cuts.check(ask).status, Status::kOk);
+  replica.append(erasing({"b", "c"}));
+  replica.cuts.before_commit(replica.tail().front(), replica.table);
+  replica.commit_next();
+
+  size_t rows = 0;
+  replica.cuts.walk("cut", replica.table, {}, [&](uint64_t, const Row&) { return ++rows > 0; });
+  EXPECT_EQ(rows, 3);
+}
+
 TEST_F(OneRank, AGuestsWriteIsSettledThroughAnyRankUntilItsNameIsUsedAgain) {
   Pipeline pipeline(services, replica, kTerm);
   Writes writes(services, replica, pipeline, kTerm.generation);
