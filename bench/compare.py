@@ -18,7 +18,11 @@ from pathlib import Path
 from results import PEER, VALUE_BYTES, Row, plot, read_rows, table
 from valkey_cluster import Cluster, start_cluster
 
-CASES = {"small-32": "--in-flight 32", "small-1": "--in-flight 1"} | {
+CASES = {
+    "small-32": "--in-flight 32",
+    "small-1": "--in-flight 1",
+    "step": "--mode step --block-size 1MiB",
+} | {
     f"{call}-{name}": f"--gets {gets} --value-size {size} --skew 0 --in-flight {depth}"
     for call, gets in (("put", 0), ("get", 1))
     for (name, size), depth in zip(VALUE_BYTES.items(), (16, 4, 2), strict=True)

@@ -65,6 +65,12 @@ Tally Client::open_loop(Clock::time_point end, double rate, const std::function<
   return end_phase(start);
 }
 
+Tally Client::burst(uint32_t calls) {
+  const auto start = Clock::now();
+  while (pending() < calls) start_call(start);
+  return end_phase(start);
+}
+
 Tally Client::bursts(Clock::time_point start, Clock::time_point end, Nanoseconds period,
                      uint32_t calls) {
   for (auto due = start; due < end; due += period) {

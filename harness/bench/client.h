@@ -27,6 +27,7 @@ class Client {
   // Starts calls at random moments, `rate` a second, however slow the answers are, and times each
   // from when it was due. If there is `work`, it is done over and over between calls.
   Tally open_loop(Clock::time_point end, double rate, const std::function<void()>& work = {});
+  Tally burst(uint32_t calls);
   // Starts `calls` at once at `start`, and again after every `period`.
   Tally bursts(Clock::time_point start, Clock::time_point end, Nanoseconds period, uint32_t calls);
 

@@ -24,8 +24,9 @@ void Plan::declare(CLI::App& app) {
   };
   app.add_option("--mode", mode,
                  "closed: a fixed number in flight; open: a fixed rate; burst: all ranks at once; "
-                 "idle: no calls; compute: the open loop beside computation; calls: time each kind")
-      ->check(CLI::IsMember({"closed", "open", "burst", "idle", "compute", "calls"}));
+                 "idle: no calls; compute: the open loop beside computation; calls: time each kind; "
+ "step: write a block, make a burst of calls, wait for all ranks, read four blocks")
+      ->check(CLI::IsMember({"closed", "open", "burst", "idle", "compute", "calls", "step"}));
   app.add_option("--ranks", clients, "Processes that make calls")->check(CLI::Range(1, 16384));
   app.add_option("--seconds", seconds, "How long to measure")->check(CLI::Range(0.05, 86400.0));
   app.add_option("--warm-up", warm_up_seconds, "Seconds of load before that")
@@ -38,7 +39,7 @@ void Plan::declare(CLI::App& app) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--skew", skew, "Zipf exponent of the keys; 0 is uniform")
       ->check(CLI::Range(0.0, 4.0));
-  app.add_option("--in-flight", in_flight, "Calls at once on each rank, if closed or burst")
+  app.add_option("--in-flight", in_flight, "Calls at once on each rank, if closed, burst or step")
       ->check(CLI::Range(1, 65536));
   app.add_flag("--batches", batches, "If closed, start more calls only when all are answered");
   app.add_option("--rate", rate_per_client, "Calls a second on each rank, if open or compute")
@@ -48,7 +49,7 @@ void Plan::declare(CLI::App& app) {
   app.add_option("--blocks", blocks_per_second,
                  "Blocks that each rank also puts or gets a second, on another thread")
       ->check(CLI::Range(0.0, 1e5));
-  add_size("--block-size", block_bytes, "The size of those blocks");
+  add_size("--block-size", block_bytes, "The size of those blocks, and of a step's");
   app.add_flag("--pin", pin, "Confine each rank to one core");
   app.add_flag("--in-job", in_job, "Be one rank of a job that a launcher started");
   app.add_flag("--json", json, "Report as JSON");

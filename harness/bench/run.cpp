@@ -47,7 +47,11 @@ Run::Run(Plan plan, TargetFactory make_target, uint32_t rank, uint32_t size,
                      {"keys", plan_.load().keys}, {"value_bytes", plan_.value_bytes},
                      {"gets", plan_.get_share},   {"skew", plan_.skew},
                      {"seconds", plan_.seconds}};
-  if (plan_.mode == "closed" || plan_.mode == "burst") {
+  if (plan_.mode == "step") {
+    stepper_.emplace(make_target_(), plan_, rank, size);
+    report_["plan"]["block_bytes"] = plan_.block_bytes;
+  }
+  if (plan_.mode == "closed" || plan_.mode == "burst" || stepper_) {
     report_["plan"]["in_flight"] = plan_.in_flight;
   } else if (plan_.mode == "open" || plan_.mode == "compute") {
     report_["plan"]["offered_per_s"] = plan_.rate_per_client * size;
@@ -80,6 +84,7 @@ void Run::measure(double rate_alone) {
       {.errors = warm_up.errors, .wrong = warm_up.wrong, .first_problem = warm_up.first_problem});
 
   record("load", tally, plan_.value_bytes);
+  if (stepper_) report_["load"].erase("gb_per_s");  // Its values have two sizes.
   if (blocks) record("blocks", block_tally.get(), plan_.block_bytes);
   report_["load"]["core_percent_per_rank"] =
       100 * sum(tally.cpu_seconds / tally.seconds) / coordinator_.size();
@@ -94,6 +99,7 @@ void Run::measure(double rate_alone) {
 Tally Run::apply_load(Clock::time_point start, double seconds) {
   const auto end = start + length_of(seconds);
   if (plan_.mode == "closed") return client_.closed_loop(end, plan_.in_flight, plan_.batches);
+  if (stepper_) return stepper_->run_until(end, client_);
   if (plan_.mode == "open") return client_.open_loop(end, plan_.rate_per_client);
   if (plan_.mode == "burst") {
     return client_.bursts(start, end, length_of(plan_.burst_period_seconds), plan_.in_flight);

@@ -6,6 +6,7 @@
 
 #include "harness/bench/coordinator.h"
 #include "harness/bench/plan.h"
+#include "harness/bench/step.h"
 
 namespace holdfast::bench {
 
@@ -41,6 +42,7 @@ class Run {
   TargetFactory make_target_;
   Coordinator coordinator_;
   Client client_;
+  std::optional<Stepper> stepper_;
   std::vector<pid_t> processes_;
   uint64_t work_done_ = 0;
   uint64_t problems_ = 0;

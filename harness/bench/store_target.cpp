@@ -13,7 +13,7 @@ namespace {
 Answer answer_of(const Result& result) {
   const auto slot = static_cast<uint32_t>(result.tag());
   if (result) return {slot, Answer::Kind::kDone, result.value()};
-  if (result.status() == Status::kNotFound) return {slot, Answer::Kind::kMissing};
+  if (result.status() == Status::kNotFound || result.status() == Status::kTimeout) return {slot, Answer::Kind::kMissing};
   return {slot, Answer::Kind::kError, result.message()};
 }
 
@@ -29,6 +29,9 @@ class StoreTarget : public Target {
   }
   void put(uint32_t slot, std::string_view key, std::string_view value) override {
     calls_.push_back(Call::put(key, value).tagged(slot));
+  }
+  void wait(uint32_t slot, std::string_view key) override {
+    calls_.push_back(Call::wait(key, 0, std::chrono::seconds(10)).tagged(slot));
   }
   void collect(Nanoseconds timeout, OnAnswer on_answer) override {
     if (queue_) {

@@ -35,6 +35,8 @@ class Target {
   // These queue a call. Its key and value stay valid until it is answered.
   virtual void get(uint32_t slot, std::string_view key) = 0;
   virtual void put(uint32_t slot, std::string_view key, std::string_view value) = 0;
+  // A get that may be held until the key exists. A store that cannot do that is polled.
+  virtual void wait(uint32_t slot, std::string_view key) { get(slot, key); }
   // Sends what is queued, and waits up to `timeout` for answers. It may return early with none.
   virtual void collect(Nanoseconds timeout, OnAnswer on_answer) = 0;
 };
