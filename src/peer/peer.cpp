@@ -332,9 +332,7 @@ class Peer::Parts final : private RouterHost {
     } else if (message.term.generation == current) {
       const std::optional<Member> primary = context.view->primary(message.term.range);
       // A write has only one value, so it does not matter who passes that on.
-      bool is_passed_on = std::is_same_v<RangeMessage, Stage>;
-      if constexpr (std::is_same_v<RangeMessage, Append>) is_passed_on = message.is_lap;
-      if (!is_passed_on && primary != from && primary != context.self) {
+      if (!std::is_same_v<RangeMessage, Stage> && primary != from && primary != context.self) {
         return context.count("false_primary_refused");
       }
       ranges.on(from, std::move(message));

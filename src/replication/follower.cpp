@@ -61,14 +61,9 @@ void Follower::on(Append&& append) {
     replica_.commit_next();
   }
   if (learner_) learner_->give_up_if_over();
-  if (!append.onward.empty()) {
-    const Member next = append.onward.back();
-    append.onward.pop_back();
-    return services_.context.send(next, std::move(append));
-  }
   const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
   services_.context.send(primary_, Appended{term_, learner_ ? learner_->copy() : 0, append.round,
-                                            matched_, lack, room >> 10, rest, append.is_lap});
+                                            matched_, lack, room >> 10, rest});
 }
 
 Lack Follower::take(Append& append) {

@@ -113,9 +113,6 @@ void Pipeline::on(Member from, const Appended& appended) {
                                             context.now);
     }
   }
-  if (appended.is_lap) {
-    for (Link& each : links_) each.round = std::max(each.round, appended.round);
-  }
   if (appended.round > link->round) link->awaited_since = services_.context.now;
   link->round = std::max(link->round, appended.round);
   // A follower may have committed more than this primary knows to be, but never holds more.
@@ -180,17 +177,6 @@ void Pipeline::begin_round() {
   shipped_ = replica_.last();
   announced_ = replica_.committed();
   announce_at_ = kNever;
-  static const bool takes_laps = getenv("TRY_LAPS") != nullptr;  // A prototype.
-  const auto is_level = [&](const Link& link) { return link.copy == 0 && link.room > 0 && link.matched == shipped_; };
-  if (takes_laps && links_.size() > 1 && std::ranges::all_of(links_, is_level)) {
-    Append lap{term_, round_, replica_.committed(), inherited_, shipped_ + 1};
-    lap.is_lap = true;
-    for (const Link& link : links_) lap.onward.push_back(link.member);
-    if (round_ % 2 == 0) std::ranges::reverse(lap.onward);
-    const Member first = lap.onward.back();
-    lap.onward.pop_back();
-    return services_.context.send(first, std::move(lap));
-  }
   for (Link& link : links_) {
     if (link.round + 1 == round_) link.awaited_since = round_began_;
     ship(link);

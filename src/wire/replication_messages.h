@@ -57,9 +57,7 @@ struct Append {
   Sequence first = 0;
   std::vector<Entry> entries;
   bool leases = false;  // Confirming the round also grants a lease.
-  bool is_lap = false;  // It goes from follower to follower, and the last answers for all.
-  std::vector<Member> onward;
-  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases, is_lap, onward)
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases)
 };
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
@@ -72,8 +70,7 @@ struct Appended {
   Lack lack = Lack::kNothing;  // What keeps `matched` from rising.
   uint64_t room_kib = 0;       // For new user data.
   Duration rest{};             // As in ReturnPath.
-  bool is_lap = false;
-  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest, is_lap)
+  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest)
 };
 
 // A block goes to the followers before it is ordered, so that it holds up no other write.
