@@ -123,6 +123,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
     config.ports = ports.as_ports();
   }
   read_budgets(options, sources, config);
+  // ReadMode says what leases gain, and why they are off.
   config.settings.reads = static_cast<ReadMode>(
       sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
   const Setting timeout = sources.number("timeout", options.timeout);
