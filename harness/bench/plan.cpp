@@ -22,10 +22,11 @@ void Plan::declare(CLI::App& app) {
         ->transform(CLI::AsSizeValue(false).description(""))
         ->check(CLI::Range(sizeof(Stamp), core::kMaxValueBytes));
   };
-  app.add_option("--mode", mode,
-                 "closed: a fixed number in flight; open: a fixed rate; burst: all ranks at once; "
-                 "idle: no calls; compute: the open loop beside computation; calls: time each kind; "
- "step: write a block, make a burst of calls, wait for all ranks, read four blocks")
+  app.add_option(
+         "--mode", mode,
+         "closed: a fixed number in flight; open: a fixed rate; burst: all ranks at once; "
+         "idle: no calls; compute: the open loop beside computation; calls: time each kind; "
+         "step: write a block, make a burst of calls, wait for all ranks, read four blocks")
       ->check(CLI::IsMember({"closed", "open", "burst", "idle", "compute", "calls", "step"}));
   app.add_option("--ranks", clients, "Processes that make calls")->check(CLI::Range(1, 16384));
   app.add_option("--seconds", seconds, "How long to measure")->check(CLI::Range(0.05, 86400.0));

@@ -13,7 +13,8 @@ namespace {
 Answer answer_of(const Result& result) {
   const auto slot = static_cast<uint32_t>(result.tag());
   if (result) return {slot, Answer::Kind::kDone, result.value()};
-  if (result.status() == Status::kNotFound || result.status() == Status::kTimeout) return {slot, Answer::Kind::kMissing};
+  if (result.status() == Status::kNotFound || result.status() == Status::kTimeout)
+    return {slot, Answer::Kind::kMissing};
   return {slot, Answer::Kind::kError, result.message()};
 }
 

@@ -32,7 +32,7 @@ void copy_value(const Shape& shape, const Value& value, holdfast_result& result)
     result.message = "the value is larger than the buffer; pass a buffer of the value's size";
     return;
   }
-  // GCC 12's std::ranges::copy would move one byte at a time.
+  // GCC 12's std::ranges::copy would be a loop, which at -O2 moves one byte at a time.
   value.bytes().copy(static_cast<char*>(shape.buffer), value.size());
 }
 

@@ -78,7 +78,7 @@ class Replica {
       table.store(entry.key, entry.result.version, entry.value);
     }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
-    for (const std::string& key : erased_by(entry)) table.erase(key);
+    if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));
     records.add(entry);
     tail_growth_ -= entry.growth;
     tail_.pop_front();

@@ -91,7 +91,8 @@ KeyState Writes::state_of(std::string_view key, Op op) const {
     const size_t size = entry.value.size();
     return {entry.result.version, size, count(size, [&] { return entry.value; })};
   }
-  if (const auto found = inherited_items_.find(absl::string_view(key.data(), key.size())); found != inherited_items_.end()) {
+  if (const auto found = inherited_items_.find(absl::string_view(key.data(), key.size()));
+      found != inherited_items_.end()) {
     const Item& item = found->second;
     return {item.version, item.value.size(), count(item.value.size(), [&] { return item.value; })};
   }

@@ -75,11 +75,16 @@ bool Leaf::store(uint64_t position, std::string_view key, Version version, const
 }
 
 bool Leaf::erase(uint64_t position, std::string_view key) {
+  if (!remove(position, key)) return false;
+  tidy();
+  return true;
+}
+
+bool Leaf::remove(uint64_t position, std::string_view key) {
   const Place place = locate(position, key);
   if (!place.found) return false;
   make_hole(row_at(place.index));
   index_.erase(index_.begin() + static_cast<ptrdiff_t>(place.index));
-  tidy();
   return true;
 }
 
@@ -194,7 +199,7 @@ uint32_t Leaf::make_room(size_t size) {
 
 void Leaf::write(uint32_t offset, std::string_view record, const Value& value) {
   char* const out = arena_.data() + offset;
-  std::ranges::copy(record, out);
+  record.copy(out, record.size());
   const Row row(out, nullptr);
   data_bytes_ += row.key().size() + row.value_size();
   if (row.packed()) return;
@@ -247,10 +252,20 @@ void Leaf::compact() {
     shift += holes[index].size;
     std::memmove(arena_.data() + begin - shift, arena_.data() + begin, end - begin);
   }
-  // From the last hole back, since a slot that has moved stays behind all earlier holes. This
-  // loop has no branch to mispredict, and is several times faster than a search for each slot.
-  for (auto hole = holes.rbegin(); hole != holes.rend(); ++hole)
-    move_slots(index_, hole->offset, hole->size);
+  if (holes.size() <= kMaxHoles) {
+    // From the last hole back, since a slot that has moved stays behind all earlier holes. This
+    // loop has no branch to mispredict, and is several times faster than a search for each slot.
+    for (auto hole = holes.rbegin(); hole != holes.rend(); ++hole)
+      move_slots(index_, hole->offset, hole->size);
+  } else {
+    // Each hole now stands for itself and all before it.
+    for (size_t index = 1; index < holes.size(); ++index)
+      holes[index].size += holes[index - 1].size;
+    for (Slot& slot : index_) {
+      const auto next = std::ranges::upper_bound(holes, slot & kOffsetMask, {}, &Hole::offset);
+      if (next != holes.begin()) slot -= std::prev(next)->size;
+    }
+  }
   hole_bytes_ = 0;
   arena_.resize(arena_.size() - shift);
 }

@@ -24,6 +24,9 @@ class Leaf {
   // Returns false, with no row changed, if the leaf is too full.
   bool store(uint64_t position, std::string_view key, Version version, const Value& value);
   bool erase(uint64_t position, std::string_view key);
+  // The two halves of erase, for many rows at once. Call tidy before any other change.
+  bool remove(uint64_t position, std::string_view key);
+  void tidy();
   // Returns false if `visit` did. `from` has one of this leaf's positions.
   bool walk(Cursor from, RowVisitor visit) const;
   [[nodiscard]] Cursor middle() const { return Cursor::at(row_at(size() / 2).key()); }
@@ -69,7 +72,6 @@ class Leaf {
   void forget(const Row& row);
   void add_hole(size_t offset, size_t size);
   void make_hole(const Row& row);
-  void tidy();
   void compact();
 
   std::vector<Slot> index_;  // In the order of (position, key).

@@ -94,6 +94,12 @@ struct Table::State {
     sweep_credit = static_cast<int32_t>(credit);
   }
 
+  void after_erasing(Leaves::iterator leaf, size_t bytes_before) {
+    defragment(bytes_before - data_bytes);
+    if (size == 0 || leaf->second->fill_percent() > kMergePercent / 2) return;
+    while (leaf != leaves.end()) leaf = merge(leaf);
+  }
+
   void split(Leaves::iterator found) {
     const Cursor first = found->first;
     const Leaf& leaf = *found->second;
@@ -185,17 +191,34 @@ void Table::store(std::string_view key, Version version, const Value& value) {
 bool Table::erase(std::string_view key) {
   if (!state_) return false;
   const uint64_t position = position_of(key);
-  auto found = state_->leaf_of({position, key});
+  const auto found = state_->leaf_of({position, key});
   Leaf& leaf = *found->second;
   const size_t bytes_before = state_->data_bytes;
   if (!state_->change(leaf, [&] { return leaf.erase(position, key); })) return false;
-  state_->defragment(bytes_before - state_->data_bytes);
-  if (state_->size == 0) {
-    state_.reset();
-  } else if (leaf.fill_percent() <= kMergePercent / 2) {
-    while (found != state_->leaves.end()) found = state_->merge(found);
-  }
+  state_->after_erasing(found, bytes_before);
+  if (state_->size == 0) state_.reset();
   return true;
+}
+
+// From the last key back, so that few slots shift. Each leaf is compacted once.
+void Table::erase_all(std::span<const std::string> keys) {
+  for (auto key = keys.rbegin(); state_ && key != keys.rend();) {
+    Cursor at = Cursor::at(*key);
+    const auto found = state_->leaf_of(at);
+    Leaf& leaf = *found->second;
+    const size_t bytes_before = state_->data_bytes;
+    state_->change(leaf, [&] {
+      do {
+        leaf.remove(at.position, at.key);
+        if (++key == keys.rend()) break;
+        at = Cursor::at(*key);
+      } while (state_->leaf_of(at) == found);
+      leaf.tidy();
+      return true;
+    });
+    state_->after_erasing(found, bytes_before);
+    if (state_->size == 0) state_.reset();
+  }
 }
 
 void Table::walk(Cursor from, Visitor visit) const {

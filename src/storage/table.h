@@ -4,6 +4,8 @@
 
 #include <memory>
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -23,6 +25,8 @@ class Table {
   [[nodiscard]] std::optional<Row> find(std::string_view key) const;
   void store(std::string_view key, Version version, const Value& value);
   bool erase(std::string_view key);
+  // Several times faster than one by one, if the keys are in the order of a walk.
+  void erase_all(std::span<const std::string> keys);
 
   // Visits the rows from `from` on, in rising order, until `visit` returns false.
   using Visitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;

@@ -17,12 +17,12 @@ enum class Op : uint8_t {
   kWait,  // Until its version is above `argument`; kTimeout after `timeout`.
   // Writes of `key`. Outcome::version is the new version, or the current one with kConflict.
   kPut,
-  kPutIf,    // `argument` is the expected version.
-  kErase,    // kNotFound if there was nothing to erase.
+  kPutIf,  // `argument` is the expected version.
+  kErase,  // kNotFound if there was nothing to erase.
   // `argument` is the expected version. With a `value`, that lists the keys to erase instead, as
   // Fingerprints of `key`'s range. Outcome::number counts them, and kConflict means none.
   kEraseIf,
-  kAdd,      // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
+  kAdd,  // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
   // A put that keeps the version in `argument`. If that is 0, `value` is a list of Items of `key`'s
   // range, and is not large. kConflict once the restore is over.
   kRestore,

@@ -31,6 +31,11 @@ class Twin {
     RC_ASSERT(table.erase(key) == (model_.erase({position_of(key), key}) == 1));
   }
 
+  void erase_all(const std::vector<std::string>& keys) {
+    table.erase_all(keys);
+    for (const std::string& key : keys) model_.erase({position_of(key), key});
+  }
+
   void check_key(const std::string& key) const {
     const auto expected = model_.find({position_of(key), key});
     const std::optional<Row> row = table.find(key);
@@ -84,6 +89,28 @@ Table ledger(size_t rows, size_t value_bytes) {
   for (size_t row = 0; row < rows; ++row)
     table.store(key_of(row), make_version({1}, row + 1), value);
   return table;
+}
+
+TEST(Table, ErasesListsInAnyOrderWithAbsentAndRepeatedKeys) {
+  constexpr size_t kRows = 20'000;
+  std::minstd_rand random;
+  Twin twin;
+  for (size_t row = 0; row < kRows; ++row) {
+    twin.store(key_of(row), row + 1, std::string(row % 97 == 0 ? 5000 : row % 50, 'v'));
+  }
+  for (size_t round = 0; twin.table.size() > 0; ++round) {
+    std::vector<std::string> keys{"absent"};
+    twin.table.walk(0, [&](uint64_t /*position*/, const Row& row) {
+      if (random() % 4 <= round % 4) keys.emplace_back(row.key());
+      return keys.size() < 3000;
+    });
+    keys.push_back(keys.back());
+    if (round % 3 == 2) std::ranges::shuffle(keys, random);
+    twin.erase_all(keys);
+    twin.check_all();
+    for (size_t row = 0; row < kRows; row += 7) twin.check_key(key_of(row));
+  }
+  EXPECT_EQ(twin.table.memory_bytes(), 0);
 }
 
 TEST(Table, AgreesWithAMapAsItGrowsAndShrinks) {
