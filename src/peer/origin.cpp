@@ -53,7 +53,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
   }
   pending.goes_ahead =
-      pending.call.is_alone || (gate_.is_overloaded() && refusals_.take(pending.call.key));
+      pending.call.is_alone || (!unsent_.empty() && refusals_.take(pending.call.key));
   if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
   waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
@@ -209,7 +209,8 @@ void Origin::send(uint64_t number, Pending& pending) {
       .value = call.value,
       .argument = call.argument,
       .hold = pending.is_held_wait(),
-      .began = pending.began};
+      // Hops serve the oldest first too.
+      .began = pending.began - (pending.goes_ahead ? kCallDeadline : Duration{})};
   if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
@@ -351,6 +352,9 @@ void Origin::add_to(Stats& stats) const {
 
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   Stats& stats = context_.stats;
+  if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
+    refusals_.note(pending.call.key);
+  }
   if (is_user_call(pending.call.op)) {
     if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)
       ++stats.errors;

@@ -195,15 +195,10 @@ void Origin::run_due() {
 
 void Origin::on_too_late(uint64_t number) {
   context_.count("call_not_started");
-  refusals_.note(find(number).call.key);
   finish(number, {Status::kUnavailable});
 }
 
-void Origin::on_waited_out(uint64_t number) {
-  Pending& pending = find(number);
-  refusals_.note(pending.call.key);
-  expire(number, pending);
-}
+void Origin::on_waited_out(uint64_t number) { expire(number, find(number)); }
 
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();

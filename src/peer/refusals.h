@@ -7,7 +7,7 @@
 
 namespace holdfast::core {
 
-// The keys of the calls that were last turned away. Under a lasting overload each try has the same
+// The keys of the calls that last ran out of time. Under a lasting overload each try has the same
 // odds, so without this a caller that repeats a call could lose for half a minute.
 class Refusals {
  public:
