@@ -80,6 +80,9 @@ contact only every two seconds, so it would learn too slowly. The slow rank know
 | Hops stay | 293 ms | 1,060 ms, for 4 s | 466 ms |
 | Routed round | 225 ms | 597 ms | 327 ms |
 
+With everything, at 362f7ab, the simulated job stalls 338 ms at the start, 363 ms at the cut, 100 ms at the return, 227 ms at a pause, 163 ms when 5% are killed and 44 ms when they restart,
+in 37 views, with no error and no healthy rank suspended. At 2.5 times the load it suspends none either.
+
 ## On real machines
 
 2,048 ranks on 32 machines, one run each, with other work landing between them. [docs/scale.md](../docs/scale.md) has the current figures.

@@ -88,6 +88,7 @@ Under loss the job also opened a quarter more sockets in six seconds. A repeated
 | To 23%, with a queue of 1.5 s | 248, 87, 70,000 | 166, 68, 89,000 | 192, 31, 20,000 |
 
 Other work on calls landed between the columns. The second row is beyond any rule here. No dial can finish through such a queue, and the job has more errors with the brake than without, as those machines are better out.
+Only 7 accusations in its last column are for silence; the rest are verdicts on paths.
 
 ## Tried, and wrong guesses
 
@@ -101,6 +102,8 @@ Other work on calls landed between the columns. The second row is beyond any rul
 
 ## What is left
 
-8 of 3,000 seeds of `--overload-alone` still suspend a healthy rank or node, with the wider jobs. Five are verdicts on paths, and three on silence. In those of that kind that we traced, a node's own queue fills or overflows with no warning, and for 300 to 500 ms none of the three
+Patience has a price. A rank that stalled for 190 ms two seconds ago is missed after 310 ms instead of under 285, and as soon as ever after four. Two tests were changed for that and for the brake.
+
+3 of 3,000 seeds of `--overload-alone` still suspend a healthy node, with the wider jobs (8 before the brake and the last changes to path tests). Where we traced a verdict on silence, a node's own queue fills or overflows with no warning, and for 300 to 500 ms none of the three
 ranks that look hears a byte of it. The cure is a data path that cannot queue so much at once, or a longer timeout for all. A false accusation now costs a whole node, where it cost a rank or two.
 The seat still waits for the rest of a domain once two of its nodes are accused (`covers_part_of_a_domain`), since a fixed gap would give an idle job four views for one chassis.

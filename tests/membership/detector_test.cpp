@@ -318,6 +318,21 @@ TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   EXPECT_EQ(job.log.size(), 1U) << testing::PrintToString(job.log);
 }
 
+TEST_F(Detector, PacketsLostAllOverTheJobSoonSuspendNobody) {
+  for (uint32_t turn = 0; turn < 16; ++turn) {
+    const Rank victim{turn * 10 % 32};
+    job.hold([=](const Letter& letter) { return letter.from.rank == victim; });
+    job.run(620ms);  // Two lost packets in a row, for TCP.
+    job.fate = nullptr;
+    job.release_held();
+    job.run(400ms);
+  }
+  EXPECT_LE(job.ever_suspended.size(), 4U);
+  job.run(31s);
+  job.set({{3}}, State::kSilent);  // Its node was not among those that came back.
+  EXPECT_LT(settle({{3}}), 350ms);
+}
+
 TEST_F(Detector, ASeriesOfSuspensionsBrakesItselfButNotTheNewsOfAKill) {
   for (uint32_t turn = 0; turn < 16; ++turn) {
     const std::vector<Rank> node = job.node_of({turn * 10 % 32});
