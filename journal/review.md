@@ -130,6 +130,53 @@ Nothing was found on how Lustre caches missing names, and GPFS was not looked at
 | A seed may end as beyond recovery (f0d4167, narrowed in b6b2d44) | An exemption, but a fair one. It needs the council's majority and every holder of a range to die with a view that no survivor has, which is the case of `recover --accept-old-values`. The history so far is still checked, and the search prints the count: 1 of seeds 1 to 2,000 |
 | `missed_bytes` in a chaos report is counted from the history, no longer estimated | Sound. It leaves out unknown writes and those after the wake, so it can only make repair look worse |
 
+## Tests that were changed after b7aa303
+
+A third model, which wrote none of the code, read every line of `git diff b7aa303 --diff-filter=MDR -- tests sim harness`, and the new simulator tests.
+It judged by reading, and removed no rule to see a test fail.
+
+### Eased
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Search.OverloadAloneSuspendsNoRankAndEndsCalm` | New, and allows 5 of its 100 seeds to leave over 1% of their writes unknown | **It covers a regression.** That failure rose from 6 seeds of 3,000 to about 50 when values of up to 128 KiB began to ride the log, and to 70 with wider jobs. It does hold suspensions and calm at 0 |
+| `Detector.MissesABusyRankSooner…` | The last silence comes 4 s after the rank's stalls, not 2 s | **Eased.** A rank that has just stalled asks for patience, and is missed later for some seconds. That is a price of the design |
+| `Detector.LearnsPatienceFromFalseAlarms…` | Became two tests: one rank that is slow again and again, and a series of whole nodes | **Partly replaced.** Sixteen different lone ranks that each lose two packets are no longer tried. The last victim is another, since a node that came back now needs 3 s for two minutes |
+| `Recover.DoesNotTrustAnOldViewAboutWhoIsDead` | `recover` is given a record of the restart | **Eased.** With a rendezvous there is no record, and `--accept-old-values` now shuts out a restarted rank that it used to wait for. The manual says so |
+| `Detector.ACutLinkCostsOneEnd…` | A whole node is suspended, where one rank was | The product's cost is higher. The test is stricter otherwise: the node stays out, and returns within 1 s of the mend |
+| `Pace.ALargeJobThatKeepsChanging…` | At most 3 views, not 16 to 27; all promotions within 1.1 s | Ordinary promotions wait longer, by design. The limit on a suspension is unchanged |
+| The `nodes` case of `test_slurm.py` | No imitation of a newer `srun`, and no check that a step was aborted | Fair, as `srun` is now killed. But nothing newer than 22.05 is even imitated |
+
+### Replaced by one as strict, or stricter
+
+| Test or check | Now |
+|---|---|
+| The checks on `close` in `Departures` and `ProcessRules` | `OneWayOut`. It also objects to an end under a briefly suspended rank, and two tests show it failing. It asks for 10 s of absence, not 30, as clocks may run three times as fast. It excuses a hand-over that a recovery gave up |
+| `close_job` | Adds freezes and firewalls, and allows 1 minute after the last call, not 2 |
+| `Aftermath::is_in_place` | Uses the view's own placement, and allows an unwanted holder only while there are too few others |
+| Calm after overload | Counts from the end of calls with `retry_for`. In the half of the seeds that have none it is as before |
+| `LinkCredit.SendersFillALink…` | Went with its class. `Window.KeepsAPortBusy…` asks as much of the window that guests now use, but at one speed of link |
+| `Race.AValueWrittenDuringACopy…` | `Learner.AValueThatIsWrittenBeforeItsPage…`, which counts all bytes received |
+| `Repair.CopiesWithTimeToSpare…` | Went with the stagger. `RepairUnderLoad` limits what repair costs calls |
+| `Room.NoMoreLargeValuesAreCopied…`, and the late call of `QueuedCallsLeaveOldestFirst…` | Their rules are gone. New tests ask that a call with one round trip left is sent, and that one with 1 ms is not |
+| `LostAnswer.ABlock…`, `RefusedMemory.ABlockIsFull…` | Their sizes follow the new limit of the log, and a new test takes the other side of it |
+| Two tests of guests remove `holdfast.job` | Sound. With the file the guest now gets `Closed`, which `test_way_out.py` checks |
+| The ledger recipe's tests | Ported, with no lease where they had a short one. The late claim is an invariant of `sim/ensemble` |
+
+### The tests that had been eased before
+
+| Test | At full strength again? |
+|---|---|
+| `ASilentChassisStartsNoStorm` | Yes: 3,000 packets a second, and a new limit on the suspension. Its gauge changed, as ranges that failed are now asked again at once, so its stalls cannot be compared with older ones |
+| `ABacklogDrains…` | Yes: 0.1 s and 11 round trips |
+| `AFollowerThatIsAViewBehind…` | Yes: it has its lag of 20 ms |
+| `wanted_block` | Yes, in CI wherever network namespaces can be made |
+| `--overload-alone` | **No**: in CI only with the allowance above |
+| `Aftermath::is_forgotten` | Yes: it is gone, and the product finds the job on record. The simulated record is always current, and a real one may lag |
+| Tests that name a seed | Partly. Seed 43368 is scripted. `AJoinThatCanNeverApply…` still names two, whose schedules have changed since |
+
+One gap is left in the harness: `holdfast chaos` records `Lost` as `Unavailable`, so a false `Lost` shows there only as a stall. The simulator does check it.
+
 ## Structure
 
 No include pointed upward, and `tests/layers` now keeps it so. A search for repeated runs of lines
