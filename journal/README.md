@@ -1,0 +1,97 @@
+# The journal
+
+Each entry records one decision: the problem, the options that were tried, their figures, and the wrong guesses. Entries are not
+brought up to date, so their figures and paths are those of their day. The [manual](../README.md#manual) describes the product as it is.
+
+The last column names the entries that supersede a part of one. Read those first.
+
+## Placement and routing
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [placement](placement.md) | IDs by hardware, replica sets, and the odds of loss | [few-neighbours](few-neighbours.md): IDs in jobs of over 512 nodes |
+| [routing](routing.md) | Digits from the link budget, spares and refills | [few-neighbours](few-neighbours.md): the preferred contact |
+| [few-neighbours](few-neighbours.md) | A node talks to few nodes | |
+| [hops-or-direct](hops-or-direct.md) | Two hops on lasting links, or direct links | |
+| [hot-keys](hot-keys.md) | Merged reads | [moving-blocks](moving-blocks.md): the tree for blocks |
+| [topology](topology.md) | Reading failure domains from files | |
+| [node-names](node-names.md) | Machines with one name | [restarts-in-numbers](restarts-in-numbers.md): containers |
+
+## Replication and storage
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [replication](replication.md) | One log a range, on all holders | [repair-under-load](repair-under-load.md): how a copy is made |
+| [reads](reads.md) | Confirmed, leased or quorum reads | |
+| [repair-under-load](repair-under-load.md) | Repair outranks load | |
+| [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |
+| [moving-blocks](moving-blocks.md) | One way to move a block, and readers that pull from each other | |
+| [storage](storage.md) | Rows, large values and frames | |
+| [fragmentation](fragmentation.md) | Gaps between stored values | |
+| [refused-memory](refused-memory.md) | Memory that the system refuses | [one-way-out](one-way-out.md): `new` handlers |
+| [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
+| [one-instant](one-instant.md) | A snapshot as one instant | |
+
+## Failures
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [membership](membership.md) | One agreed view | [one-proposer](one-proposer.md): rotating seats, and the pace of views |
+| [one-proposer](one-proposer.md) | One proposer, few views, and one copy of each for a node | |
+| [detector](detector.md) | Heartbeats and witnesses | [slow-or-silent](slow-or-silent.md): patience. [bad-paths](bad-paths.md): cut links and returns |
+| [slow-or-silent](slow-or-silent.md) | Telling a slow node from a silent one, and the brake on suspensions | |
+| [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | |
+| [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
+| [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
+| [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |
+
+## Load and speed
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [overload](overload.md) | The 2 s bound on overloaded processors | [flow-control](flow-control.md) |
+| [flow-control](flow-control.md) | A window at the origin | [moving-blocks](moving-blocks.md): blocks |
+| [admission-rivals](admission-rivals.md) | The designs that lost to that window | |
+| [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows |
+| [io-loop](io-loop.md) | Which thread does the I/O | |
+| [benchmark](benchmark.md) | A benchmark that is fair to Valkey | |
+| [baseline](baseline.md) | The first whole version, to measure against | |
+
+## Starting, restarting and ending
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [startup](startup.md) | How 16,000 ranks meet | [few-neighbours](few-neighbours.md): gathering |
+| [network-choice](network-choice.md) | Choosing the job's network | |
+| [one-job](one-job.md) | One job in a directory | |
+| [restarts-and-eras](restarts-and-eras.md) | Restarts, eras and old values | [restarts-in-numbers](restarts-in-numbers.md): a council of two |
+| [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | |
+| [closing-and-recovery](closing-and-recovery.md) | Ending a job, and rescuing one | [one-way-out](one-way-out.md): the roll call, and refusals |
+| [one-way-out](one-way-out.md) | One gate for every ending of a process | |
+| [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
+| [launch](launch.md) | One step, spares and requeues | |
+
+## Calls and tools
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [bindings](bindings.md) | One API for four languages | |
+| [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
+| [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | |
+| [tools](tools.md) | One launcher, one load and one director for all tools | |
+| [layout](layout.md) | The folders | |
+| [ci](ci.md) | Fitting CI on two cores | |
+
+## Evidence
+
+| Entry | Subject | Superseded in part by |
+|---|---|---|
+| [checker](checker.md) | The history checker | |
+| [simulator](simulator.md) | The simulator, and the proof that its checks can fail | [simulated-network](simulated-network.md): the network |
+| [simulated-network](simulated-network.md) | A simulated network that can have a storm | |
+| [fault-runs](fault-runs.md) | Faults on real processes | [repair-under-load](repair-under-load.md): paced copies |
+| [scale](scale.md) | The first runs on several machines | |
+| [promises](promises.md) | The promises, checked from outside | |
+| [review](review.md) | Outside readings of the code, and of changed tests | |
+| [first-use](first-use.md) | A newcomer's first use | |
+| [caveats](caveats.md) | The manual's warnings, each tried as a fault | |
