@@ -2,8 +2,8 @@
 
 Supersedes [ledger-recipe.md](ledger-recipe.md), whose faults shaped the ledger here.
 
-Two trial users, an ensemble Kalman filter and a Fortran MPI model, each wrote these four by hand. The first
-hand-written ledger was wrong twice. None of them needs a new protocol, so they are built on plain calls (`src/recipes`).
+Two trial programs, an ensemble Kalman filter and a Fortran MPI model, each had to build these four from plain calls. The first
+such ledger was wrong twice. None of them needs a new protocol, so they are built on plain calls (`src/recipes`).
 
 ## How the simulator runs them
 
