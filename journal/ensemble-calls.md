@@ -61,6 +61,10 @@ take turns. A counter for each step would scale further, but needs a second reco
 | A tree of counters | When a rank fails, all others must climb again, or leaders must be chosen at each level |
 | **Counters of 20 ranks, and the lowest working rank gathers them** | Kept. 800 gets at 16,000 ranks. A conditional put decides, so a second gatherer is harmless |
 
+The independent check hung it at once: the lowest rank arrives, times out and goes on with its work, and nobody gathers. The simulated
+programs never gave up, and the one test with a timeout called again. Marking that in the rank's bits fails for a rank whose call ended in an
+error. So every waiter also looks, the n-th working rank every n quarter-seconds, and reads one counter unless that one is complete.
+
 ## The ledger
 
 | Option | |

@@ -14,6 +14,7 @@ namespace {
 // A rank adds 1 to its own bits. An add of unknown outcome may be repeated, so it has several.
 constexpr uint32_t kBitsPerRank = 3;
 constexpr uint32_t kRanksPerCounter = 20;
+constexpr Duration kLookSpacing = milliseconds(250);
 
 struct Attendance {
   uint32_t size = 0;
@@ -40,13 +41,10 @@ class Barrier {
         attendance_(client, hidden_key(name, "barrier")) {}
 
   std::optional<std::vector<Rank>> pass(Time deadline) {
+    counters_.resize((client_.crew()->size() + kRanksPerCounter - 1) / kRanksPerCounter);
     arrive();
     while (!is_open()) {
-      if (gathers()) {
-        gather(deadline);
-      } else {
-        watch({}, deadline, [&] { return gathers(); });
-      }
+      gathers() ? gather(deadline) : stand_by(deadline);
       if (!is_open() && client_.now() >= deadline) return std::nullopt;
     }
     std::vector<Rank> arrived;
@@ -80,17 +78,45 @@ class Barrier {
     has_added_ = true;
   }
 
-  [[nodiscard]] bool gathers() const {
+  [[nodiscard]] uint32_t working_ranks_below(uint32_t most) const {
     const CrewPtr crew = client_.crew();
-    Rank lowest;
-    while (lowest < self_ && !crew->works(lowest)) lowest = lowest.next();
-    return lowest == self_ && crew->works(self_);
+    uint32_t count = 0;
+    for (Rank rank; rank < self_ && count < most; rank = rank.next()) {
+      count += crew->works(rank) ? 1 : 0;
+    }
+    return count;
+  }
+
+  [[nodiscard]] bool gathers() const {
+    return working_ranks_below(1) == 0 && client_.crew()->works(self_);
   }
 
   // Decides, or else waits until the first counter that lacks a rank changes, or the view does.
   void gather(Time deadline) {
     const CrewPtr crew = client_.crew();
-    counters_.resize((crew->size() + kRanksPerCounter - 1) / kRanksPerCounter);
+    const std::optional<uint32_t> lacking = try_to_decide(*crew);
+    if (!lacking) return;
+    watch({{counter_key(*lacking), counters_[*lacking].version}}, deadline,
+          [&] { return client_.crew()->epoch() != crew->epoch(); });
+  }
+
+  // The gatherer may have arrived and then given up waiting. So the others look too, each the more
+  // seldom the higher its rank: in all, some 40 gets a second at 16,000 ranks.
+  void stand_by(Time deadline) {
+    const Time look_at =
+        client_.now() + kLookSpacing * std::max(working_ranks_below(UINT32_MAX), 1U);
+    watch({}, std::min(look_at, deadline), [&] { return gathers(); });
+    if (is_open() || client_.now() < look_at) return;
+    const CrewPtr crew = client_.crew();
+    if (!crew->works(self_)) return;  // Its view may be long out of date.
+    const uint32_t first = awaited_counter_;
+    counters_[first] = client_.get(counter_key(first));
+    const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
+    if (!std::ranges::binary_search(lacking, first)) try_to_decide(*crew);
+  }
+
+  // Returns the first counter that still lacks a working rank, if there is one.
+  std::optional<uint32_t> try_to_decide(const Crew& crew) {
     std::vector<uint32_t> open = counters_that_lack([](Rank) { return true; });
     client_.run_all(
         open.size(), kSmallCallWindow,
@@ -98,10 +124,10 @@ class Barrier {
           return Call{Op::kGet, counter_key(open[index])};
         },
         [&](size_t index, Outcome&& outcome) { counters_[open[index]] = std::move(outcome); });
-    open = counters_that_lack([&](Rank rank) { return crew->works(rank); });
-    if (open.empty()) return decide(crew->size());
-    watch({{counter_key(open[0]), counters_[open[0]].version}}, deadline,
-          [&] { return client_.crew()->epoch() != crew->epoch(); });
+    open = counters_that_lack([&](Rank rank) { return crew.works(rank); });
+    if (!open.empty()) return awaited_counter_ = open.front();
+    decide(crew.size());
+    return std::nullopt;
   }
 
   std::vector<uint32_t> counters_that_lack(absl::FunctionRef<bool(Rank)> counts) const {
@@ -148,7 +174,8 @@ class Barrier {
   const std::string& name_;
   Rank self_;
   SharedRecord<Attendance> attendance_;
-  std::vector<Outcome> counters_;  // As the gatherer last read them.
+  std::vector<Outcome> counters_;  // As this rank last read them.
+  uint32_t awaited_counter_ = 0;
   bool has_added_ = false;
   bool has_decided_ = false;
 };

@@ -39,6 +39,13 @@ class Barrier(JobTest):
             self.assertEqual(self.ranks[rank].stdout.readline(), "[0, 1, 2, 3]\n")
         self.assertEqual(store.barrier("meet"), [0, 1, 2, 3])
 
+    def test_it_opens_though_the_lowest_rank_has_arrived_and_given_up(self):
+        store = self.open(dict.fromkeys(range(1, 6), MEETS), retry_for=60)
+        self.assertRaises(holdfast.Timeout, store.barrier, "meet", timeout=0.1)
+        store.put_many((f"go/{rank}", b"") for rank in range(1, 6))
+        for process in self.ranks.values():
+            self.assertEqual(process.stdout.readline(), "[0, 1, 2, 3, 4, 5]\n")
+
 
 class Ledger(JobTest):
     def test_a_paused_owner_is_taken_over_and_only_one_finishes(self):

@@ -141,6 +141,9 @@ void Caller::verify(const Pending& pending, const Result& result, const Response
       result.value().size() <= sizeof(int64_t) || is_valid_value(result.value(), key);
   const std::scoped_lock lock(sample_mutex_);
   if (!is_valid) report(Flaw::kWrong, "returned bytes that nobody wrote there");
+  if (result.status() == Status::kLost && !plan_.beyond_promises) {
+    report(Flaw::kLost, "said that every copy is gone");
+  }
   if (pending.record != 0) return;
   if (response.status == core::Status::kNotFound && !key.starts_with(kBurstPrefix)) {
     report(pending.operation.audit ? Flaw::kLost : Flaw::kStale,
