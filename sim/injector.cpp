@@ -72,6 +72,13 @@ void Injector::reject(const Ranks& victims, Span length) {
   begin("reject the connections of", victims, length, block(std::move(walls)));
 }
 
+void Injector::lose_packets(const Ranks& victims, double share, Span length) {
+  const Ranks others = all_but(victims);
+  std::vector obstacles{between(victims, others), between(others, victims)};
+  for (Obstacle& obstacle : obstacles) obstacle.loss = share;
+  begin(fmt::format("lose {:.2f} of the packets of", share), victims, length, block(obstacles));
+}
+
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
   // By the end a rank's latest process may be another.
   std::vector<Process*> processes;

@@ -212,7 +212,7 @@ void Network::receive(Segment& segment) {
     from.connection().broken = true;
     return flow.abandon();
   }
-  if (!can_pass(from, true) || is_too_large(segment)) {
+  if (!can_pass(from, true) || is_dropped(segment)) {
     if (!obstacles_.empty()) obstructed_.insert(from.number());
     return flow.on_drop(segment);
   }
@@ -279,13 +279,15 @@ bool Network::can_pass(const Socket& from, bool may_bounce) const {
          !(may_bounce && would_bounce(from) && blocked(to.rank(), sender));
 }
 
-bool Network::is_too_large(const Segment& segment) const {
+bool Network::is_dropped(const Segment& segment) {
   const Socket& from = segment.flow->from();
   const size_t bytes = std::min<size_t>(segment.extent.size(), model_.packet_bytes);
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
-    return obstacle.largest_packet > 0 && bytes > obstacle.largest_packet &&
-           obstacle.from[from.process().rank().value] &&
-           obstacle.to[from.other().process().rank().value];
+    if (!obstacle.from[from.process().rank().value] || !obstacle.to[from.other().process().rank().value]) {
+      return false;
+    }
+    return (obstacle.largest_packet > 0 && bytes > obstacle.largest_packet) ||
+           (obstacle.loss > 0 && dice_.chance(obstacle.loss));
   });
 }
 
@@ -334,7 +336,7 @@ void Network::remove(ObstacleId obstacle) {
 
 bool Network::blocked(Rank from, Rank to) const {
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
-    return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.from[from.value] &&
+    return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.loss == 0 && obstacle.from[from.value] &&
            obstacle.to[to.value];
   });
 }

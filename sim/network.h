@@ -19,6 +19,7 @@ struct Obstacle {
   std::vector<bool> to;
   Span delay{};               // Zero lets nothing pass.
   size_t largest_packet = 0;  // If not zero, only larger packets are lost.
+  double loss = 0;  // If not zero, only this share of segments is lost.
   bool rejects = false;  // A firewall then refuses each dial, and resets each connection in use.
 };
 
@@ -104,7 +105,7 @@ class Network {
   Instant acknowledge(const Segment& segment);
   std::optional<Instant> enter(Port& port, const Segment& segment);
   [[nodiscard]] bool can_pass(const Socket& from, bool may_bounce) const;
-  [[nodiscard]] bool is_too_large(const Segment& segment) const;
+  bool is_dropped(const Segment& segment);
   void sever(Connection& connection);
   void size_segments();
   [[nodiscard]] Span draw_latency() { return model_.latency + dice_.up_to(model_.jitter); }

@@ -147,8 +147,10 @@ class Membership::Roles {
     if (active()) path_tests_.on_ask(from, ask);
   }
 
-  void handle(Member /*from*/, Epoch /*epoch*/, PathWorks&& /*works*/) {
-    if (Proof* proof = readmission_.proof()) proof->on_path_works();
+  void handle(Member /*from*/, Epoch /*epoch*/, PathReport&& report) {
+    path_tests_.on_report(report);
+    Proof* proof = readmission_.proof();
+    if (proof != nullptr && report.suspect == context_.self && report.works) proof->on_path_works();
   }
 
   void handle(Member from, Epoch /*epoch*/, Congested&& notice) {

@@ -58,16 +58,18 @@ struct FullProbe {
   HOLDFAST_FIELDS(stamp, is_answer, padding)
 };
 
-// Asks for a test of the path to `suspect`: as a second opinion, or, from a suspended rank about
-// itself, for a PathWorks.
+// Asks for a test of the path to `suspect`, and a PathReport: as a second opinion, or from a
+// suspended rank about itself.
 struct AskPathTest {
   Member suspect;
   bool of_rate = false;  // Or else only of whether large packets pass at all.
   HOLDFAST_FIELDS(suspect, of_rate)
 };
 
-struct PathWorks {
-  HOLDFAST_FIELDS()
+struct PathReport {
+  Member suspect;
+  bool works = false;  // Or else it drops large packets. An unclear result is not reported.
+  HOLDFAST_FIELDS(suspect, works)
 };
 
 // The sender's node has a standing queue of this length, and would rather not pass calls on.
@@ -261,7 +263,7 @@ struct Roll {
 
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
-                 PathWorks, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
+                 PathReport, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
                  Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell, Roll,
                  Congested>;
 

@@ -254,6 +254,18 @@ TEST_P(BadLinks, ANodeWhosePortIsOnlyFullIsNotSuspended) {
   EXPECT_EQ(job.views(), 0U);
 }
 
+TEST_P(BadLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
+  BusyJob job({.nodes = 32, .ranks_per_node = 4, .nodes_per_domain = 8}, GetParam());
+  const std::vector<NodeId> nodes{{8}, {9}, {10}, {11}};
+  job.pass(1s);
+  job.excuse(job.faults.ranks_of(nodes));
+  job.faults.lose_packets(job.faults.ranks_of(nodes), 0.35, 20s);
+  job.pass(20s);
+  EXPECT_GT(job.cluster.count("path_tested"), 0U);
+  EXPECT_EQ(job.cluster.count("dispute_settled"), 0U);
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
   BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
   job.put_blocks({0}, size_t{1} << 20, 200ms);

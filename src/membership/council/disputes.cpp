@@ -63,26 +63,25 @@ class Disputes {
            std::ranges::count_if(change_.silent, is_in, &Member::rank);
   }
 
+  [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays) const {
+    Members left;
+    for (const Member holder : view_.range(range).holders) {
+      if (view_.is_current(holder) && stays(holder.rank)) left.push_back(holder);
+    }
+    if (left.empty()) return Harm::kOutage;
+    if (view_.meets_floor(left)) return Harm::kNone;
+    Members next;
+    for (const Rank rank : view_.placement(range, stays)) next.push_back(view_.member(rank));
+    return view_.meets_floor(next) ? Harm::kStall : Harm::kOutage;
+  }
+
   [[nodiscard]] Harm harm_of(const Nodes& nodes) const {
-    const auto stays = [&](Rank rank) {
-      return up_[rank.value] && !nodes.contains(layout_.node_of(rank));
-    };
+    const auto stays = [&](Rank rank) { return up_[rank.value] && !nodes.contains(layout_.node_of(rank)); };
     Harm harm = Harm::kNone;
     for (const NodeId node : nodes) {
       const auto ranges = ranges_on_.find(node);
       if (ranges == ranges_on_.end()) continue;
-      for (const RangeId range : ranges->second) {
-        Members left;
-        for (const Member holder : view_.range(range).holders) {
-          if (view_.is_current(holder) && stays(holder.rank)) left.push_back(holder);
-        }
-        if (left.empty()) return Harm::kOutage;
-        if (view_.meets_floor(left)) continue;
-        harm = Harm::kStall;
-        Members next;
-        for (const Rank rank : view_.placement(range, stays)) next.push_back(view_.member(rank));
-        if (!view_.meets_floor(next)) return Harm::kOutage;
-      }
+      for (const RangeId range : ranges->second) harm = std::max(harm, harm_to(range, stays));
     }
     return harm;
   }

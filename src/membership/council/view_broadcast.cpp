@@ -10,7 +10,8 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kBroadcastTime = milliseconds(5);
+constexpr Duration kBroadcastStep = milliseconds(8);
+constexpr Duration kLongestBroadcast = milliseconds(100);
 constexpr Duration kFetchRetry = milliseconds(25);
 constexpr Duration kSlowestFetchRetry = milliseconds(400);
 constexpr uint32_t kMaxFetches = 12;
@@ -175,7 +176,7 @@ void ViewBroadcast::want(Member source, Epoch epoch) {
   wanted_ = std::max(wanted_, epoch);
   if (fetch_at_ != kNever) return;
   // The broadcast of the next view is probably on its way, and a fetch would only race it.
-  const Duration wait = std::min(kBroadcastTime + context_.slack(), kMostQueueDelay);
+  const Duration wait = std::min(kBroadcastStep * router_.hops() + context_.slack(), kLongestBroadcast);
   fetch_at_ = context_.now + (epoch == context_.view->epoch().next() ? wait : Duration::zero());
 }
 
@@ -231,7 +232,9 @@ Time ViewBroadcast::fetch() {
   }
   if (fetches_ % 2 == 0 && context_.view->is_current(source_)) {
     context_.send(source_, FetchView{});
-  } else if (const std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
+  } else if (std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
+    const auto is_linked = [&](Rank rank) { return context_.is_linked(rank); };
+    if (std::ranges::any_of(neighbours, is_linked)) std::erase_if(neighbours, std::not_fn(is_linked));
     context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
   }
   return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry) +

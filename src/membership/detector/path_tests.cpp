@@ -23,6 +23,8 @@ constexpr int kTimesSlower = 4;
 constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
 constexpr Duration kRepeatAllowance = milliseconds(750);
+constexpr Duration kWithoutResend = milliseconds(150);  // TCP resends after 200 ms.
+constexpr Duration kLongestTest = seconds(4);
 constexpr Duration kControlWait = milliseconds(600);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
 constexpr Duration kCutWait = milliseconds(600);
@@ -49,10 +51,15 @@ void PathTests::doubt(Member follower, bool of_rate) {
 void PathTests::on_ask(Member from, const AskPathTest& ask) {
   const Member suspect = ask.suspect;
   if (context_.view->is_up(suspect)) {
+    const auto result = results_.find(node_of(suspect));
+    if (from != suspect && result != results_.end() && result->second.passed_in) results_.erase(result);
     Test* test = start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion,
                        ask.of_rate);
+    if (test == nullptr || from == suspect) return;
+    if (test->purpose == Purpose::kSilence) test->purpose = Purpose::kSecondOpinion;
+    if (test->askers.size() < kMaxTests) test->askers.emplace_back(from, suspect);
     // The asker has found no queue there. The one that there is now is made of its probes.
-    if (test != nullptr && from != suspect && ask.of_rate) test->was_idle = true;
+    test->was_idle = test->was_idle || ask.of_rate;
   } else if (from == suspect && context_.view->is_current(suspect)) {
     test_for_return(suspect);
   }
@@ -64,12 +71,12 @@ void PathTests::test_for_return(Member suspect) {
   if (result != results_.end() && result->second.passed_in) {
     if (context_.now < result->second.holds_until &&
         *result->second.passed_in >= context_.view->state(suspect.rank).since) {
-      return context_.send(suspect, PathWorks{});
+      return context_.send(suspect, PathReport{suspect, true});
     }
     results_.erase(result);
   }
   if (node_of(suspect) == node_of(context_.self) || !control_for(suspect))
-    return context_.send(suspect, PathWorks{});
+    return context_.send(suspect, PathReport{suspect, true});
   Test* test = start(suspect, Purpose::kReturn, true);
   if (test != nullptr && !contains(test->returning, suspect)) test->returning.push_back(suspect);
 }
@@ -108,6 +115,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
   for (Test& test : tests_) {
     for (End* end : {&test.suspect, &test.control}) {
       if (end->who != from || sent < test.opened) continue;
+      end->last_answer = context_.now;
       end->slowest = std::max(end->slowest, context_.now - sent);
       end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
       end->round_trip = std::min(end->round_trip, context_.now - sent);
@@ -130,6 +138,18 @@ void PathTests::on_full_answer(Member from, Time sent) {
     // Any answer shows that large packets pass. Only that to the repeat shows a useful rate.
     const bool awaits_repeat = test.repeated != kNever && test.bytes > kFullProbeBytes;
     note(test.suspect, awaits_repeat ? test.repeated : test.step_began);
+  }
+}
+
+void PathTests::on_report(const PathReport& report) {
+  for (Test& test : tests_) {
+    if (test.suspect.who == report.suspect) test.works_for_control = report.works;
+  }
+}
+
+void PathTests::report(Test& test, bool works) {
+  for (const auto& [asker, suspect] : std::exchange(test.askers, {})) {
+    context_.send(asker, PathReport{suspect, works});
   }
 }
 
@@ -188,6 +208,10 @@ Time PathTests::begin_step(Test& test, size_t bytes) {
 
 Time PathTests::grow(Test& test) {
   const Time now = context_.now;
+  if (test.bytes == kFullProbeBytes && test.suspect.slowest < kWithoutResend &&
+      test.suspect.answered_full < test.control.answered_full + kWithoutResend) {
+    report(test, true);
+  }
   if (test.bytes == kLargestProbe) return pass(test, kPassHolds);
   if (!test.of_rate || test.control.answered_full - test.step_began > kPrompt) {
     return pass(test, kFailureHolds);
@@ -220,6 +244,19 @@ Time PathTests::verdict_at(const Test& test) const {
                                                     : test.opened + kCutWait);
 }
 
+std::optional<PathFault> PathTests::verdict(const Test& test) const {
+  const End& suspect = test.suspect;
+  const bool lost_nothing_small = suspect.slowest < kWithoutResend &&
+                                  suspect.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
+  if (test.bytes > kFullProbeBytes || lost_nothing_small || test.works_for_control == false) {
+    return PathFault::kSlow;
+  }
+  const bool delivers = suspect.answered_small() ||
+                        node_last_heard(context_, suspect.who.rank) >= test.step_began;
+  if (delivers || !test.works_for_control) return std::nullopt;
+  return PathFault::kCut;
+}
+
 Time PathTests::on_late(Test& test) {
   const Time now = context_.now;
   const Member suspect = test.suspect.who;
@@ -239,12 +276,17 @@ Time PathTests::on_late(Test& test) {
     }
   }
   if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
-  // A path that still delivers bytes is not cut, so this rank's word alone suspends nobody.
-  const bool is_cut = !is_heard && node_last_heard(context_, suspect.rank) < test.step_began;
-  const PathFault fault = is_cut ? PathFault::kCut : PathFault::kSlow;
-  context_.count(is_cut ? "cut_path_reported" : "slow_path_reported");
-  council_client_.complain(suspect, fault);
-  complaints_[suspect] = {fault, now};
+  const std::optional<PathFault> fault = verdict(test);
+  if (!fault) {
+    const Time end = test.opened + kLongestTest;
+    if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end) return end;
+    context_.count("path_test_unclear");
+    return give_up(test);
+  }
+  if (fault == PathFault::kSlow) report(test, false);
+  context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
+  council_client_.complain(suspect, *fault);
+  complaints_[suspect] = {*fault, now};
   return give_up(test);
 }
 
@@ -254,7 +296,7 @@ Time PathTests::give_up(const Test& test) {
 }
 
 Time PathTests::pass(const Test& test, Duration holds) {
-  for (const Member who : test.returning) context_.send(who, PathWorks{});
+  for (const Member who : test.returning) context_.send(who, PathReport{who, true});
   results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
   return kNever;
 }

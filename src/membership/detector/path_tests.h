@@ -22,11 +22,15 @@ class CouncilClient;
 // gets more time, and no test of its rate. A probe that is late is sent once more, so that a lost
 // packet is no verdict.
 //
-//   The suspect answers      The control answers    Result
-//   nobody                   -                      None: a failure is for Suspicions to find
-//   only a witness           in full                A complaint of a cut, and a second opinion
-//   small probes only        in full                A complaint of slowness, and a second opinion
-//   -                        small probes only      The control is asked to test this rank
+// A node that loses packets at random looks like either fault now and then, and suspending it only
+// moves its load to others. So a complaint needs a path on which nothing else was lost.
+//
+//   The suspect answers             The control finds that it      Complaint
+//   all small probes, no large one  -                              Slow
+//   some small probes, or none      drops just large packets       Slow
+//   only a witness                  answers everything at once     Cut
+//
+// If the control answers only small probes, it is asked to test this rank.
 class PathTests {
  public:
   PathTests(const Context& context, const Router& router, CouncilClient& council_client)
@@ -39,6 +43,7 @@ class PathTests {
   void on_ask(Member from, const AskPathTest& ask);
   void on_probe_answer(Member from, Time sent);
   void on_full_answer(Member from, Time sent);
+  void on_report(const PathReport& report);
   void on_vouched(Member witness, Member suspect);
   void on_broken(Member peer);
   void on_own_pause() { tests_.clear(); }
@@ -50,6 +55,7 @@ class PathTests {
     Member who;
     Duration round_trip = Duration::max();  // The least, of small probes.
     Duration slowest{};
+    Time last_answer = Time::min();
     uint32_t prompt_answers = 0;  // To small probes, in a row.
     Time answered_full = kNever;  // In the current step.
 
@@ -69,6 +75,8 @@ class PathTests {
     Time step_began;
     Time repeated = kNever;  // When the step was late, and its probe was sent once more.
     Time probe_at = kNever;  // The next small probe.
+    std::optional<bool> works_for_control;  // The second opinion.
+    std::vector<std::pair<Member, Member>> askers;  // For this second opinion, with their suspects.
     Members returning;       // Suspended ranks of the suspect's node that wait for the result.
   };
   struct Result {
@@ -89,6 +97,8 @@ class PathTests {
   Time grow(Test& test);
   Time on_late(Test& test);
   [[nodiscard]] Time verdict_at(const Test& test) const;
+  [[nodiscard]] std::optional<PathFault> verdict(const Test& test) const;
+  void report(Test& test, bool works);
   Time probe_again(Test& test);
   Time abstain(const Test& test);
   Time give_up(const Test& test);

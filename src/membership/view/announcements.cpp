@@ -58,6 +58,35 @@ std::string describe_node(const Layout& layout, Rank rank) {
   return describe_ranks(layout, layout.ranks_of(layout.node_of(rank)));
 }
 
+std::string describe_bad_paths(const Change& change, PathFault fault, const Layout& layout) {
+  std::vector<Rank> ranks;
+  std::vector<Rank> peers;
+  for (const auto& [who, path] : change.bad_paths) {
+    if (path.fault != fault) continue;
+    ranks.push_back(who.rank);
+    std::ranges::copy(layout.ranks_of(layout.node_of(path.peer)), std::back_inserter(peers));
+  }
+  if (ranks.empty()) return {};
+  return fmt::format("now suspended, as {} {}: {}", describe_fault(fault),
+                     describe_ranks(layout, peers), describe_ranks(layout, ranks));
+}
+
+// Leaves out those with bad paths, and the rest of a node that is named as dead.
+std::vector<Member> only_silent(const Change& change, const View& view) {
+  std::vector<Member> silent = change.silent;
+  for (const auto& [who, path] : change.bad_paths) std::erase(silent, who);
+  std::erase_if(silent, [&](Member who) {
+    const NodeId node = view.layout().node_of(who.rank);
+    const auto is_up = [&](Rank rank) { return view.is_up(rank); };
+    const auto died_here = [&](Member each) {
+      return view.layout().node_of(each.rank) == node && !view.is_leaving(each.rank);
+    };
+    return std::ranges::any_of(change.dead, died_here) &&
+           std::ranges::none_of(view.layout().ranks_of(node), is_up);
+  });
+  return silent;
+}
+
 std::string describe_outage(const View& view, Outage outage) {
   const uint32_t ranges = view.layout().size();
   if (outage.lost > 0) {
@@ -131,32 +160,12 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  std::vector<Member> silent = change.silent;
   for (const PathFault fault : {PathFault::kCut, PathFault::kSlow}) {
-    std::vector<Rank> ranks;
-    std::set<Rank> peers;
-    for (const auto& [who, path] : change.bad_paths) {
-      if (path.fault != fault) continue;
-      std::erase(silent, who);
-      ranks.push_back(who.rank);
-      std::ranges::copy(view.layout().ranks_of(view.layout().node_of(path.peer)),
-                        std::inserter(peers, peers.end()));
+    if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
+      parts.push_back(std::move(part));
     }
-    if (ranks.empty()) continue;
-    add(fmt::format("now suspended, as {} {}", describe_fault(fault),
-                    describe_ranks(view.layout(), std::vector(peers.begin(), peers.end()))),
-        ranks);
   }
-  // The rest of a node whose ranks are found dead is named with those.
-  std::erase_if(silent, [&](Member who) {
-    const NodeId node = view.layout().node_of(who.rank);
-    const auto is_up = [&](Rank rank) { return view.is_up(rank); };
-    const auto died_here = [&](Member each) {
-      return view.layout().node_of(each.rank) == node && !view.is_leaving(each.rank);
-    };
-    return std::ranges::any_of(change.dead, died_here) &&
-           std::ranges::none_of(view.layout().ranks_of(node), is_up);
-  });
+  const std::vector<Member> silent = only_silent(change, view);
   add("now suspended for silence", with_earlier_part(silent, view));
   std::vector<Member> dead;
   std::vector<Member> left;
