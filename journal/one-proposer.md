@@ -48,7 +48,7 @@ An accusation is dropped when its suspect has not been named for two of the slow
 Two mistakes, both from answers that had waited out a pause or a cut, and so raised the estimate of the round trip to 2 s:
 
 - Four times that made a petition wait 8 s. What a wait adds for slowness is now at most 1.6 s, and such a receipt is not counted.
-- A fetch waited that long for the broadcast, so a returning rank stayed behind: a stall of 1.7 s where it had been 0.1 s. Only the very next view is waited for, for 5 to 50 ms.
+- A fetch waited that long for the broadcast, so a returning rank stayed behind: a stall of 1.7 s where it had been 0.1 s. Only the very next view is waited for, for 8 to 100 ms.
 
 ## Few views
 

@@ -283,7 +283,8 @@ bool Network::is_dropped(const Segment& segment) {
   const Socket& from = segment.flow->from();
   const size_t bytes = std::min<size_t>(segment.extent.size(), model_.packet_bytes);
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
-    if (!obstacle.from[from.process().rank().value] || !obstacle.to[from.other().process().rank().value]) {
+    if (!obstacle.from[from.process().rank().value] ||
+        !obstacle.to[from.other().process().rank().value]) {
       return false;
     }
     return (obstacle.largest_packet > 0 && bytes > obstacle.largest_packet) ||
@@ -336,8 +337,8 @@ void Network::remove(ObstacleId obstacle) {
 
 bool Network::blocked(Rank from, Rank to) const {
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
-    return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.loss == 0 && obstacle.from[from.value] &&
-           obstacle.to[to.value];
+    return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.loss == 0 &&
+           obstacle.from[from.value] && obstacle.to[to.value];
   });
 }
 

@@ -19,7 +19,7 @@ struct Obstacle {
   std::vector<bool> to;
   Span delay{};               // Zero lets nothing pass.
   size_t largest_packet = 0;  // If not zero, only larger packets are lost.
-  double loss = 0;  // If not zero, only this share of segments is lost.
+  double loss = 0;            // If not zero, only this share of segments is lost.
   bool rejects = false;  // A firewall then refuses each dial, and resets each connection in use.
 };
 

@@ -325,7 +325,7 @@ class Membership::Roles {
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
-  PathTests path_tests_{context_, router_, council_client_};
+  PathTests path_tests_{context_, timeouts_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
   Joins joins_{context_, council_client_, recoveries_};

@@ -263,8 +263,8 @@ struct Roll {
 
 using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
-                 PathReport, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted, Outbid,
-                 Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell, Roll,
-                 Congested>;
+                 PathReport, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted,
+                 Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell,
+                 Roll, Congested>;
 
 }  // namespace holdfast::core

@@ -76,7 +76,9 @@ class Disputes {
   }
 
   [[nodiscard]] Harm harm_of(const Nodes& nodes) const {
-    const auto stays = [&](Rank rank) { return up_[rank.value] && !nodes.contains(layout_.node_of(rank)); };
+    const auto stays = [&](Rank rank) {
+      return up_[rank.value] && !nodes.contains(layout_.node_of(rank));
+    };
     Harm harm = Harm::kNone;
     for (const NodeId node : nodes) {
       const auto ranges = ranges_on_.find(node);

@@ -176,7 +176,8 @@ void ViewBroadcast::want(Member source, Epoch epoch) {
   wanted_ = std::max(wanted_, epoch);
   if (fetch_at_ != kNever) return;
   // The broadcast of the next view is probably on its way, and a fetch would only race it.
-  const Duration wait = std::min(kBroadcastStep * router_.hops() + context_.slack(), kLongestBroadcast);
+  const Duration wait =
+      std::min(kBroadcastStep * router_.hops() + context_.slack(), kLongestBroadcast);
   fetch_at_ = context_.now + (epoch == context_.view->epoch().next() ? wait : Duration::zero());
 }
 
@@ -234,7 +235,8 @@ Time ViewBroadcast::fetch() {
     context_.send(source_, FetchView{});
   } else if (std::vector<Rank> neighbours = router_.neighbours(); !neighbours.empty()) {
     const auto is_linked = [&](Rank rank) { return context_.is_linked(rank); };
-    if (std::ranges::any_of(neighbours, is_linked)) std::erase_if(neighbours, std::not_fn(is_linked));
+    if (std::ranges::any_of(neighbours, is_linked))
+      std::erase_if(neighbours, std::not_fn(is_linked));
     context_.send(neighbours[context_.random() % neighbours.size()], FetchView{});
   }
   return fetch_at_ = context_.now + doubled(kFetchRetry, fetches_++, kSlowestFetchRetry) +

@@ -52,7 +52,8 @@ void PathTests::on_ask(Member from, const AskPathTest& ask) {
   const Member suspect = ask.suspect;
   if (context_.view->is_up(suspect)) {
     const auto result = results_.find(node_of(suspect));
-    if (from != suspect && result != results_.end() && result->second.passed_in) results_.erase(result);
+    if (from != suspect && result != results_.end() && result->second.passed_in)
+      results_.erase(result);
     Test* test = start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion,
                        ask.of_rate);
     if (test == nullptr || from == suspect) return;
@@ -176,7 +177,8 @@ Time PathTests::advance(Test& test) {
   const Time now = context_.now;
   if (test.bytes == 0) {
     if (!test.vouched && !test.suspect.answered_small()) {
-      return now < test.opened + kFailureHolds ? test.opened + kFailureHolds : kNever;
+      const Time end = test.opened + kFailureHolds + patience_with(test);
+      return now < end ? end : kNever;
     }
     if (test.purpose == Purpose::kSilence) {
       if (test.suspect.answered_small()) return kNever;
@@ -246,13 +248,14 @@ Time PathTests::verdict_at(const Test& test) const {
 
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
-  const bool lost_nothing_small = suspect.slowest < kWithoutResend &&
-                                  suspect.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
+  const bool lost_nothing_small =
+      suspect.slowest < kWithoutResend &&
+      suspect.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
   if (test.bytes > kFullProbeBytes || lost_nothing_small || test.works_for_control == false) {
     return PathFault::kSlow;
   }
-  const bool delivers = suspect.answered_small() ||
-                        node_last_heard(context_, suspect.who.rank) >= test.step_began;
+  const bool delivers =
+      suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.step_began;
   if (delivers || !test.works_for_control) return std::nullopt;
   return PathFault::kCut;
 }
@@ -275,10 +278,13 @@ Time PathTests::on_late(Test& test) {
       context_.send(test.control.who, AskPathTest{suspect, test.bytes > kFullProbeBytes});
     }
   }
-  if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
+  if (const Time due = verdict_at(test) +
+                       (test.bytes == kFullProbeBytes ? patience_with(test) : Duration::zero());
+      now < due)
+    return std::min(due, probe_again(test));
   const std::optional<PathFault> fault = verdict(test);
   if (!fault) {
-    const Time end = test.opened + kLongestTest;
+    const Time end = test.opened + kLongestTest + patience_with(test);
     if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end) return end;
     context_.count("path_test_unclear");
     return give_up(test);
@@ -291,13 +297,13 @@ Time PathTests::on_late(Test& test) {
 }
 
 Time PathTests::give_up(const Test& test) {
-  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
+  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds + patience_with(test)};
   return kNever;
 }
 
 Time PathTests::pass(const Test& test, Duration holds) {
   for (const Member who : test.returning) context_.send(who, PathReport{who, true});
-  results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
+  results_[node_of(test.suspect.who)] = {context_.now + holds + patience_with(test), test.epoch};
   return kNever;
 }
 
