@@ -9,7 +9,7 @@ namespace {
 
 // One node's word is not enough: its own port may be what is slow.
 constexpr size_t kNodesToCallSlow = 2;
-// So many nodes on each side make a cut one between two domains.
+// So many nodes on each side, and a third of each domain, make a cut one between two domains.
 constexpr size_t kNodesToCallDomainsCut = 3;
 
 using Nodes = std::set<NodeId>;
@@ -134,7 +134,8 @@ class Disputes {
       }
     }
     const auto is_wide = [&](DomainId domain, DomainId other) {
-      const size_t least = std::clamp<size_t>(layout_.nodes_in(domain), 2, kNodesToCallDomainsCut);
+      const size_t nodes = layout_.nodes_in(domain);
+      const size_t least = std::max(nodes / 3, std::clamp<size_t>(nodes, 2, kNodesToCallDomainsCut));
       return sides.at({domain, other}).nodes.size() >= least;
     };
     std::optional<std::tuple<Harm, int64_t, Nodes, Rank>> best;

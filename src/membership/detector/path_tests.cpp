@@ -24,6 +24,7 @@ constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
 constexpr Duration kRepeatAllowance = milliseconds(750);
 constexpr Duration kWithoutResend = milliseconds(150);  // TCP resends after 200 ms.
+constexpr uint32_t kAnswersToVouch = 5;
 constexpr Duration kLongestTest = seconds(4);
 constexpr Duration kControlWait = milliseconds(600);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
@@ -116,6 +117,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
   for (Test& test : tests_) {
     for (End* end : {&test.suspect, &test.control}) {
       if (end->who != from || sent < test.opened) continue;
+      ++end->answers;
       end->last_answer = context_.now;
       end->slowest = std::max(end->slowest, context_.now - sent);
       end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
@@ -210,8 +212,9 @@ Time PathTests::begin_step(Test& test, size_t bytes) {
 
 Time PathTests::grow(Test& test) {
   const Time now = context_.now;
-  if (test.bytes == kFullProbeBytes && test.suspect.slowest < kWithoutResend &&
+  if (!test.askers.empty() && !test.was_idle && lost_nothing_small(test.suspect) &&
       test.suspect.answered_full < test.control.answered_full + kWithoutResend) {
+    if (test.suspect.answers < kAnswersToVouch) return probe_again(test);
     report(test, true);
   }
   if (test.bytes == kLargestProbe) return pass(test, kPassHolds);
@@ -229,6 +232,8 @@ Time PathTests::grow(Test& test) {
 Time PathTests::probe_again(Test& test) {
   if (test.probe_at == kNever || context_.now >= test.probe_at) {
     context_.send(test.suspect.who, Probe{stamp_of(context_.now)});
+    // The loss may be at this rank's own port.
+    if (test.repeated != kNever) context_.send(test.control.who, Probe{stamp_of(context_.now)});
     test.probe_at =
         context_.now + kPrompt + (test.repeated == kNever ? Duration::zero() : kHeartbeatPeriod);
   }
@@ -242,21 +247,23 @@ Time PathTests::verdict_at(const Test& test) const {
   const Duration slowest = std::max(
       {test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
   return slack_for(2 * kRoundTrips, slowest) + (test.suspect.answered_small()
-                                                    ? test.repeated + kRepeatAllowance
+                                                    ? test.repeated + 2 * kAllowance
                                                     : test.opened + kCutWait);
+}
+
+bool PathTests::lost_nothing_small(const End& end) const {
+  return end.slowest < kWithoutResend &&
+         end.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
 }
 
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
-  const bool lost_nothing_small =
-      suspect.slowest < kWithoutResend &&
-      suspect.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
-  if (test.bytes > kFullProbeBytes || lost_nothing_small || test.works_for_control == false) {
+  if (test.bytes > kFullProbeBytes || lost_nothing_small(suspect) || test.works_for_control == false) {
     return PathFault::kSlow;
   }
   const bool delivers =
       suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.step_began;
-  if (delivers || !test.works_for_control) return std::nullopt;
+  if (delivers || !test.works_for_control || !lost_nothing_small(test.control)) return std::nullopt;
   return PathFault::kCut;
 }
 
@@ -285,7 +292,7 @@ Time PathTests::on_late(Test& test) {
   const std::optional<PathFault> fault = verdict(test);
   if (!fault) {
     const Time end = test.opened + kLongestTest + patience_with(test);
-    if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end) return end;
+    if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end) return std::min(end, probe_again(test));
     context_.count("path_test_unclear");
     return give_up(test);
   }

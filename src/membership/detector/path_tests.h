@@ -58,6 +58,7 @@ class PathTests {
     Duration round_trip = Duration::max();  // The least, of small probes.
     Duration slowest{};
     Time last_answer = Time::min();
+    uint32_t answers = 0;
     uint32_t prompt_answers = 0;  // To small probes, in a row.
     Time answered_full = kNever;  // In the current step.
 
@@ -99,6 +100,7 @@ class PathTests {
   Time grow(Test& test);
   Time on_late(Test& test);
   [[nodiscard]] Time verdict_at(const Test& test) const;
+  [[nodiscard]] bool lost_nothing_small(const End& end) const;
   [[nodiscard]] std::optional<PathFault> verdict(const Test& test) const;
   void report(Test& test, bool works);
   Time probe_again(Test& test);
