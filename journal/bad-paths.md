@@ -14,8 +14,8 @@ rank that a range needed was let back at once, to be accused again. A node that 
 | The same for 12 s, real | 36 changes of standing; 7.5 s | 1 change; 1.2 s |
 | 12 random pairs of nodes | 32 to 60 views; up to 18.7 s | 1 or 2 views; 1.5 to 1.7 s |
 | The same, real | 20 changes; 7.4 s | 1 to 3 changes; 2.0 to 2.7 s in four runs, 3.65 s in one |
-| A node drops large packets, inbound | Never out | Out after 1.9 to 2.2 s |
-| Outbound, where only its own ranges' writes show it | Never out | 2.0 to 5.3 s |
+| A node drops large packets, inbound | Never out | Out after 1.7 to 1.9 s |
+| Outbound, where only its own ranges' writes show it | Never out | 1.7 to 5.1 s |
 | Inbound, real, with 5 large puts a second | Never out | 2.3 s for 64 KiB; 3.6 and 4.9 s for 1 MB from the start |
 | Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s; real, 3.0 and 6.2 s |
 
@@ -74,9 +74,12 @@ the suspect with no resend, and lost large packets need small probes that all ca
 | 4 of 32 nodes lose a share of their segments for 20 s: disputes settled in 4 seeds | 10% | 20% | 35% |
 |---|---|---|---|
 | Before | 0 | 3 | 12 |
-| With the evidence, and without the longer rests | 0 | 1 | 0 |
+| With one clean exchange as the evidence | 0 | 1 | 0 |
+| With five small probes more, the asker's own port checked too, and the longer rests | not run | 0 | 0 |
 
-A node that drops large packets is now out 0.7 s later, as its partners' own links are stuck and they wait for the third node's word.
+A node that drops large packets is now out 0.5 s later, as its partners' own links are stuck and they wait for the third node's word.
+
+Under 2.5 times the load, seven such reports between two starved machines passed for a cut between their chassis, and a whole one was suspended. That now takes a third of each chassis.
 
 ## Left open
 

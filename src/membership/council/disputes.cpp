@@ -135,7 +135,8 @@ class Disputes {
     }
     const auto is_wide = [&](DomainId domain, DomainId other) {
       const size_t nodes = layout_.nodes_in(domain);
-      const size_t least = std::max(nodes / 3, std::clamp<size_t>(nodes, 2, kNodesToCallDomainsCut));
+      const size_t least =
+          std::max(nodes / 3, std::clamp<size_t>(nodes, 2, kNodesToCallDomainsCut));
       return sides.at({domain, other}).nodes.size() >= least;
     };
     std::optional<std::tuple<Harm, int64_t, Nodes, Rank>> best;

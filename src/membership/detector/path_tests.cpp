@@ -246,9 +246,8 @@ Time PathTests::verdict_at(const Test& test) const {
   if (test.bytes > kFullProbeBytes) return test.repeated + kRepeatAllowance;
   const Duration slowest = std::max(
       {test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
-  return slack_for(2 * kRoundTrips, slowest) + (test.suspect.answered_small()
-                                                    ? test.repeated + 2 * kAllowance
-                                                    : test.opened + kCutWait);
+  return slack_for(2 * kRoundTrips, slowest) +
+         (test.suspect.answered_small() ? test.repeated + 2 * kAllowance : test.opened + kCutWait);
 }
 
 bool PathTests::lost_nothing_small(const End& end) const {
@@ -258,7 +257,8 @@ bool PathTests::lost_nothing_small(const End& end) const {
 
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
-  if (test.bytes > kFullProbeBytes || lost_nothing_small(suspect) || test.works_for_control == false) {
+  if (test.bytes > kFullProbeBytes || lost_nothing_small(suspect) ||
+      test.works_for_control == false) {
     return PathFault::kSlow;
   }
   const bool delivers =
@@ -292,15 +292,27 @@ Time PathTests::on_late(Test& test) {
   const std::optional<PathFault> fault = verdict(test);
   if (!fault) {
     const Time end = test.opened + kLongestTest + patience_with(test);
-    if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end) return std::min(end, probe_again(test));
+    if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end)
+      return std::min(end, probe_again(test));
     context_.count("path_test_unclear");
     return give_up(test);
   }
   if (fault == PathFault::kSlow) report(test, false);
   context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
-  council_client_.complain(suspect, *fault);
-  complaints_[suspect] = {*fault, now};
+  complain(suspect, *fault);
   return give_up(test);
+}
+
+// The fault is its node's, so the complaint stands even if that rank has been suspended meanwhile.
+void PathTests::complain(Member suspect, PathFault fault) {
+  const View& view = *context_.view;
+  if (!view.is_up(suspect) && fault == PathFault::kSlow) {
+    const std::vector<Rank>& ranks = view.layout().ranks_of(node_of(suspect));
+    const auto up = std::ranges::find_if(ranks, [&](Rank rank) { return view.is_up(rank); });
+    if (up != ranks.end()) suspect = view.member(*up);
+  }
+  council_client_.complain(suspect, fault);
+  complaints_[suspect] = {fault, context_.now};
 }
 
 Time PathTests::give_up(const Test& test) {

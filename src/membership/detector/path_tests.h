@@ -102,6 +102,7 @@ class PathTests {
   [[nodiscard]] Time verdict_at(const Test& test) const;
   [[nodiscard]] bool lost_nothing_small(const End& end) const;
   [[nodiscard]] std::optional<PathFault> verdict(const Test& test) const;
+  void complain(Member suspect, PathFault fault);
   void report(Test& test, bool works);
   Time probe_again(Test& test);
   Time abstain(const Test& test);
