@@ -24,7 +24,9 @@ constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
 constexpr Duration kRepeatAllowance = milliseconds(750);
 constexpr Duration kWithoutResend = milliseconds(150);  // TCP resends after 200 ms.
+// So many small probes in a row, with none lost, are no luck on a port that loses packets.
 constexpr uint32_t kAnswersToVouch = 5;
+constexpr uint32_t kAnswersToComplain = 10;
 constexpr Duration kLongestTest = seconds(4);
 constexpr Duration kControlWait = milliseconds(600);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
@@ -234,8 +236,8 @@ Time PathTests::probe_again(Test& test) {
     context_.send(test.suspect.who, Probe{stamp_of(context_.now)});
     // The loss may be at this rank's own port.
     if (test.repeated != kNever) context_.send(test.control.who, Probe{stamp_of(context_.now)});
-    test.probe_at =
-        context_.now + kPrompt + (test.repeated == kNever ? Duration::zero() : kHeartbeatPeriod);
+    const bool is_stuck = test.repeated != kNever && !lost_nothing_small(test.suspect);
+    test.probe_at = context_.now + kPrompt + (is_stuck ? kHeartbeatPeriod : Duration::zero());
   }
   return test.probe_at;
 }
@@ -289,6 +291,9 @@ Time PathTests::on_late(Test& test) {
                        (test.bytes == kFullProbeBytes ? patience_with(test) : Duration::zero());
       now < due)
     return std::min(due, probe_again(test));
+  if (lost_nothing_small(test.suspect) && test.suspect.answers < kAnswersToComplain) {
+    return probe_again(test);
+  }
   const std::optional<PathFault> fault = verdict(test);
   if (!fault) {
     const Time end = test.opened + kLongestTest + patience_with(test);
