@@ -15,9 +15,9 @@ rank that a range needed was let back at once, to be accused again. A node that 
 | 12 random pairs of nodes | 32 to 60 views; up to 18.7 s | 1 or 2 views; 1.5 to 1.7 s |
 | The same, real | 20 changes; 7.4 s | 1 to 3 changes; 2.0 to 2.7 s in four runs, 3.65 s in one |
 | A node drops large packets, inbound | Never out | Out after 1.7 to 1.9 s |
-| Outbound, where only its own ranges' writes show it | Never out | 1.7 to 5.1 s |
+| Outbound, where only its own ranges' writes show it | Never out | 1.7 to 4.4 s |
 | Inbound, real, with 5 large puts a second | Never out | 2.3 s for 64 KiB; 3.6 and 4.9 s for 1 MB from the start |
-| Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s; real, 3.0 and 6.2 s |
+| Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s, once 16; real, 3.0 and 6.2 s |
 
 Times count from the fault, and include the wait for a write that meets it. The last row misses its target of 3 s, for the reason under "A full port is no bad path".
 
@@ -57,7 +57,7 @@ They differ only in what they do when no block is under way. So the rate is test
 |---|---|---|
 | 1,024 ranks, one machine's port over capacity: healthy ranks suspended | 48 to 64 | 0 |
 | 5% of messages resent by TCP | 32 to 65 | 0 to 1 |
-| 20 Mbit/s: out after | 1.9 to 5 s | 4 to 10 s |
+| 20 Mbit/s: out after | 1.9 to 5 s | 4 to 10 s, and once 16 s |
 
 Blocks that keep coming keep the narrow link's queue full, and that is the delay. Measuring the gap between two packets of a burst would show the link's rate through any queue, but at
 20 Mbit/s that gap is 5 ms, which a starved machine fakes. It was not tried.
@@ -75,11 +75,12 @@ the suspect with no resend, and lost large packets need small probes that all ca
 |---|---|---|---|
 | Before | 0 | 3 | 12 |
 | With one clean exchange as the evidence | 0 | 1 | 0 |
-| With five small probes more, the asker's own port checked too, and the longer rests | not run | 0 | 0 |
+| With five to ten small probes, the asker's own port checked too, and the longer rests; in 12 seeds | not run | 0 | 2 |
 
 A node that drops large packets is now out 0.5 s later, as its partners' own links are stuck and they wait for the third node's word.
 
-Under 2.5 times the load, seven such reports between two starved machines passed for a cut between their chassis, and a whole one was suspended. That now takes a third of each chassis.
+Under 2.5 times the load, seven such reports between two starved machines passed for a cut between their chassis, and a whole one was suspended. At 8,192 ranks three went that way. It now takes half of each chassis.
+And a node with a single cut is spared if the other end was lately suspended, or is called slow.
 
 ## Left open
 

@@ -9,8 +9,10 @@ namespace {
 
 // One node's word is not enough: its own port may be what is slow.
 constexpr size_t kNodesToCallSlow = 2;
-// So many nodes on each side, and a third of each domain, make a cut one between two domains.
+// So many nodes on each side, and half of each domain, make a cut one between two domains.
 constexpr size_t kNodesToCallDomainsCut = 3;
+
+constexpr uint32_t kRecentViews = 64;
 
 using Nodes = std::set<NodeId>;
 
@@ -88,6 +90,27 @@ class Disputes {
     return harm;
   }
 
+  // Whether there is other evidence against the node: it is partly out, was lately, or is called
+  // slow.
+  [[nodiscard]] bool is_troubled(NodeId node) const {
+    const auto has_failed = [&](Rank rank) {
+      const uint32_t since = view_.state(rank).since.value;
+      return !up_[rank.value] || (since > 0 && since + kRecentViews > view_.epoch().value);
+    };
+    const auto calls_it_slow = [&](const Complaint& each) {
+      return !is_cut(each) && node_of(each.suspect) == node;
+    };
+    return std::ranges::any_of(layout_.ranks_of(node), has_failed) ||
+           std::ranges::any_of(open_, calls_it_slow);
+  }
+
+  // A sound node is spared if its one cut can be ended at a troubled one.
+  [[nodiscard]] bool is_spared(NodeId node, const std::map<NodeId, Rank>& peers) const {
+    const NodeId peer = peers.begin()->first;
+    return peers.size() == 1 && !is_troubled(node) && is_troubled(peer) &&
+           harm_of({peer}) != Harm::kOutage;
+  }
+
   void suspend(NodeId node, BadPath path) {
     for (const Rank rank : layout_.ranks_of(node)) {
       if (!up_[rank.value]) continue;
@@ -136,7 +159,7 @@ class Disputes {
     const auto is_wide = [&](DomainId domain, DomainId other) {
       const size_t nodes = layout_.nodes_in(domain);
       const size_t least =
-          std::max(nodes / 3, std::clamp<size_t>(nodes, 2, kNodesToCallDomainsCut));
+          std::max(nodes / 2, std::clamp<size_t>(nodes, 2, kNodesToCallDomainsCut));
       return sides.at({domain, other}).nodes.size() >= least;
     };
     std::optional<std::tuple<Harm, int64_t, Nodes, Rank>> best;
@@ -184,7 +207,7 @@ class Disputes {
     std::optional<std::tuple<int64_t, size_t, bool, NodeId, Rank>> best;
     for (const auto& [node, peers] : cuts()) {
       const Harm harm = harm_of({node});
-      if (harm == Harm::kOutage) continue;
+      if (harm == Harm::kOutage || is_spared(node, peers)) continue;
       const bool is_suspect = std::ranges::any_of(
           open_, [&, node = node](const Complaint& each) { return node_of(each.suspect) == node; });
       const std::tuple choice(2 * std::ssize(peers) - (harm == Harm::kStall ? 3 : 0),
