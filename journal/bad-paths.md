@@ -13,11 +13,11 @@ rank that a range needed was let back at once, to be accused again. A node that 
 | Two chassis cut from each other for 20 s | 196 to 242 views; stalls of 7 to 14 s | 2 views; 1.8 to 1.9 s |
 | The same for 12 s, real | 36 changes of standing; 7.5 s | 1 change; 1.2 s |
 | 12 random pairs of nodes | 32 to 60 views; up to 18.7 s | 1 or 2 views; 1.5 to 1.7 s |
-| The same, real | 20 changes; 7.4 s | 1 to 3 changes; 2.0 to 2.7 s in four runs, 3.65 s in one |
+| The same, real | 20 changes; 7.4 s | 1 to 3 changes; 1.8 to 2.7 s in five runs, 3.65 s in one |
 | A node drops large packets, inbound | Never out | Out after 1.7 to 1.9 s |
 | Outbound, where only its own ranges' writes show it | Never out | 1.7 to 4.4 s |
-| Inbound, real, with 5 large puts a second | Never out | 2.3 s for 64 KiB; 3.6 and 4.9 s for 1 MB from the start |
-| Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s, once 16; real, 3.0 and 6.2 s |
+| Inbound, real, with 5 large puts a second | Never out | 2.3 to 2.8 s for 64 KiB; 3.6 and 4.9 s for 1 MB from the start, before the last changes |
+| Its link falls to 20 Mbit/s under 8 MB puts | Puts fail for as long as it lasts | Out after 4 to 10 s, once 16; real, 3.0, 6.2 and 6.3 s |
 
 Times count from the fault, and include the wait for a write that meets it. The last row misses its target of 3 s, for the reason under "A full port is no bad path".
 
@@ -84,6 +84,8 @@ And a node with a single cut is spared if the other end was lately suspended, or
 
 ## Left open
 
+- A node that keeps losing packets at random now stays in unless it falls silent, and its ranges are slow meanwhile. Taking it out once, and keeping it out, would be better than either that or flapping.
+  A relapse is remembered for only 20 s, and a starved real machine relapsed after 33 s.
 - A node is found out only by a write that it holds up as a follower. A test at start-up would find a wrong MTU sooner, but cold links make it the worst moment for a verdict.
 - A cut between two nodes that share no range suspends nobody, and each call across it first waits 0.8 s. Routes do not remember it.
 - Complaints are gathered for 200 ms. With few writes they come further apart, and the council may take one end and then the other. That was the real run of 3.65 s.
