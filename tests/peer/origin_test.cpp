@@ -116,6 +116,18 @@ TEST_F(Unanswered, AFloodIntoSilenceIsMostlyNeverSentAndEndsOnTime) {
   EXPECT_LE(take_sent().size(), 100);
 }
 
+TEST_F(Unanswered, ACrowdOfCallsEndsWithHalfThePromisedTimeLeftToHandThemOver) {
+  start(Op::kGet, 100'000);
+  pass(kPromisedBound / 2);
+  EXPECT_EQ(ended(Status::kUnavailable), 100'000);
+}
+
+TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {
+  start(Op::kGet, 10);
+  pass(kCallDeadline - 1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 0);
+}
+
 TEST_F(Unanswered, OnlyWaitsAreCancelledAndTheyAreNotSentAgain) {
   start(Op::kWait, 1000);
   start(Op::kGet, 10);

@@ -67,9 +67,8 @@ TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
 // Ends each call at once, but takes 300 ms over every turn that has any.
 class SlowMachine : public FaultyMachine {
  public:
-  void submit(CallId id, Call&& call, Duration waited) override {
+  void submit(CallId id, Call&& /*call*/, Duration waited) override {
     waits.push_back(waited);
-    timeouts.push_back(call.timeout);
     calls.complete(id, {});
   }
   Time flush() override {
@@ -78,7 +77,6 @@ class SlowMachine : public FaultyMachine {
   }
 
   std::vector<Duration> waits;
-  std::vector<Duration> timeouts;
 
  private:
   size_t flushed_ = 0;
@@ -94,12 +92,11 @@ TEST(Loop, ASlowSubmitCountsItsTimeAgainstItsCallsAndRefusesTheRest) {
 
   const size_t started = machine.waits.size();
   EXPECT_GE(started, 512);
-  EXPECT_LE(started, 512 * (kCallDeadline / 2 / 300ms + 1));
+  EXPECT_LE(started, 512 * (kCallDeadline / 300ms + 1));
   for (size_t index = 0; index < calls.size(); ++index) {
     ASSERT_EQ(outcomes[index].status, index < started ? Status::kOk : Status::kUnavailable);
   }
   EXPECT_GE(machine.waits.back(), (started / 512 - 1) * 300ms);
-  EXPECT_LE(machine.timeouts.back(), kCallDeadline - (started / 512 - 1) * 300ms);
 }
 
 // A loop whose machine has room for 1 MiB in each account, and ends a call only when told to.
