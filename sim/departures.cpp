@@ -16,7 +16,7 @@ void Departures::depart(const Ranks& ranks, Op op, Span absence, uint64_t argume
     cluster_.announce(fmt::format("{} {}{}", op == Op::kLeave ? "leave" : "close", rank.value,
                                   argument == kAfterError ? " after an error" : ""));
     process.call({.op = op, .argument = argument, .timeout = 24h},
-                 [=, this, &process](std::optional<Outcome> outcome) {
+                 [=, this, &process](const std::optional<Outcome>& outcome) {
                    if (!outcome || process.dead()) return;
                    cluster_.kill(process);
                    if (absence == kForGood) return;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <numeric>
 #include <stdexcept>
 #include <thread>
@@ -90,13 +91,14 @@ void Stepper::call(Kind kind, const std::vector<std::string>& keys, std::string_
                    Target::OnAnswer on_done) {
   std::vector<uint32_t> open(keys.size());
   std::iota(open.begin(), open.end(), 0);
+  const auto start = [&](uint32_t slot) {
+    if (kind == Kind::kGet) target_->get(slot, keys[slot]);
+    if (kind == Kind::kPut) target_->put(slot, keys[slot], value);
+    if (kind == Kind::kWait) target_->wait(slot, keys[slot]);
+  };
   for (const auto limit = Clock::now() + 10min; !open.empty();) {
     if (Clock::now() > limit) throw std::runtime_error("stuck for 10 minutes at " + keys[open[0]]);
-    for (const uint32_t slot : open) {
-      if (kind == Kind::kGet) target_->get(slot, keys[slot]);
-      if (kind == Kind::kPut) target_->put(slot, keys[slot], value);
-      if (kind == Kind::kWait) target_->wait(slot, keys[slot]);
-    }
+    std::ranges::for_each(open, start);
     for (size_t left = std::exchange(open, {}).size(); left > 0;) {
       target_->collect(1s, [&](const Answer& answer) {
         --left;

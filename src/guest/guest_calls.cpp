@@ -18,6 +18,10 @@ Duration limit_of(const Call& call) {
   return call.timeout > 0s ? std::min(call.timeout, kCallDeadline) : kCallDeadline;
 }
 
+bool has_own_timeout(const Call& call) {
+  return call.op == Op::kWait || (lasts(call) && call.timeout > 0s);
+}
+
 }  // namespace
 
 void Guest::submit(CallId id, Call&& call, Duration waited) {
@@ -154,7 +158,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   GuestCall request{id, call, now - pending.began, answer_bytes};
   if (pending.is_settling) {
     request.call = {.op = Op::kSettle, .key = call.key, .author = Authorship{call.author->id}};
-  } else if (call.op == Op::kWait || (lasts(call) && call.timeout > 0s)) {
+  } else if (has_own_timeout(call)) {
     // A wait that is asked again has had its answer. It must not keep room if the key has gone.
     const Duration left = answer_bytes > 0 ? 0s : call.timeout - request.waited;
     request.call.timeout = std::max<Duration>(left, 1ms);

@@ -16,6 +16,11 @@ constexpr Duration kScoutInterval = milliseconds(100);
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 
+const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::Demand* other) {
+  if (other == nullptr) return &one;
+  return std::pair(one.began, one.number) < std::pair(other->began, other->number) ? &one : other;
+}
+
 }  // namespace
 
 CallGate::Kind CallGate::kind_of(const Demand& demand) {
@@ -249,8 +254,8 @@ Time CallGate::tick(Duration margin, Caller& caller) {
 const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
   const Demand* found = goes_ahead ? nullptr : next_of_run(pass);
   if (found != nullptr) return found;
-  for (size_t kind = 0; kind < kKinds; ++kind) {
-    const size_t index = (goes_ahead ? size_t{kKinds} : 0) + kind;
+  const size_t first_class = goes_ahead ? size_t{kKinds} : 0;
+  for (size_t index = first_class; index < first_class + kKinds; ++index) {
     for (auto head = heads_[index].upper_bound(pass.from[index]); head != heads_[index].end();
          ++head) {
       const Line& line = lines_.at(head->second);
@@ -263,9 +268,9 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
         continue;
       }
       const Limit limit = limit_of(first);
-      if (!pass.is_full[limit] && owed_to_[limit] == index) return &first;
-      const bool is_older = found == nullptr || head->first < Place(found->began, found->number);
-      if (is_older && !pass.is_full[limit]) found = &first;
+      if (pass.is_full[limit]) break;
+      if (owed_to_[limit] == index) return &first;
+      found = older_of(first, found);
       break;
     }
   }

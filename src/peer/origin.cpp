@@ -21,6 +21,11 @@ bool can_be_cancelled(const Call& call) {
   return call.op == Op::kWait || is_patient(call.retry_for);
 }
 
+Status status_without_memory(const Call& call) {
+  const bool stores = is_write(call.op) && (call.op == Op::kAdd || call.value.size() > 0);
+  return stores ? Status::kFull : Status::kUnavailable;
+}
+
 }  // namespace
 
 void Origin::submit(CallId id, Call&& call, Time began) {
@@ -38,8 +43,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   }
   if (lacks_memory_for(call)) {
     context_.count("call_without_memory");
-    const bool stores = is_write(op) && (op == Op::kAdd || call.value.size() > 0);
-    return context_.host.complete(id, {stores ? Status::kFull : Status::kUnavailable});
+    return context_.host.complete(id, {status_without_memory(call)});
   }
   if (is_user_call(op)) ++(is_write(op) ? context_.stats.writes : context_.stats.reads);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "kademlia/placement.h"
@@ -77,9 +78,10 @@ std::vector<Member> View::apply_standings(const Change& change) {
     if (is_current(who) && !is_up(who)) ranks_[who.rank.value].bad_path = path;
   }
   for (const Member who : change.dead) set(who, Standing::kDead);
+  const auto exists = [&](Rank rank) { return rank.value < ranks_.size(); };
   for (const Recovery& recovery : change.recoveries) {
-    for (const Rank rank : recovery.dead) {
-      if (rank.value < ranks_.size()) set(member(rank), Standing::kDead);
+    for (const Rank rank : recovery.dead | std::views::filter(exists)) {
+      set(member(rank), Standing::kDead);
     }
   }
   apply_departures(change);
