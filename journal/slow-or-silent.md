@@ -90,6 +90,9 @@ Under loss the job also opened a quarter more sockets in six seconds. A repeated
 Other work on calls landed between the columns. The second row is beyond any rule here. No dial can finish through such a queue, and the job has more errors with the brake than without, as those machines are better out.
 Only 7 accusations in its last column are for silence; the rest are verdicts on paths.
 
+With both, 8,192 ranks no longer collapsed, but 45 single ranks of starved machines were still suspended for silence. The records do not say by which of two routes, so both were closed, unmeasured: a
+sibling that is slow itself no longer shortens the 2 s, and a follower that only holds up a range gets 2 s too, instead of 0.6.
+
 ## Tried, and wrong guesses
 
 - **Stretching only the witnesses' wait, not the overdue step.** The cut stalled 660 ms instead of 670 on links 92% full, and at 2.5 times the load made no difference. The stretch stays, as each needless

@@ -46,7 +46,7 @@ struct Testimony {
   Member suspect;
   uint64_t stamp = 0;
   Finding finding = Finding::kAnswers;
-  bool node_heard = false;  // Bytes came from the suspect's node all the same.
+  bool node_heard = false;  // Bytes came from its node all the same, or that node is starved.
   HOLDFAST_FIELDS(suspect, stamp, finding, node_heard)
 };
 

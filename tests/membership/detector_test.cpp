@@ -303,6 +303,25 @@ TEST(NodeEvidence, ANodeThatAnswersNobodyIsSparedWhileAWitnessGetsItsBytes) {
   EXPECT_LT(job.settle(node, 2s), 800ms);
 }
 
+TEST(NodeEvidence, ASiblingThatIsStarvedItselfCondemnsNobody) {
+  WarmTroupe job(16, 4, 4);
+  std::vector<Rank> siblings = job.node_of({9});
+  std::erase(siblings, Rank{9});
+  const auto starve_siblings = [&](int turns) {
+    for (int turn = 0; turn < turns; ++turn) {
+      job.run(330ms);
+      job.set(siblings, State::kPaused);
+      job.run(180ms);
+      job.set(siblings, State::kRunning);
+    }
+  };
+  starve_siblings(4);
+  job.set({{9}}, State::kPaused);
+  starve_siblings(3);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  EXPECT_LT(job.settle({{9}}, 2s), 1s);
+}
+
 TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   Troupe job(16, 8, 4);
   job.stagger();

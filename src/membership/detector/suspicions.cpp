@@ -16,7 +16,6 @@ constexpr Duration kRunningRankWait = seconds(2);
 constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
-constexpr Duration kFollowerWait = milliseconds(600);
 
 }  // namespace
 
@@ -91,7 +90,7 @@ void Suspicions::on_testimony(Member from, const Testimony& testimony) {
   if (suspicion->may_run && same_node(from, testimony.suspect)) {
     // That it runs does not mean that anyone else can reach it.
     if (testimony.finding == Finding::kAnswers) return context_.count("suspect_seen_running");
-    suspicion->may_run = false;
+    suspicion->may_run = testimony.node_heard;
   }
   if (std::ranges::count(suspicion->witnesses, from) > 0) suspicion->witness_answered = true;
   if (testimony.node_heard) suspicion->witness_heard_node = context_.now;
@@ -271,8 +270,7 @@ Time Suspicions::judge(Suspicion& suspicion) {
   const std::optional<NodeCheck>& node = suspicion.node;
   Duration wait = kWitnessWait;
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
-  if (suspicion.only_blocks()) wait = kFollowerWait;
-  if (suspicion.may_run) wait = kRunningRankWait;
+  if (suspicion.only_blocks() || suspicion.may_run) wait = kRunningRankWait;
   // Once a sibling has answered, it has the last word. And a deaf node is heard too.
   if (node && !node->first_heard() && !suspicion.needs_answer) {
     const Time heard =

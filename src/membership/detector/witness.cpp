@@ -55,8 +55,12 @@ void Witness::on_ask(Member asker, const AskWitness& ask) {
 void Witness::testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies) {
   std::erase_if(checks_, [&](const Check& check) {
     if (!applies(check)) return false;
-    const bool heard =
-        finding == Finding::kSilent && node_last_heard(context_, check.suspect.rank) > check.began;
+    // On a node that is short of processor time, a sibling may only be waiting for its turn.
+    const bool is_starved = context_.layout().node_of(check.suspect.rank) ==
+                                context_.layout().node_of(context_.self.rank) &&
+                            timeouts_.own_slack() > Duration::zero();
+    const bool heard = finding == Finding::kSilent &&
+                       (is_starved || node_last_heard(context_, check.suspect.rank) > check.began);
     context_.send(check.asker, Testimony{check.suspect, check.stamp, finding, heard});
     return true;
   });
