@@ -28,6 +28,14 @@ TEST(Bench, CountsEveryCallOfEveryBurst) {
   EXPECT_EQ(load["gets"].get<int>() + load["puts"].get<int>(), 5 * 2 * 50);
 }
 
+TEST(Bench, TakesWholeSteps) {
+  constexpr int kCallsOfAStep = 5 * (1 + 10 + 4);
+  const auto load = bench("--mode step --in-flight 10 --block-size 200KiB")["load"];
+  const int calls = load["gets"].get<int>() + load["puts"].get<int>();
+  EXPECT_GE(calls, kCallsOfAStep);
+  EXPECT_EQ(calls % kCallsOfAStep, 0);
+}
+
 TEST(Bench, TimesTheOtherCalls) {
   const auto report = bench("--mode calls");
   EXPECT_EQ(report["wait_for_one_key"]["gets"], 4 * 50);
