@@ -15,22 +15,17 @@ class BusyPoller {
   // Returns with `events` empty if nothing came.
   void spin(const Reactor& reactor, Reactor::Events& events) {
     Time now = read_clock();
-    for (const Time end = now + kLongest; now < end; now = yield(now)) {
+    for (const Time end = now + kLongest; now < end;) {
       reactor.wait(events, false);
       if (events.count > 0) return;
+      std::this_thread::yield();
+      const Time before = std::exchange(now, read_clock());
+      // After a yield, a thread that computes keeps the core for a whole time slice, whereas a
+      // sleeping thread would have been woken at once. Stop polling for long enough to make that
+      // loss negligible.
+      if (now - before > kSlowYield)
+        rest_until_ = now + std::min(kRestFactor * (now - before), kLongestRest);
     }
-  }
-
-  // Lets the core's other threads run, and returns the time afterwards.
-  Time yield(Time before) {
-    std::this_thread::yield();
-    const Time now = read_clock();
-    // After a yield, a thread that computes keeps the core for a whole time slice, whereas a
-    // sleeping thread would have been woken at once. Stop polling for long enough to make that
-    // loss negligible.
-    if (now - before > kSlowYield)
-      rest_until_ = now + std::min(kRestFactor * (now - before), kLongestRest);
-    return now;
   }
 
  private:

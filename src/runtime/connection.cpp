@@ -139,7 +139,6 @@ void Connection::place(Packet& packet, Value& attachment) const {
 
 void Connection::deliver(Packet&& packet) {
   if (!is_open()) return;
-  reactor_.count_message();
   // A guest's caller may keep its values for ever, so they must not use up the reserve.
   if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
     const Value& value = answer->outcome.value;

@@ -222,7 +222,8 @@ void Loop::turn(bool block) {
   block = block && !reactor_.has_work();
   if (block && caller != nullptr) reactor_.arm(caller->deadline);
   if (block && caller == nullptr) reactor_.postpone(due_);
-  const bool spin = block && may_poll(now);
+  // With the background thread in epoll, a packet would wake it instead of the spinning caller.
+  const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
   Reactor::Events events;
   mutex_.unlock();
   if (spin) poller_.spin(reactor_, events);
@@ -230,21 +231,9 @@ void Loop::turn(bool block) {
   mutex_.lock();
   if (caller != nullptr) leader_ = nullptr;
   guarded([&] {
-    const size_t read_before = reactor_.messages_read();
     absorb(events);
-    crowding_.on_turn(reactor_.messages_read() - read_before, events.count);
-    if (crowding_.is_crowded() && events.count > 0 && caller != nullptr &&
-        may_poll(reactor_.now()) && !caller->ready()) {
-      poller_.yield(read_clock());
-      poll();
-    }
     settle(caller);
   });
-}
-
-// With the background thread in epoll, a packet would wake it instead of the polling caller.
-bool Loop::may_poll(Time now) const {
-  return parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
 }
 
 // Brings the machine up to the present for a caller that may not get to poll otherwise.

@@ -9,7 +9,6 @@
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
 #include "runtime/call_source.h"
-#include "runtime/crowding.h"
 #include "runtime/memory_gauge.h"
 #include "runtime/pending_calls.h"
 #include "runtime/reactor.h"
@@ -119,7 +118,6 @@ class Loop {
   void park();
 
   void turn(bool block);
-  [[nodiscard]] bool may_poll(Time now) const;
   void catch_up();
   bool poll_if_behind();
   void poll();
@@ -144,7 +142,6 @@ class Loop {
   Time last_poll_;
   bool more_to_poll_ = false;  // The last poll filled its list.
   CallBurst burst_;
-  Crowding crowding_;
   BusyPoller poller_;         // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;

@@ -94,9 +94,6 @@ class Reactor {
   }
   std::function<void()> on_out_of_descriptors;
 
-  void count_message() { ++messages_read_; }
-  [[nodiscard]] size_t messages_read() const { return messages_read_; }
-
   // For receiving into. Its bytes last until the next receive on any socket.
   std::span<char> scratch() { return *scratch_; }
 
@@ -117,7 +114,6 @@ class Reactor {
   Time alarm_at_ = kNever;
   std::vector<Watcher*> watchers_;  // By descriptor.
   size_t socket_count_ = 0;
-  size_t messages_read_ = 0;
   std::vector<int> senders_;
   std::deque<int> workers_;
   std::deque<std::pair<Time, int>> reminders_;
