@@ -4,9 +4,11 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <fstream>
 
 #include "base/checksum.h"
@@ -41,14 +43,14 @@ EventLog::EventLog(const std::filesystem::path& directory, std::string writer,
                    std::string_view node)
     : writer_(std::move(writer)), node_(printable(node)) {
   if (directory.empty()) return;
-  file_ = absolute(directory) / kEventFolder / fmt::format("{:016x}", hash_of(writer_ + node_));
+  folder_ = absolute(directory) / kEventFolder;
+  file_ = fmt::format("{}/{:016x}", folder_, hash_of(writer_ + node_));
 }
 
 std::string EventLog::add(std::string_view text) const {
   const Event event{time_text(), writer_, node_, printable(text)};
   if (file_.empty()) return event.line();
-  std::error_code ignored;
-  create_directory(file_.parent_path(), ignored);
+  mkdir(folder_.c_str(), ACCESSPERMS);
   const int file =
       open_at(AT_FDCWD, file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK);
   if (file >= 0) {
@@ -57,7 +59,7 @@ std::string EventLog::add(std::string_view text) const {
     const bool is_full =
         write(file, record.data(), record.size()) > 0 && lseek(file, 0, SEEK_CUR) > kMostEventBytes;
     close(file);
-    if (is_full) rename(file_, file_.native() + ".old", ignored);
+    if (is_full) std::rename(file_.c_str(), (file_ + ".old").c_str());
   }
   return event.line();
 }

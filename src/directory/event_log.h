@@ -27,7 +27,10 @@ class EventLog {
   std::string add(std::string_view text) const;  // NOLINT(modernize-use-nodiscard)
 
  private:
-  std::filesystem::path file_;
+  // Not paths: those allocate inside the C++ library, out of the memory reserve's reach, and a rank
+  // that has no other memory left still logs.
+  std::string folder_;
+  std::string file_;
   std::string writer_;
   std::string node_;
 };
