@@ -80,6 +80,9 @@ after those, so the old count of false alarms would have come late too, and mass
 So the brake counts what is known at once, incidents, and asks nothing about their cause. Two in 30 s cost nothing. It lengthens the overdue step too, so the inquiries and their dials stop.
 The price: a third real silent failure within 30 s stalls 0.8 s longer, and a node that fails for good just after a short pause 3 s. The verdict on a silent node also went back to the peak of all answers.
 
+That price was too high for a small job. On 24 real ranks, eight pauses a few seconds apart stalled 0.3, 0.3, 1.1, 1.9 and up to 4.3 s, with 1,803 errors, where b7aa303 stalled 1.2 s at most.
+2,048 ranks with three starved machines had not collapsed even without a brake, so its limit now grows with the job: 0.9 s in all up to 1,800 ranks, and 4 s from 8,000. The table below was measured before that limit.
+
 Under loss the job also opened a quarter more sockets in six seconds. A repeated call chose another contact and dialed it, and each round of an inquiry had two new witnesses dial the congested suspect. Both now keep to open links.
 
 | Simulated, three of 16 machines slowed for 12 s: healthy suspended, views, dials | Before | The brake | And no new links |

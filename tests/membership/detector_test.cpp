@@ -369,18 +369,29 @@ TEST_F(Detector, ASeriesOfSuspensionsBrakesItselfButNotTheNewsOfAKill) {
   EXPECT_LT(settle({{13}, {31}}), 350ms);
 }
 
-TEST_F(Detector, ANodeThatWasSoonBackNeedsSecondsOfSilenceForAWhile) {
+TEST_F(Detector, ANodeThatWasSoonBackNeedsASecondOfSilenceForAWhile) {
   const std::vector<Rank> node = job.node_of({6});
   for (int turn = 0; turn < 5; ++turn) {
     job.set(node, State::kPaused);
-    job.run(2500ms);
+    job.run(1s);
     job.set(node, State::kRunning);
     job.run(10s);
   }
   EXPECT_EQ(job.count("self_suspended"), node.size());
-  job.run(60s);
+  job.run(70s);
   job.set(node, State::kSilent);
   EXPECT_LT(settle(node), 350ms);
+}
+
+TEST_F(Detector, ASmallJobFindsEachOfASeriesOfFailuresWithinACallsDeadline) {
+  for (uint32_t turn = 0; turn < 10; ++turn) {
+    const std::vector<Rank> node = job.node_of({turn * 4 % 32});
+    job.set(node, State::kPaused);
+    EXPECT_LT(settle(node), 1300ms) << turn;
+    job.set(node, State::kRunning);
+    settle({});
+    job.run(500ms);
+  }
 }
 
 TEST_F(Detector, OneDomainThatPausesBrieflyTeachesNoPatience) {

@@ -15,6 +15,10 @@ constexpr size_t kMostIncidents = 6;
 constexpr Duration kSoonBack = seconds(15);
 constexpr Duration kSlowNodeMemory = seconds(120);
 constexpr Duration kForSlowNode = milliseconds(1500);
+// A suspension makes work in proportion to the job, and only a large one has been seen to collapse.
+// So up to about 2,000 ranks, a real failure is always found within a call's deadline.
+constexpr Duration kMostInSmallJob = milliseconds(450);
+constexpr Duration kMostPerRank = std::chrono::microseconds(250);
 
 }  // namespace
 
@@ -62,7 +66,8 @@ Duration Wariness::about(Rank suspect) const {
   });
   const auto node = nodes_.find(key_of(suspect));
   const bool is_slow = node != nodes_.end() && now < node->second.slow_until;
-  return std::max(kPerIncident * (recent - 1), is_slow ? kForSlowNode : Duration::zero());
+  return std::min(std::max(kPerIncident * (recent - 1), is_slow ? kForSlowNode : Duration::zero()),
+                  std::max(kMostInSmallJob, kMostPerRank * context_.layout().size()));
 }
 
 }  // namespace holdfast::core
