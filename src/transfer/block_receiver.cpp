@@ -185,10 +185,11 @@ void BlockReceiver::rewind(Block& block) {
 }
 
 void BlockReceiver::drop_pulls(Block& block) {
-  for (Pulled& pulled : std::exchange(block.pulls, {})) {
+  for (Pulled& pulled : block.pulls) {
     window_.abandon(pulled.ticket);
     early_bytes_ -= pulled.early_bytes;
   }
+  block.pulls.clear();
 }
 
 Time BlockReceiver::tick() {
