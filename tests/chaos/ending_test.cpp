@@ -1,5 +1,8 @@
 // Jobs whose ranks are tests too: see rank/ending_rank.cpp.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <sstream>
 
 #include "tools/launcher/job.h"
 
@@ -7,6 +10,8 @@ namespace holdfast::harness {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
 
 constexpr int kRanks = 8;
 
@@ -31,9 +36,13 @@ TEST(End, RanksThatFinishEarlyDoNotTakeTheDataAlong) {
 
 TEST(Repair, OneRankLogsADeath) {
   const std::string output = run_ranks("OneDies", kRanks - 1);
-  const size_t first = output.find("node3");
-  ASSERT_NE(first, std::string::npos) << output;
-  EXPECT_EQ(output.find("node3", output.find('\n', first)), std::string::npos) << output;
+  std::vector<std::string> mentions;
+  std::istringstream lines(output);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find("node3") != std::string::npos) mentions.push_back(line);
+  }
+  EXPECT_THAT(mentions, ElementsAre(HasSubstr("now dead"), HasSubstr("has closed without")))
+      << output;
 }
 
 }  // namespace
