@@ -60,6 +60,9 @@ Two thirds bounds a rank's load at 1.5 times its share. Leaving one chassis of f
 We first compared a domain with the largest one, then with the median. Each made some uneven launch treat healthy domains as depleted, so it is
 compared with its own size at launch.
 
+Judging each domain alone went too far. Six chassis of two nodes lost one node in each of four, all four counted as depleted, and a real job's ranges ended in three domains
+although the load would have been even in four. So depleted domains are no longer spared once they together have two thirds of a domain for each one that a range lacks.
+
 At first the floor that sparing had to meet was the current one. A fresh seed then lost a range to two crashes: `recover` had lowered the floor, every rank was back but two were alone on spares, and lists stayed on two nodes for good.
 Sparing now yields to the floor at launch once no more ranks are missing than are spared.
 

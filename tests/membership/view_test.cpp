@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <random>
 #include <set>
 
@@ -196,6 +197,26 @@ TEST(View, RestartsOnTheOneKernelOfALaunchStayNodesOfTheirOwn) {
   const ViewPtr view =
       View::advance(old, restarts({in_container(*old, 0, {1}), in_container(*old, 1, {1})}));
   EXPECT_EQ(view->layout().node_count(), 6U);
+}
+
+TEST(View, CopiesStaySpreadWhicheverFourOfTwelveNodesDie) {
+  const ViewPtr whole =
+      View::launch(std::make_shared<Layout>(uniform_sites(12, 1, 2), 4), std::vector<Address>(12));
+  for (uint32_t dead = 0; dead < 1U << 12; ++dead) {
+    if (std::popcount(dead) > 4) continue;
+    Change change;
+    for (uint32_t rank = 0; rank < 12; ++rank) {
+      if ((dead >> rank & 1) != 0) change.dead.push_back(whole->member({rank}));
+    }
+    const ViewPtr view = View::advance(whole, change);
+    for (uint32_t range = 0; range < 12; ++range) {
+      std::set<DomainId> domains;
+      for (const Rank rank : view->placement({range}, [&](Rank one) { return view->is_up(one); })) {
+        domains.insert(view->layout().domain_of(rank));
+      }
+      ASSERT_EQ(domains.size(), 4U) << "range " << range << " without ranks " << std::hex << dead;
+    }
+  }
 }
 
 TEST(View, ALateWordThatARankIsGoneDoesNotOutliveItsReturn) {

@@ -6,10 +6,30 @@
 // The same goes for nodes, in a job with no more nodes than copies.
 
 #include <algorithm>
+#include <span>
+#include <vector>
 
 #include "membership/view/view.h"
 
 namespace holdfast::core {
+namespace {
+
+// Whether the `spared` ranks together can replace the domains that a range lacks without them.
+// It takes two thirds of a domain to replace one.
+bool can_stand_in(const Layout& layout, std::span<const Rank> spared, std::span<const Rank> whole) {
+  std::vector<bool> is_whole(layout.domain_count());
+  for (const Rank rank : whole) is_whole[layout.domain_of(rank).value] = true;
+  const int64_t wanted = (layout.copies() + layout.domain_share() - 1) / layout.domain_share();
+  const int64_t lacking = wanted - std::ranges::count(is_whole, true);
+
+  constexpr int64_t kOneDomain = int64_t{1} << 32;
+  int64_t worth = 0;
+  for (const Rank rank : spared)
+    worth += kOneDomain / layout.usual_ranks_in(layout.domain_of(rank));
+  return lacking > 0 && 3 * worth >= 2 * kOneDomain * lacking;
+}
+
+}  // namespace
 
 // A domain is depleted below two thirds of its usual size, so its ranks carry at most 1.5 times
 // their share. Sparing a node can cost a range a copy, so that begins only below half.
@@ -22,6 +42,8 @@ void View::index_depleted() {
     ++in_node[layout_->node_of(rank).value];
   }
   depleted_.clear();
+  std::vector<Rank> in_depleted_domains;
+  std::vector<Rank> in_whole_domains;
   for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
     if (!takes_roles(rank)) continue;
     const DomainId domain = layout_->domain_of(rank);
@@ -32,11 +54,19 @@ void View::index_depleted() {
     } else if (3 * in_domain[domain.value] < 2 * layout_->usual_ranks_in(domain)) {
       depleted_.resize(ranks_.size());
       depleted_[rank.value] = Depleted::kDomain;
+      in_depleted_domains.push_back(rank);
+    } else {
+      in_whole_domains.push_back(rank);
     }
   }
   // `recover` lowers the floor only until most of the missing ranks are back, wherever they run.
   const auto others = static_cast<size_t>(std::ranges::count(depleted_, Depleted::kNothing));
   wants_full_floor_ = suspended_.size() <= depleted_.size() - others;
+
+  // Losses that are scattered over many domains overload nobody, so copies stay spread.
+  if (can_stand_in(*layout_, in_depleted_domains, in_whole_domains)) {
+    for (const Rank rank : in_depleted_domains) depleted_[rank.value] = Depleted::kNothing;
+  }
 }
 
 Placement View::placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const {
