@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from functools import cached_property
 from itertools import accumulate
 
+import ensemble_checks
 from linear import Search
 from meaning import ANSWERED, UNDECIDED, by_key, settled, show, steps_of, value_of
 from record import NEVER, READS, WRITES, Call, Record
@@ -18,7 +19,16 @@ RECOVERY_SECONDS = 30.0
 CLOSE_SECONDS = 45.0
 # No document gives this figure. It is for messages in flight and for the workload's own values.
 MEMORY_SLACK = 384 << 20
-UNTIMED = ("scan", "snapshot", "loaded", "erase_prefix", "close", "leave")
+UNTIMED: tuple[str, ...] = (
+    "scan",
+    "snapshot",
+    "loaded",
+    "erase_prefix",
+    "close",
+    "leave",
+    "contents",
+)
+UNTIMED += ensemble_checks.OPS
 Breaches = Iterator[str]
 
 
@@ -139,8 +149,20 @@ class Checks:
             if call.op not in UNTIMED:
                 end = min(call.end, killed.get(call.process, NEVER))
                 asked = call.timeout if call.timeout > CALL_SECONDS else 0
+                asked += self.record.retry_for
                 if (took := self.running_time(call, end)) > asked + CALL_SECONDS:
                     yield f"{show(call)} took {took:.3f} s"
+
+    def patient(self) -> Breaches:
+        """With `retry_for`, a call fails only when that time is up."""
+        for call in self.calls:
+            is_early = call.end - call.begin < self.record.retry_for - 1
+            if call.status in ("unavailable", "unknown") and is_early:
+                yield show(call)
+
+    def ensembles(self) -> Breaches:
+        for check in ensemble_checks.ALL:
+            yield from (f"{check.__name__}: {breach}" for breach in check(self.record))
 
     def explicit(self) -> Breaches:
         """Calls end only in the ways that the header allows for good arguments."""
@@ -154,6 +176,10 @@ class Checks:
                 allowed.remove("full")
             if call.process in self._left_behind:
                 allowed.add("closed")
+            if call.op in ("put_part", "barrier"):
+                allowed.add("conflict" if call.op == "put_part" else "timeout")
+            if self.record.may_lose:
+                allowed.add("lost")
             if call.op == "too_many":
                 allowed = {"invalidargument"}
             if call.op == "settle":
@@ -185,7 +211,7 @@ class Checks:
                 yield f"after the fault at {blow:.3f}, some key was unusable for {took:.1f} s"
 
     def down_ranks(self) -> Breaches:
-        latest = {process.rank: process for process in self.record.processes}
+        latest = {process.rank: process for process in self.record.processes if process.rank >= 0}
         for call in self.calls if self.record.must_recover else ():
             if call.op == "down_ranks":
                 dead = [rank for rank, life in latest.items() if life.killed_at < call.begin]
@@ -207,7 +233,7 @@ class Checks:
 
     def good_guest(self) -> Breaches:
         for process in self.record.processes:
-            expected = -signal.SIGKILL if process.killed_at < NEVER else 0
+            expected = -signal.SIGKILL if process.killed_at < NEVER else process.ordered_exit_code
             if process.exit_code != expected or process.stdout_bytes:
                 yield f"{process.name}: exit {process.exit_code}, stdout {process.stdout_bytes} B"
 
@@ -239,6 +265,8 @@ ALL: dict[str, Callable[[Checks], Breaches]] = {
         Checks.scans,
         Checks.wakes,
         Checks.prompt,
+        Checks.patient,
+        Checks.ensembles,
         Checks.explicit,
         Checks.recovers,
         Checks.down_ranks,

@@ -15,6 +15,8 @@ from record import MIB, NEVER, Call, Process, Record
 
 def honest() -> Record:
     """A small job that kept every promise. A call's id is the second in which it began."""
+    saved = {"cold": ("c", 1), "hot": ("b", 2), "race": ("r", 1), "probe/0": ("p", 1)}
+    saved["go/0"] = ("w", 1)
     rows: list[tuple[str, str, str, dict[str, Any]]] = [
         ("put", "cold", "ok", dict(sent="c", version=1)),
         ("put", "hot", "ok", dict(sent="a", version=1)),
@@ -45,6 +47,20 @@ def honest() -> Record:
         ("put", "go/0", "ok", dict(sent="w", version=1)),
         ("wait", "go/0", "ok", dict(seen="w", version=1, timeout=60)),
         ("get", "go/0", "ok", dict(seen="w", version=1, phase="audit")),
+        ("put_array", "array", "ok", dict(sent="A")),
+        ("put_array", "array", "ok", dict(sent="B")),
+        ("get_array", "array", "ok", dict(seen="B")),
+        ("barrier", "all", "ok", dict(ranks=[0])),
+        ("barrier", "all", "ok", dict(ranks=[0])),
+        ("finish", "task", "ok", dict(sent="F", number=1)),
+        ("finish", "task", "ok", dict(sent="G")),
+        ("result", "task", "ok", dict(seen="F")),
+        ("put_part", "model", "ok", dict(sent="7 1 0", amount=2)),
+        ("put_part", "model", "ok", dict(sent="7 1 1", amount=2)),
+        ("latest", "model", "ok", dict(number=1)),
+        ("get_parts", "model", "ok", dict(given=1, keys=["7 1 0", "7 1 1"])),
+        ("snapshot", "saved", "ok", {}),
+        ("contents", "saved", "ok", dict(items=saved)),
     ]
     calls = [
         Call(op, key, second, second + 0.5, status, "lives", second, **rest)
@@ -68,6 +84,16 @@ def process(**fields: Any) -> Forgery:
 def everything_refused(record: Record) -> None:
     for each in record.calls:
         each.status = "unavailable"
+
+
+def barrier_lists(*ranks: int) -> Forgery:
+    return lambda record: [call(id, ranks=list(ranks))(record) for id in (32, 33)]
+
+
+def two_instants(record: Record) -> None:
+    """The snapshot spans two puts, and has only the later."""
+    record.calls[41].begin = 14
+    del record.calls[42].items["probe/0"]
 
 
 FORGERIES: dict[str, tuple[str, Forgery]] = {
@@ -115,6 +141,21 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a dead rank is not listed": ("down_ranks", call(23, ranks=[])),
     "close fails": ("closes", call(25, status="timeout")),
     "close does not wait": ("closes", call(23, op="close")),
+    "a key is Lost in a job that lost none": ("explicit", call(5, status="lost")),
+    "retry_for gives up early": ("patient", lambda record: setattr(record, "retry_for", 9)),
+    "an older array": ("ensembles", call(31, seen="A")),
+    "a torn array": ("ensembles", call(31, seen="AB")),
+    "an array vanishes": ("ensembles", call(31, status="none", seen=None)),
+    "a barrier gives two lists": ("ensembles", call(33, ranks=[0, 1])),
+    "a barrier leaves out a healthy rank": ("ensembles", barrier_lists()),
+    "a barrier lists a rank that never came": ("ensembles", barrier_lists(0, 1)),
+    "a task is finished twice": ("ensembles", call(35, number=1)),
+    "the loser's result is kept": ("ensembles", call(36, seen="G")),
+    "a ledger ends with a task open": ("ensembles", call(36, status="none", seen=None)),
+    "a whole step is lost": ("ensembles", call(39, number=0)),
+    "a step mixes two runs": ("ensembles", call(40, keys=["7 1 0", "8 1 1"])),
+    "a snapshot has an old value": ("ensembles", lambda r: r.calls[42].items.update(hot=("a", 1))),
+    "a snapshot is of two instants": ("ensembles", two_instants),
     "an abort": ("good_guest", process(exit_code=-6)),
     "output": ("good_guest", process(stdout_bytes=1)),
     "memory runs away": ("bounded", process(memory_peak=449 * MIB)),

@@ -65,6 +65,7 @@ class Job:
         self.folder = folder
         self.size = shape.nodes * shape.ranks_per_node
         self.record = Record(memory_budget=shape.memory_mib << 20)
+        self.record.retry_for = float(shape.settings.get("RETRY_FOR", 0))
         self.alive: dict[int, Life] = {}
         self._lives: list[Life] = []
         self._rivals: list[subprocess.Popen[bytes]] = []
@@ -93,7 +94,7 @@ class Job:
                 **self.shape.settings,
             }
             if rank < 0:
-                settings = {"DIR": settings["DIR"]}
+                settings = {k: v for k, v in settings.items() if k in ("DIR", "RETRY_FOR")}
             environment = {k: v for k, v in os.environ.items() if not k.startswith("HOLDFAST_")}
             environment.update({f"HOLDFAST_{k}": str(v) for k, v in settings.items()})
             ours, theirs = os.pipe()
@@ -205,6 +206,23 @@ class Job:
         if done.returncode not in exit_codes:
             raise Stuck(f"holdfast {name} ended with {done.returncode}: {done.stderr}")
         return done.stdout
+
+    def verdict(self) -> str:
+        report = self.command("status", "--json", "--interval", "0.2", exit_codes=(0, 2))
+        return str(json.loads(report)["verdict"])
+
+    def await_safety(self) -> None:
+        """Returns once the job says that it can bear the next failure."""
+        deadline = time.monotonic() + 60
+        while (verdict := self.verdict()) != "safe":
+            if time.monotonic() > deadline:
+                raise Stuck(f"the job is still {verdict} after 60 s")
+
+    def order_exit(self, ranks: list[int], code: int) -> None:
+        """They end their program with the store open. `dismiss` waits for that."""
+        for rank in ranks:
+            self.alive[rank].facts.ordered_exit_code = code
+        self.tell(ranks, "exit", code=code)
 
     def declare_dead(self, nodes: Iterable[int]) -> None:
         """What an operator does for a job that is too small to decide by itself."""

@@ -51,8 +51,9 @@ def by_key(calls: list[Call]) -> dict[str, list[Call]]:
         elif call.op == "scan" and call.status == "ok":
             scans[call.key].append(call)
     strays = {key for each in scans.values() for scan in each for key in scan.keys}
+    arrays = {call.key for call in calls if call.op == "put_array"}  # They have their own check.
     for prefix, each in scans.items():
-        covered = [key for key in strays | set(keys) if key.startswith(prefix)]
+        covered = [key for key in (strays - arrays) | set(keys) if key.startswith(prefix)]
         for scan in each:
             listed = set(scan.keys)
             for key in covered:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import json
 import os
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import holdfast
 from client import Client, Fields, name_of
+from member import Member
 from workload import Workload
 
 SET_PARENT_DEATH_SIGNAL = 1
@@ -146,8 +148,28 @@ class Rank:
         self.client.record([{"op": "down_ranks"}], lambda: [{"ranks": store.down_ranks()}])
 
     def snapshot(self, path: str) -> None:
-        store = self.client.store
-        self.client.record([{"op": "snapshot"}], lambda: [store.snapshot(path).wait(60)])
+        store, ask = self.client.store, {"op": "snapshot", "key": path}
+        self.client.record([ask], lambda: [store.snapshot(path).wait(60)])
+
+    def contents(self, path: str) -> None:
+        def run() -> list[Fields]:
+            saved = holdfast.open_snapshot(path)
+            found = ((key, saved.get(key)) for key in saved.scan(""))
+            return [{"items": {key: (name_of(it.view), it.version) for key, it in found if it}}]
+
+        self.client.record([{"op": "contents", "key": path}], run)
+
+    def act(self, role: str, wait: bool = False, **arguments: object) -> None:
+        """Plays a part in an ensemble, beside the load."""
+        play = partial(getattr(Member(self.client, self._stop), role), **arguments)
+        play() if wait else self._spawn(play)
+
+    def exit(self, code: int) -> None:
+        sys.exit(code)
+
+    def give_up_closing(self) -> None:
+        with contextlib.suppress(holdfast.Timeout):
+            self.client.store.close(0.05)
 
     def leave(self) -> None:
         def run() -> list[bool]:
@@ -156,9 +178,9 @@ class Rank:
 
         self.client.record([{"op": "leave"}], run)
 
-    def close(self) -> None:
+    def close(self, seconds: float = 50) -> None:
         def run() -> list[bool]:
-            self.client.store.close(50)
+            self.client.store.close(seconds)
             return [True]
 
         self.client.record([{"op": "close"}], run)

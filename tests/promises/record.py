@@ -44,6 +44,8 @@ class Call:
     number: int = 0
     keys: list[str] = field(default_factory=list)
     ranks: list[int] = field(default_factory=list)
+    # The value and the version of each key in a snapshot.
+    items: dict[str, tuple[str, int]] = field(default_factory=dict)
     message: str = ""
 
 
@@ -58,6 +60,7 @@ class Process:
     # While it was away, its rank was started again or the job closed.
     left_behind: bool = False
     exit_code: int | None = None
+    ordered_exit_code: int = 0
     stdout_bytes: int = 0
     memory_at_open: int = 0
     memory_peak: int = 0
@@ -71,7 +74,10 @@ class Record:
     blows: list[float] = field(default_factory=list)
     # False if the job was hurt beyond the promises, and so may refuse for ever.
     must_recover: bool = True
+    # True if every holder of some key was killed, or refused connections.
+    may_lose: bool = False
     memory_budget: int = 0
+    retry_for: float = 0.0
 
 
 def load_calls(path: Path) -> list[Call]:

@@ -25,7 +25,7 @@ from trial import Trial
 
 HERE = Path(__file__).resolve().parent
 HEADING = (
-    f"{'scenario':<22}{'verdict':<9}{'calls':>8}{'errors':>8}{'kills':>7}{'pauses':>7}"
+    f"{'scenario':<24}{'verdict':<9}{'calls':>8}{'errors':>8}{'kills':>7}{'pauses':>7}"
     f"{'longest':>9}{'usable':>8}{'MiB':>6}{'took':>6}"
 )
 
@@ -65,7 +65,7 @@ def play(task: tuple[str, int, Path]) -> Report:
     processes = [process for record in records for process in record.processes]
     errors = sum(n for what, n in report.outcomes.items() if what.endswith(("known", "available")))
     report.line = (
-        f"{name:<22}{'BROKEN' if report.breaches else 'kept':<9}"
+        f"{name:<24}{'BROKEN' if report.breaches else 'kept':<9}"
         f"{sum(report.outcomes.values()):>8}{errors:>8}"
         f"{sum(process.killed_at < NEVER for process in processes):>7}"
         f"{sum(len(process.pauses) for process in processes):>7}{longest:>9.3f}{usable:>8.2f}"
@@ -78,7 +78,7 @@ def play(task: tuple[str, int, Path]) -> Report:
 
 
 def parse_arguments() -> argparse.Namespace:
-    listing = "\n".join(f"  {name:<22}{play.__doc__}" for name, play in scenarios.ALL.items())
+    listing = "\n".join(f"  {name:<24}{play.__doc__}" for name, play in scenarios.ALL.items())
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog=f"scenarios:\n{listing}",

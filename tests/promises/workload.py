@@ -138,6 +138,20 @@ class Workload:
             self.client.call("get", key)
             self.client.call("erase", key)
 
+    def middle(self) -> None:
+        """Of 32 to 128 KiB. Half are within a byte of either end, where the path changes."""
+        edge = self.dice.choice([MIB // 32, MIB // 8]) - LABEL_BYTES + self.dice.randint(-1, 1)
+        size = self.dice.choice([edge, self.dice.randrange(MIB // 32, MIB // 8)])
+        key = f"middle/{self.dice.randrange(self.dice.choice([HOT_KEYS, 10 * WARM_KEYS]))}"
+        if self.dice.random() < 0.4:
+            self.client.put(key, size)
+        else:
+            self._read_and_change(key, size)
+
+    def torrent(self) -> None:
+        keys = [f"torrent/{index}" for index in self.dice.sample(range(2000), 100)]
+        self.client.put_many(keys, self.dice.choice([16_000, 100_000]))
+
     def hoard(self) -> None:
         """Only ever takes more memory."""
         self.client.put(self._new_key("hoard"), self.dice.choice([20_000, MIB // 4, MIB]))

@@ -2,7 +2,21 @@
 
 from trial import SCENARIOS as ALL
 
-from . import absences, blocks, crashes, endings, exported, guests, limits, operators, overload
+from . import (
+    absences,
+    blocks,
+    crashes,
+    endings,
+    ensembles,
+    exits,
+    exported,
+    guests,
+    limits,
+    operators,
+    overload,
+    patience,
+    series,
+)
 
 __all__ = [
     "ALL",
@@ -10,9 +24,13 @@ __all__ = [
     "blocks",
     "crashes",
     "endings",
+    "ensembles",
+    "exits",
     "exported",
     "guests",
     "limits",
     "operators",
     "overload",
+    "patience",
+    "series",
 ]

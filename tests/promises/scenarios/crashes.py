@@ -235,7 +235,7 @@ def neighbours(trial: Trial) -> None:
 def too_much(trial: Trial) -> None:
     """More than is promised: most nodes restart empty. Errors are fine, wrong answers are not."""
     job = trial.launch(Shape(nodes=24, nodes_per_domain=6))
-    job.record.must_recover = False
+    job.record.must_recover, job.record.may_lose = False, True
     trial.load()
     for count in (4, 8, 18):
         trial.nap(2)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import time
 
-from cables import Cables
+from cables import RESET, Cables
 from job import Job, Shape
 from record import Call
 from trial import EVERYTHING, Trial, scenario
@@ -34,28 +34,30 @@ def late_words(trial: Trial) -> None:
         trial.end()
 
 
-def _verdict(job: Job) -> str:
-    report = job.command("status", "--json", "--interval", "0.2", exit_codes=(0, 2))
-    return str(json.loads(report)["verdict"])
+def _holders(job: Job, key: str) -> list[int]:
+    return [each["rank"] for each in json.loads(job.command("locate", key, "--json"))["holders"]]
 
 
 @scenario
 def reset_lost(trial: Trial) -> None:
-    """Every holder of a key dies. It is unavailable until it is reset, and no other key is lost."""
+    """Every holder of a key dies. It is Lost until it is reset, and no other key is."""
     job = trial.launch(Shape(nodes=16, nodes_per_domain=4, settings={"COPIES": "3"}))
     for _ in range(3):
         trial.stock(800, 100)
     keys = sorted({call.key for call in job.calls()})
-    trial.demand(_verdict(job) == "safe", "status does not call a whole job safe")
+    trial.demand(job.verdict() == "safe", "status does not call a whole job safe")
     key = trial.dice.choice(keys)
-    holders = [each["rank"] for each in json.loads(job.command("locate", key, "--json"))["holders"]]
+    holders = _holders(job, key)
     job.pause(holders)
     job.kill(holders)
+    job.record.may_lose = True
     reader = trial.dice.choice(list(job.alive))
     job.ask([reader], "read", keys=keys, seconds=4)
-    trial.demand(_verdict(job) == "lost", "status does not say that keys are lost")
+    trial.demand(job.verdict() == "lost", "status does not say that keys are lost")
     lost = set(keys) - {call.key for call in job.calls() if call.op == "get" and call.seen}
     trial.demand(key in lost, f"{key} was read after the death of its holders {holders}")
+    told = {call.key for call in job.calls() if call.status == "lost"}
+    trial.demand(told == lost, f"{sorted(told ^ lost)} are either unreadable or Lost, but not both")
     began = time.monotonic()
     job.command("recover", "--reset-lost")
     job.record.calls += [Call("erase", key, began, time.monotonic(), "ok") for key in lost]
@@ -63,5 +65,47 @@ def reset_lost(trial: Trial) -> None:
     # The versions of the new values must still be above those of the lost ones.
     job.ask([reader], "claim", keys=keys)
     trial.demand_recovery()
-    trial.demand(_verdict(job) in ("safe", "degraded"), "status says that keys are unusable")
+    trial.demand(job.verdict() in ("safe", "degraded"), "status says that keys are unusable")
+    trial.end()
+
+
+@scenario
+def recovered_twice(trial: Trial) -> None:
+    """Each half of a job dies in turn, the second as soon as `status` calls the job safe again."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=3, ranks_per_node=2))
+    trial.stock(1200, 100_000)
+    trial.load({**EVERYTHING, "block": 0}, threads=2, steps_a_second=500)
+    for domain in (0, 1, 0):
+        trial.nap(0.5)
+        nodes = job.nodes_in(domain)
+        job.kill(job.ranks_on(nodes))
+        job.declare_dead(nodes)
+        trial.demand_recovery()
+        trial.restart(job.ranks_on(nodes))
+        job.await_safety()
+    trial.end()
+
+
+@scenario
+def absent_holders(trial: Trial) -> None:
+    """Every holder of a key is paused, then cut off, then behind a firewall. All of it returns."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=16, nodes_per_domain=4, settings={"COPIES": "3"}))
+    trial.stock(800, 100)
+    trial.load({"cold": 1, "warm": 2, "count": 1}, threads=1, steps_a_second=300)
+    for fate in ("pause", "drop", RESET):
+        key = f"stock/100/{trial.dice.randrange(800)}"
+        holders = _holders(job, key)
+        # Refused connections pass for death, so only they may make a key seem Lost.
+        job.record.may_lose = fate == RESET
+        trial.demand(all(call.status != "lost" for call in job.calls()), "a silent holder is Lost")
+        if fate == "pause":
+            job.pause(holders)
+        else:
+            cables.cut(holders, trial.others(holders), fate)
+        job.ask(trial.others(holders)[:1], "read", keys=[key], seconds=4)
+        cables.mend()
+        job.resume(holders if fate == "pause" else [])
+        trial.demand_recovery()
+        job.await_safety()
     trial.end()
