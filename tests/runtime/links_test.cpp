@@ -91,7 +91,7 @@ TEST_F(LinkPair, AnAnswerCarriesTheAcknowledgementOfItsRequests) {
     b.send(a, ++number);
     run([&] { return !at_a.empty() && at_a.back() == number; });
     arrives(number);
-    run_for({&a, &b}, 3 * Reactor::kReminderDelay);
+    run_for({&a, &b}, 500ms);  // Longer than TCP's resend timeout, which is when it counts as idle.
 
     const uint32_t before = bare_acks_from(b.address.port);
     for (int request = 0; request < 2; ++request) {
