@@ -54,7 +54,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [admission-rivals](admission-rivals.md) | The designs that lost to that window | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows |
 | [io-loop](io-loop.md) | Which thread does the I/O | |
-| [benchmark](benchmark.md) | A benchmark that is fair to Valkey | |
+| [packets](packets.md) | Fewer packets and less work for each call | |
+| [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
 
 ## Starting, restarting and ending
