@@ -50,9 +50,11 @@ The last column names the entries that supersede a part of one. Read those first
 | Entry | Subject | Superseded in part by |
 |---|---|---|
 | [overload](overload.md) | The 2 s bound on overloaded processors | [flow-control](flow-control.md) |
-| [flow-control](flow-control.md) | A window at the origin | [moving-blocks](moving-blocks.md): blocks |
-| [admission-rivals](admission-rivals.md) | The designs that lost to that window | |
-| [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows |
+| [flow-control](flow-control.md) | A window at the origin | [moving-blocks](moving-blocks.md): blocks. [who-is-refused](who-is-refused.md): the order of calls |
+| [admission-rivals](admission-rivals.md) | The designs that lost to that window | [hops-admit](hops-admit.md): the final choice |
+| [hops-admit](hops-admit.md) | Admission at hops, and windows by node | |
+| [who-is-refused](who-is-refused.md) | Who is refused under overload, and `retry_for` | |
+| [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
 | [io-loop](io-loop.md) | Which thread does the I/O | |
 | [packets](packets.md) | Fewer packets and less work for each call | |
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |

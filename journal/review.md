@@ -141,7 +141,9 @@ It judged by reading, and removed no rule to see a test fail.
 |---|---|---|
 | `Search.OverloadAloneSuspendsNoRankAndEndsCalm` | New, and allows 5 of its 100 seeds to leave over 1% of their writes unknown | **It covers a regression.** That failure rose from 6 seeds of 3,000 to about 50 when values of up to 128 KiB began to ride the log, and to 70 with wider jobs. It does hold suspensions and calm at 0 |
 | `Detector.MissesABusyRankSooner…` | The last silence comes 4 s after the rank's stalls, not 2 s | **Eased.** A rank that has just stalled asks for patience, and is missed later for some seconds. That is a price of the design |
-| `Detector.LearnsPatienceFromFalseAlarms…` | Became two tests: one rank that is slow again and again, and a series of whole nodes | **Partly replaced.** Sixteen different lone ranks that each lose two packets are no longer tried. The last victim is another, since a node that came back now needs 3 s for two minutes |
+| `Detector.LearnsPatienceFromFalseAlarms…` | Became two tests: one rank that is slow again and again, and a series of whole nodes | The sixteen lone ranks that each lose two packets had gone, and are back as `PacketsLostAllOverTheJob…`. **Its last victim is another**, since a node that came back is now missed later for two minutes |
+| `Detector.ANodeThatWasSoonBack…` | Its pauses went from 2.5 s to 1 s | The brake was made weaker in small jobs, on purpose, and a new test limits what it costs there. **No test has the 3 s and 4 s of a large job** |
+| `Loop.ASlowSubmit…` | Calls may start for the whole deadline, not half, and are not given shorter timeouts | The rule moved to the origin. Two new tests check the margin there, but none that a slow submit as a whole ends within 2 s |
 | `Recover.DoesNotTrustAnOldViewAboutWhoIsDead` | `recover` is given a record of the restart | **Eased.** With a rendezvous there is no record, and `--accept-old-values` now shuts out a restarted rank that it used to wait for. The manual says so |
 | `Detector.ACutLinkCostsOneEnd…` | A whole node is suspended, where one rank was | The product's cost is higher. The test is stricter otherwise: the node stays out, and returns within 1 s of the mend |
 | `Pace.ALargeJobThatKeepsChanging…` | At most 3 views, not 16 to 27; all promotions within 1.1 s | Ordinary promotions wait longer, by design. The limit on a suspension is unchanged |
@@ -161,6 +163,10 @@ It judged by reading, and removed no rule to see a test fail.
 | `Room.NoMoreLargeValuesAreCopied…`, and the late call of `QueuedCallsLeaveOldestFirst…` | Their rules are gone. New tests ask that a call with one round trip left is sent, and that one with 1 ms is not |
 | `LostAnswer.ABlock…`, `RefusedMemory.ABlockIsFull…` | Their sizes follow the new limit of the log, and a new test takes the other side of it |
 | Two tests of guests remove `holdfast.job` | Sound. With the file the guest now gets `Closed`, which `test_way_out.py` checks |
+| `Repair.OneRankLogsADeath` | Expects exactly two lines, as a closing job now names the ranks that it closed without |
+| The simulator's durability check | Also finds a key in a list of erases |
+| `tests/promises` | Allows `Lost` only where every holder was killed, and adds `retry_for` to the time limit where it is set. `reset_lost` asks more |
+| `test_install.py` | Still an exact list of exports, with the symbol that built programs need |
 | The ledger recipe's tests | Ported, with no lease where they had a short one. The late claim is an invariant of `sim/ensemble` |
 
 ### The tests that had been eased before
@@ -175,7 +181,7 @@ It judged by reading, and removed no rule to see a test fail.
 | `Aftermath::is_forgotten` | Yes: it is gone, and the product finds the job on record. The simulated record is always current, and a real one may lag |
 | Tests that name a seed | Partly. Seed 43368 is scripted. `AJoinThatCanNeverApply…` still names two, whose schedules have changed since |
 
-One gap is left in the harness: `holdfast chaos` records `Lost` as `Unavailable`, so a false `Lost` shows there only as a stall. The simulator does check it.
+The reading also found that `holdfast chaos` took a false `Lost` for `Unavailable`. It is now a violation there.
 
 ## Structure
 
