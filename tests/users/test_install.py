@@ -37,9 +37,9 @@ class Install(PageTest):
             (SOURCE / "include/holdfast" / name).read_text()
             for name in ("holdfast.h", "binding.h", "ensemble.h")
         )
-        self.assertEqual(
-            set(symbols.split()), set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))
-        )
+        declared = set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))
+        # The header now has a macro for this one, but programs that are already built call it.
+        self.assertEqual(set(symbols.split()), declared | {"holdfast_default_options"})
 
     @unittest.skipUnless(os.environ.get("HOLDFAST_TEST_FROM_GIT"), "it compiles everything again")
     def test_pip_builds_from_a_git_url(self):
