@@ -237,7 +237,7 @@ allowed for both. The scenario does not, so it could raise the same false alarms
 - `refusals` assumes that values are unique, but the chaos load sends the same value again after `cancelled`. Of the 11
   refused values that were read, each was explained by one such later write. The record cannot tell the two apart by value.
 
-The 16,000 column of [docs/scale.md](../docs/scale.md#real-many-machines) agrees with run 4's report, which `holdfast check` reproduced
+The 16,000 column of [the figures of that time](scale.md#the-figures-of-that-time) agrees with run 4's report, which `holdfast check` reproduced
 from the records. Its 736 ms for the chassis is from the repair, 35 s after the fault; the failover itself stalled for 618 ms.
 One count is unexplained: run 3 reports 1,833,071 of 1,832,823 unsampled writes audited, so that total is not exact.
 

@@ -38,8 +38,10 @@ constexpr std::array<Words, HOLDFAST_LOST + 1> kWords{{
     {"failed", "the system refused memory; free some, or lower HOLDFAST_MEMORY"},
     {"interrupted", "the call was interrupted"},
     {"lost",
-     "every copy of the key is gone, so repeating the call will not help; restart the job from a "
-     "snapshot, or run `holdfast recover --reset-lost` to carry on without the lost keys"},
+     "every copy of the key is gone, as its holders' ports refuse connections; unless a firewall "
+     "does that, repeating will not help: restart the job from a snapshot, or run `holdfast "
+     "recover "
+     "--reset-lost` to carry on without the lost keys"},
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {
