@@ -149,7 +149,9 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
 void LinkPolicy::overflow(LinkId id, Link& link) {
   count("link_queue_full");
   link.overflowed = true;
-  set_timer(id, link, now_);
+  // Whoever hears of a loss may send again at once. The queue must get its turn to drain before
+  // that is reported too, or the two would go round for ever within one step.
+  set_timer(id, link, last_break_ == now_ ? now_ + kFirstBackoff : now_);
 }
 
 void LinkPolicy::drain(LinkId id, Link& link) {

@@ -52,7 +52,10 @@ class Policy : public testing::Test, Transport {
 
   void start(size_t budget) {
     policy.emplace(member(kSelf), budget, static_cast<Transport&>(*this),
-                   [this](Member /*peer*/, LinkLoss loss) { losses.push_back(loss); });
+                   [this](Member /*peer*/, LinkLoss loss) {
+                     losses.push_back(loss);
+                     if (on_loss) on_loss();
+                   });
     policy->set_time(now);
   }
   void pass(Duration length) {
@@ -95,6 +98,7 @@ class Policy : public testing::Test, Transport {
   bool short_of_memory = false;
   std::deque<FakeStream> streams;
   std::vector<LinkLoss> losses;
+  std::function<void()> on_loss;
   std::optional<LinkPolicy> policy;
 
   [[nodiscard]] size_t sockets_open() const final {
@@ -215,6 +219,20 @@ TEST_F(Policy, AFullQueueDropsMessagesAndReportsThatOnceAfterwards) {
   pass({});
   EXPECT_THAT(losses, ElementsAre(LinkLoss::kBroken));
   EXPECT_THAT(stream.sent, ElementsAre(0, 1));
+}
+
+TEST_F(Policy, SendingAgainIntoAFullQueueDoesNotGoRoundWithinOneStep) {
+  FakeStream& stream = connect(1);
+  stream.queued = LinkPolicy::kSmallQueueBytes;
+  on_loss = [&] {
+    if (losses.size() < 100) send(1, 2);
+  };
+  send(1, 1);
+  pass({});
+  EXPECT_EQ(losses.size(), 1);
+  stream.queued = 0;
+  pass(50ms);
+  EXPECT_THAT(stream.sent, ElementsAre(0, 2));
 }
 
 TEST_F(Policy, TheQueueForADialIsBoundedInMemory) {
