@@ -93,7 +93,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [simulator](simulator.md) | The simulator, and the proof that its checks can fail | [simulated-network](simulated-network.md): the network |
 | [simulated-network](simulated-network.md) | A simulated network that can have a storm | |
 | [fault-runs](fault-runs.md) | Faults on real processes | [repair-under-load](repair-under-load.md): paced copies |
-| [scale](scale.md) | The first runs on several machines | |
+| [scale](scale.md) | The first runs on several machines | [many-machines](many-machines.md) |
+| [many-machines](many-machines.md) | The stall on 2,048 and 8,192 real ranks | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [review](review.md) | Outside readings of the code, and of changed tests | |
 | [first-use](first-use.md) | A newcomer's first use | |

@@ -1,6 +1,7 @@
 """Jobs under both MPIs that lose a rank or a node, beyond those that docs/launchers.md shows."""
 
 import sys
+from pathlib import Path
 
 from jobs import BUILD, HOLDFAST, LIBRARY, MPI_ON_LOOPBACK, SOURCE, Test, eventually, shell
 
@@ -33,6 +34,16 @@ with holdfast.open() as store:
     store.wait("launcher gone", timeout=60)
     print(f"found {len(list(store.scan('block/')))} blocks")
 """
+
+
+PROCESSES = Path("/proc")
+
+
+def runs_in(folder, process):
+    try:
+        return (process / "cwd").readlink() == folder.resolve()
+    except OSError:
+        return False
 
 
 class Mpi(Test):
@@ -75,6 +86,10 @@ class Mpi(Test):
         shell(HOLDFAST, "put", "launcher gone", "", code=None, env=env)
         (log,) = self.scratch.glob("*.log")
         eventually(lambda: log.read_text().count("found 6 blocks") == 5)
+        # They log as they close, which must not race with the removal of their directory.
+        eventually(
+            lambda: not any(runs_in(self.scratch, path) for path in PROCESSES.glob("[0-9]*"))
+        )
 
     def test_python_opens_from_a_communicator_with_no_directory(self):
         program = (
