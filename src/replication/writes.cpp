@@ -68,7 +68,9 @@ bool Writes::admit(Request& request) {
     // Another guest has written under this name since, and the result may be gone.
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
   } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
+    // Nobody waits for this copy, but each hop keeps its room at the range until it is answered.
     context.count("write_stale");
+    services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else {
     return true;
   }

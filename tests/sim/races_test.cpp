@@ -85,6 +85,22 @@ TEST(Race, DuplicatesThatArriveMinutesLateCountOnce) {
   EXPECT_EQ(job.finish(job.start(job.client(), Op::kAdd, "", 1)).number, 31);
 }
 
+// Each hop keeps room at the range for a request until it is answered.
+TEST(Race, ADuplicateThatNobodyWaitsForIsAnsweredToo) {
+  Job doubling = Script::job(6, 3);
+  doubling.model.double_chance = 1;
+  doubling.model.lateness = 10s;
+  Script job(doubling);
+  for (int add = 0; add < 30; ++add) job.finish(job.start(job.client(), Op::kAdd, "", 1));
+
+  const uint64_t before = job.count("write_stale");
+  for (uint64_t stale = before; stale < before + 10;) {
+    job.until_sent(job.primary(), "Reply");
+    ASSERT_LE(job.count("write_stale"), stale + 1);
+    stale = job.count("write_stale");
+  }
+}
+
 TEST(Race, APrimaryThatRestartsEmptyBeforeAnyoneNoticesIsNotTrusted) {
   Script job(Script::job(9, 4));
   job.put("kept");
