@@ -72,7 +72,7 @@ class Member:
                 time.sleep(self.dice.uniform(0, 0.05))
 
     def barrier_once(self, name: str, timeout: float) -> None:
-        ask = {"op": "barrier", "key": name}
+        ask = {"op": "barrier", "key": name, "timeout": timeout}
         self.client.record([ask], lambda: [{"ranks": self.store.barrier(name, timeout)}])
 
     def tasks(self, name: str, count: int, lease: float) -> None:

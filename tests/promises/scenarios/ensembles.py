@@ -75,15 +75,20 @@ def barriers_under_fire(trial: Trial) -> None:
 
 @scenario
 def barrier_timeouts(trial: Trial) -> None:
-    """Each rank in turn comes first, gives up and goes on with its work. It has still arrived."""
-    job = trial.launch(Shape(nodes=5, nodes_per_domain=1))
+    """Some ranks come first, give up and go on with their work. They have still arrived."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=1))
     trial.load(LIGHT, threads=1, steps_a_second=50)
-    for early in range(5):
-        job.ask([early], "act", role="barrier_once", name=f"early/{early}", timeout=0.2, wait=True)
-        rest = trial.others([early])
-        job.ask(rest, "act", role="barrier_once", name=f"early/{early}", timeout=5, wait=True)
+    for turn, early in enumerate(([0], [3], [0, 1], [0, 1, 2, 3, 4], [0, 2, 5], [0, 1])):
+        once = {"role": "barrier_once", "name": f"early/{turn}", "wait": True}
+        job.ask(early, "act", timeout=0.2, **once)
+        # The last one can open only by the death of a rank that never comes.
+        absent = [4] if turn == 5 else []
+        job.tell(trial.others(early + absent), "act", timeout=20, **once)
+        trial.nap(len(absent))
+        job.kill(absent)
+        job.await_answers(job.alive)
     for call in job.calls():
-        if call.op == "barrier" and not call.process.startswith(f"a{call.key[-1]}-"):
+        if call.op == "barrier" and call.timeout > 1:
             trial.demand(call.status == "ok", f"all had arrived, but {show(call)}")
     trial.end()
 
