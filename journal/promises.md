@@ -5,9 +5,36 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The runs
+## The latest check: e434cff
 
-`tests/promises/run.py` was run once at each of two commits, on 32 shared cores. The latest checked is [6834fdc](#with-flow-control-6834fdc).
+Endings, restarts, detection, the council, repair, flow control and transfers had been rewritten since b7aa303, and `retry_for`,
+`Lost`, snapshots of one instant and the ensemble calls were new. Someone who wrote none of it added 19 scenarios and ran
+`run.py --jobs 4 --seed N` on 4 cores of a machine with a load of 30 to 70.
+
+| Commit | Seed | Scenarios | Calls | Killed | Pauses | Wrong or lost values | Longest until usable | Broken |
+|---|---|---|---|---|---|---|---|---|
+| **e434cff** | 51 | 73 | 1,452,564 | 478 | 631 | 0 | 4.88 s (F20) | **None.** Without `retry_for` the slowest call took 1.92 s |
+| 44f6216 | 41 | 73 | 1,466,719 | 478 | 621 | 0 | 4.93 s | `shaped_blocks` |
+| 9bedcdb | 31 | 73 | 1,439,172 | 475 | 638 | 0 | 4.87 s | `shaped_blocks`; `starved_queues` and `crowded_queues` (F22) |
+| 1303794 | 11 | 54 | 1,058,968 | 365 | 267 | 0 | 3.92 s | The same two queues; `reset_lost`, as the harness did not know `Lost` |
+
+The first three have the same protocol, so the clean run is one of three, and no better than the other two.
+`shaped_blocks` broke only its own demand that some value above 32 MiB gets through its overloaded links. Three runs beside b7aa303
+got 1, 4 and 4 through, against 1, 3 and 2. The demand was left as it is.
+
+Outside `run.py`, a C++ program that loads the library with `dlopen` ended in six ways on 6 of 9 ranks, while the other three were paused
+for 7.5 s: `dlclose`, `quick_exit`, `exit` from another thread, from a signal handler during `close`, after a `close` that
+timed out, and with no memory left under a `new` handler that aborts. No rank went before the three woke, all went within 1.2 s after, and all 5,000 keys were intact.
+Sixteen earlier reproductions of faults in endings, restarts and recovery pass too.
+
+The copy that joins the log late, `start_over`, the cuts of snapshots, the way out, recoveries and `src/recipes` were read for
+schedules that the simulator cannot reach. That found F17, and one doubt that stands. A small `put_array` is a plain put, and the manual lets
+it be repeated after `Unknown`. If the first try is delayed in the network and its settle is lost, it could land after the repeat and a later array.
+`arrays_repeated` pauses hops to provoke that, and has not shown it.
+
+## Earlier runs
+
+`tests/promises/run.py` was run once at each of two commits, on 32 shared cores.
 The sources of 6ba64a0 are those of cb48326.
 
 | Commit | `--jobs` | Took | Load | Scenarios | Calls | Processes killed | Pauses | Wrong or lost answers | Longest until every range was usable |
@@ -80,8 +107,8 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors` |
 | 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `exported` |
 | 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
-| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves`, `congestion`, `crowded_queues` and `starved_queues`. **Broken on overloaded machines at 16,000 ranks** (F11) |
-| 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11) |
+| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22). **Broken on overloaded machines at 16,000 ranks** (F11) |
+| 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11), and in the authors' later [runs of 8,192](scale.md) |
 | 6 | A node that returns with old data or none gives no wrong answer | `linearizable` | `stale_survivors`, `copies_overtaken`, `copies_interrupted`, `during_repair` |
 | 7 | Past the promises, keys are unavailable, never "not found" or old | `linearizable` | `too_much`, `reset_lost` |
 | 8 | Five nodes in three domains, three of them outside the largest, carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
@@ -110,6 +137,17 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 31 | `recover --reset-lost` empties the lost ranges and no others; `status` says `safe` and `lost` truly; `locate` names the holders | `saved`, and the scenario's own | `reset_lost` |
 | 32 | If ranks were only paused or cut off, however many, everything comes back when they do | `recovers`, `audited` | `partitions`, `short_pauses`, `starved_halves` |
 | 33 | `leave` hands over, and a rank can be restarted on a spare node | `saved`, `explicit` | `leaving_blocks`, `shaped_blocks` |
+| 34 | With `retry_for` a write happens once, from a rank or a guest, and no call fails before its time is up | `linearizable`, `patient` | `patient_calls`, `patient_on_thin_links` |
+| 35 | `Lost` means that every copy is gone | `explicit` | `reset_lost`, `absent_holders`. **Not behind a firewall that rejects connections** (F19) |
+| 36 | A snapshot is one instant of the whole store, also through failovers | `one_instant` | `snapshot_instants` |
+| 37 | Readers see all of an array, and never an older one | `whole_arrays` | `arrays_under_fire`, `arrays_repeated` |
+| 38 | A checkpoint's parts are of one run, and `latest` is never below a whole step | `unmixed` | `checkpoints_under_fire` |
+| 39 | A barrier gives all one list, and opens though a rank that has arrived gave up waiting | `one_list`, and the scenario's own | `barriers_under_fire`, `barrier_timeouts` |
+| 40 | One claim of each task finishes it, and its result is the one that is kept | `finished_once` | `ledger_under_fire` |
+| 41 | A rank that exits with an error, or gives up on `close`, takes no last copy along; a job's own pause does not end it | `saved`, `closes` | `errors_while_paused`, `errors_while_rejected`, `freeze_in_close` |
+| 42 | Restarts in numbers and on spares do not weaken the job; once `status` says safe, promise 1 holds | `saved`, `recovers` | `crowded_spares`, `recovered_twice` |
+| 43 | Values of 32 to 128 KiB, and erases of a prefix, reach a node that is being filled | `linearizable`, `intact` | `middle_values`, `prefixes_erased` |
+| 44 | Promises 4 and 5 hold in a flood, and after a series of pauses | `prompt`, `recovers` | `repair_in_a_flood` (0.4 to 5.2 s), `loss_after_pauses` (F21) |
 
 ### Promised, but not checked here
 
@@ -125,11 +163,12 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | The C, C++ and Fortran layers, launchers, topology files and the secret | `tests/users`, and the suites of those parts |
 | The times in which ranks are suspended, and the table of when a call gives up | [faults](../docs/faults.md), `Unanswered` |
 | Python's limits on converting and starting a batch, and the calls that they spare | `tests/users/test_huge_batches.py` |
+| Periodic snapshots, an array's slices and types, and `retire` | `tests/users`, and the simulator |
 | Tickets at their limits (262,144 writes, four restarts, 1,000 tools), and `--accept-old-values` | Not looked into |
 
 ## Findings
 
-None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
+None was a wrong value or a lost write; F19 is an error that says too much. F1 to F8 were found before 0.1.0.
 
 | | Promise | What happened | Fate |
 |---|---|---|---|
@@ -149,6 +188,12 @@ None was a wrong answer or a lost write. F1 to F8 were found before 0.1.0.
 | F14 | 32 | Seven ranks that repeat a get of that value all fail for 30 s, though the link carries it in 0.7 s. ebc0968 does the same | **Open** at 6834fdc |
 | F15 | 5, 18, 19 | Since 8128527, a call from `with_source_of` is charged in full, but its refund is worked out after it was moved from. On a calm rank, 3,400 single puts of 20 kB, or 664,500 of 100 B, make every later batch of small calls end `Unavailable`, for good. So does restoring one value of 40 kB, whose refund goes to the other account. ebc0968 passes | Fixed: the charge is taken before the move |
 | F16 | 4 | The slowest call of `starved_queues` was 2.05, 2.15, 1.98 and 2.00 s at a load of about 25, against 1.85, 1.67 and 1.64 s for ebc0968 on the next core. With F15 mended it was 1.88 and 2.22 s, at a load of up to 55. The share of the interpreter's lock was not measured | Fixed by its author: a rank with a crowd of unsent calls gives up sooner |
+| F17 | 39 | If the lowest rank arrived at a barrier, timed out and went on, nobody gathered, and the others waited for ever | Fixed in 1242084. Found by reading; `barrier_timeouts` showed it |
+| F18 | 5, 28 | In about one run of six, a program that had set its own `new` handler and used up its memory lost the rank that logged a view, without a word, and a sixth of the keys stayed unavailable. The log copied a `std::filesystem::path`, which allocates inside the C++ library and so runs the program's handler | Fixed in 7b9a439; 24 of 24 runs pass at e434cff |
+| F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | **Open.** The message and the manual now say so. `absent_holders` allows `Lost` for that cut alone |
+| F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | **Open**, within promises 4 and 5. With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
+| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 1.7 s, and 46 to 176 of 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
+| F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 8 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
 
 ### F9: full queues on a crowded core
 
@@ -170,7 +215,7 @@ guess was that the lock alone was to blame. Releasing it every 1,024 calls still
 
 ## Can the checks fail?
 
-`doctored.py` forges an honest record in 48 ways, and each check must reject its own. It also
+`doctored.py` forges an honest record in 63 ways, and each check must reject its own. It also
 compares the search with trying every order, on 2,000 random histories. That caught a real bug: a
 shortcut in the search let a write through whose condition was false.
 
@@ -187,6 +232,22 @@ Forged records say nothing about whether the *scenarios* reach a bug. So the new
 | Planted: a copy leaves out the last 20 writes before it began | `copies_interrupted` | `linearizable`, on 65 keys |
 | Planted: a learner that has some rows is sent none | `copies_interrupted` | `saved`, `linearizable` |
 | Planted: a killed rank's silent neighbours are declared dead | `neighbours` | Nothing, rightly: the log shows that they came back by themselves |
+
+Eight bugs were planted at 1242084, one at a time, for the newest scenarios:
+
+| Planted bug | Caught in | By |
+|---|---|---|
+| A view makes a write under `retry_for` start over as a new one | `patient_calls` | `linearizable`, on 8 keys |
+| A copy forgets the writes behind its walk | `middle_values`, `prefixes_erased` | `saved`; `linearizable`, on 522 keys |
+| An error exit goes after 5 s, whatever it holds | `errors_while_paused` | The job did not recover |
+| A finished task can be finished again | `ledger_under_fire` | `finished_once` |
+| A late rank adds itself to the barrier's list | `barriers_under_fire` | `one_list` |
+| Checkpoints know no restarts | `checkpoints_under_fire` | `unmixed` |
+| A reader ignores a missing chunk | `arrays_under_fire` | `whole_arrays` |
+| Each range picks its own instant for a snapshot | **None at first**; now `snapshot_instants` | `one_instant`, 47 and 27 times in two runs |
+
+On loopback all ranges answer too close together for two writes to fit in between. A pause before the snapshot did not help,
+as the asker first waits for every range. It takes nodes that stop for 30 ms again and again, and so many writers that they are not all held up.
 
 The older scenarios met eight bugs that were planted at 92782e9:
 
