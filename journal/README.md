@@ -90,6 +90,7 @@ The last column names the entries that supersede a part of one. Read those first
 | Entry | Subject | Superseded in part by |
 |---|---|---|
 | [checker](checker.md) | The history checker | |
+| [seeds-that-failed](seeds-that-failed.md) | What a long search found, and why a primary answers even a stale write | |
 | [simulator](simulator.md) | The simulator, and the proof that its checks can fail | [simulated-network](simulated-network.md): the network |
 | [simulated-network](simulated-network.md) | A simulated network that can have a storm | |
 | [fault-runs](fault-runs.md) | Faults on real processes | [repair-under-load](repair-under-load.md): paced copies |

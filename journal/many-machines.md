@@ -64,7 +64,7 @@ The brake also has its price here: the real silence of the chassis came after se
 
 ## What to try next
 
-1. Find the starved probe's queue. Run it in the simulator with one port for eight nodes at 60% of the packets that they need.
+1. Repeat the third run now that [stale writes are answered](seeds-that-failed.md#a-request-that-is-never-answered). If a probe still starves, run it in the simulator with one port for eight nodes at 60% of the packets that they need.
 2. A machine that stays far below its load should leave once and stay out. The others have room, and nothing takes its ranges from it today.
 3. A lone call still ends at 1.6 s every few seconds while the p99 is 0.2 s. It sets the stall of the good runs.
 

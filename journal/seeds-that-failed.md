@@ -1,0 +1,32 @@
+# The seeds that failed, and what they showed
+
+Seeds 91,000,001 to 91,200,000 ran at 9bedcdb, in blocks of 500. One block hung, so about 199,500 ended. None lost a write or gave a
+wrong answer. Six failed, and we traced each.
+
+| Seed | Symptom | Cause | Whose |
+|---|---|---|---|
+| 91000058 | A step that never returned | A full queue reported its overflow again before it could drain | The product's; fixed in 7ad7541 |
+| 91136578, 91087294 | A get of a healthy range ends `Unavailable` | A primary dropped stale writes in silence; see below | The product's; fixed in 802e249 |
+| 91124936 | `close` ended without a rank | That rank was paused for over 30 s, which is the documented rule | The check's |
+| 91055350 | Copies differ at rest | The check ran 238 ms after a late write with `retry_for`, before the followers heard of its commit | The check's |
+| 91136281 | Released results are kept | The origin's last write still named an open one, which was settled 30 ms later. Only its next write frees them | The check's |
+
+We changed no check for the last three.
+
+## A request that is never answered
+
+We first put the two `Unavailable` gets down to delays that had not drained, as with earlier seeds. That was half right. In both traces the get waits at a
+hop whose window for the range is full, on an idle network. The window is held by old copies of writes, which the network delivered seconds late.
+Their origin had long released them, so the primary counted them as stale and said nothing. That was harmless while only origins had windows.
+Since [hops admit](hops-admit.md), each such copy holds room at every hop for a second, and a trickle of them closes the range to that hop.
+
+The primary now refuses them. Both seeds pass, as does 500809 from an earlier search, but any change moves a seed's schedule. The evidence is
+`Race.ADuplicateThatNobodyWaitsForIsAnsweredToo`, which fails without the refusal.
+
+Real jobs make such copies whenever a write that was sent again is overtaken. So this may be part of the starvation in
+[many-machines.md](many-machines.md), where hops gave up 220 requests a second. **That is a guess: no run on many machines has the fix.**
+
+## After the fixes
+
+Seeds 91,000,001 to 91,003,000 ran again at 802e249, which covers the block that hung. One failed, 91000810: a rank was
+dropped from a list 160 ms before the check for spare copies, and was being given its copy back. That is the check's.
