@@ -96,6 +96,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [fault-runs](fault-runs.md) | Faults on real processes | [repair-under-load](repair-under-load.md): paced copies |
 | [scale](scale.md) | The first runs on several machines | [many-machines](many-machines.md) |
 | [many-machines](many-machines.md) | The stall on 2,048 and 8,192 real ranks | |
+| [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [review](review.md) | Outside readings of the code, and of changed tests | |
 | [first-use](first-use.md) | A newcomer's first use | |

@@ -69,7 +69,7 @@ core. We added that case after seeing the first results, and it favours us, so b
 A first look with one rank a core, on a quiet host, gave 1,115,000 calls a second against Valkey's 721,000,
 and 222,000 against 163,000 one at a time. The three alternating rounds then fell on a busy host. Two
 gave 0.9 to 1.0 and 0.5 to 0.6 times Valkey, and the third 1.5 and 1.3, from one binary. The manual first reported
-those rounds, and not the first look; they are kept as `rounds-busy-host.csv`. One suspect, not tested: a caller stops polling when a yield takes over
+those rounds, and not the first look; commit b7aa303 has them as `rounds-busy-host.csv`. One suspect, not tested: a caller stops polling when a yield takes over
 1 ms, and a stolen core looks just like that.
 
 The same rounds corrected the BBR figure above. Against the baseline, which uses the machine's default, 1 MiB puts and
@@ -87,7 +87,7 @@ no speed. The two commits alternated three times on one idle VM, each with its o
 A run was one round of `bench/compare.py --seconds 1.5` on the stored sweep, and then the manual's other commands for
 as long as 222 s allowed. That left out the computing rank and start-up beyond 1,000 ranks. No run was repeated or dropped.
 The cores waited for the host 1.2, 0.8 and 0.2% of their time in the release's runs, and 1.7, 0.1 and 0.2% in the others.
-The release's runs are in `bench/results/*/rounds-eb9fe79.csv`.
+The release's runs are in `bench/results/*/rounds-eb9fe79.csv` at commit b7aa303.
 
 | Case | eb9fe79, 3 copies: median (worst to best) | 6210979 | New over old | The same, default copies | The same, Valkey |
 |---|---|---|---|---|---|
