@@ -5,7 +5,7 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The latest check: e434cff
+## The latest check: 802e249
 
 Endings, restarts, detection, the council, repair, flow control and transfers had been rewritten since b7aa303, and `retry_for`,
 `Lost`, snapshots of one instant and the ensemble calls were new. Someone who wrote none of it added 19 scenarios and ran
@@ -13,19 +13,20 @@ Endings, restarts, detection, the council, repair, flow control and transfers ha
 
 | Commit | Seed | Scenarios | Calls | Killed | Pauses | Wrong or lost values | Longest until usable | Broken |
 |---|---|---|---|---|---|---|---|---|
-| **e434cff** | 51 | 73 | 1,452,564 | 478 | 631 | 0 | 4.88 s (F20) | **None.** Without `retry_for` the slowest call took 1.92 s |
+| **802e249** | 61 | 73 | 1,394,130 | 478 | 628 | 0 | 3.08 s | `shaped_blocks`; `short_pauses` (F23). Without `retry_for` the slowest call took 1.92 s |
+| e434cff | 51 | 73 | 1,452,564 | 478 | 631 | 0 | 4.88 s | None |
 | 44f6216 | 41 | 73 | 1,466,719 | 478 | 621 | 0 | 4.93 s | `shaped_blocks` |
 | 9bedcdb | 31 | 73 | 1,439,172 | 475 | 638 | 0 | 4.87 s | `shaped_blocks`; `starved_queues` and `crowded_queues` (F22) |
 | 1303794 | 11 | 54 | 1,058,968 | 365 | 267 | 0 | 3.92 s | The same two queues; `reset_lost`, as the harness did not know `Lost` |
 
-The first three have the same protocol, so the clean run is one of three, and no better than the other two.
-`shaped_blocks` broke only its own demand that some value above 32 MiB gets through its overloaded links. Three runs beside b7aa303
-got 1, 4 and 4 through, against 1, 3 and 2. The demand was left as it is.
+e434cff, 44f6216 and 9bedcdb have the same protocol, and 802e249 adds two small fixes. So one run in four was clean.
+`shaped_blocks` broke only its own demand that some value above 32 MiB gets through its overloaded links. Six runs beside b7aa303
+got 11 of 45 such writes through, against 14 of 41. That is too few to tell whether it has become worse. The demand was left as it is.
 
-Outside `run.py`, a C++ program that loads the library with `dlopen` ended in six ways on 6 of 9 ranks, while the other three were paused
+Outside `run.py`, at e434cff, a C++ program that loads the library with `dlopen` ended in six ways on 6 of 9 ranks, while the other three were paused
 for 7.5 s: `dlclose`, `quick_exit`, `exit` from another thread, from a signal handler during `close`, after a `close` that
 timed out, and with no memory left under a `new` handler that aborts. No rank went before the three woke, all went within 1.2 s after, and all 5,000 keys were intact.
-Sixteen earlier reproductions of faults in endings, restarts and recovery pass too.
+Sixteen earlier reproductions of faults in endings, restarts and recovery pass at 802e249.
 
 The copy that joins the log late, `start_over`, the cuts of snapshots, the way out, recoveries and `src/recipes` were read for
 schedules that the simulator cannot reach. That found F17, and one doubt that stands. A small `put_array` is a plain put, and the manual lets
@@ -147,7 +148,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 41 | A rank that exits with an error, or gives up on `close`, takes no last copy along; a job's own pause does not end it | `saved`, `closes` | `errors_while_paused`, `errors_while_rejected`, `freeze_in_close` |
 | 42 | Restarts in numbers and on spares do not weaken the job; once `status` says safe, promise 1 holds | `saved`, `recovers` | `crowded_spares`, `recovered_twice` |
 | 43 | Values of 32 to 128 KiB, and erases of a prefix, reach a node that is being filled | `linearizable`, `intact` | `middle_values`, `prefixes_erased` |
-| 44 | Promises 4 and 5 hold in a flood, and after a series of pauses | `prompt`, `recovers` | `repair_in_a_flood` (0.4 to 5.2 s), `loss_after_pauses` (F21) |
+| 44 | Promises 4 and 5 hold in a flood, and after a series of pauses | `prompt`, `recovers` | `repair_in_a_flood` (0.2 to 5.2 s), `loss_after_pauses` (F21) |
 
 ### Promised, but not checked here
 
@@ -192,8 +193,9 @@ None was a wrong value or a lost write; F19 is an error that says too much. F1 t
 | F18 | 5, 28 | In about one run of six, a program that had set its own `new` handler and used up its memory lost the rank that logged a view, without a word, and a sixth of the keys stayed unavailable. The log copied a `std::filesystem::path`, which allocates inside the C++ library and so runs the program's handler | Fixed in 7b9a439; 24 of 24 runs pass at e434cff |
 | F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | **Open.** The message and the manual now say so. `absent_holders` allows `Lost` for that cut alone |
 | F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | **Open**, within promises 4 and 5. With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
-| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 1.7 s, and 46 to 176 of 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
-| F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 8 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
+| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
+| F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
+| F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | **Open**, and not traced. A call's start is set back by the time spent on it before it is submitted, which may be why |
 
 ### F9: full queues on a crowded core
 
