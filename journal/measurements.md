@@ -60,7 +60,21 @@ Their rows are in `bench/results` at b7aa303.
 | get-1m | 64 | 0.75, 0.75 | 0.69, 0.67 |
 | get-8m | 64 | 1.05, 1.03 | 0.98, 1.00 |
 
-One of the six runs of put-8m at 44f6216 had failed calls. We kept only the end of its message, so their number and status are unknown.
+Those ratios suggested a loss of up to 18%, so we ran the two commits alternately on one VM, at 3 copies. The loss is smaller, but real
+for calls in flight together, single calls on 32 ranks and small blocks. We have not traced it.
+
+| Case | Clients | b7aa303, calls/s | cb73217 | Median |
+|---|---|---|---|---|
+| small-32 | 32 | 1,077k, 1,085k, 1,056k | 979k, 1,036k, 988k | -8% |
+| small-1 | 32 | 231k, 235k, 239k | 229k, 218k, 222k | -5% |
+| small-32 | 64 | 637k, 605k, 574k | 596k, 556k, 580k | -4%, within the old range |
+| small-1 | 64 | 219k, 212k, 206k | 247k, 195k, 219k | +3%, ranges overlap |
+| get-64k | 64 | 205k, 208k, 195k | 192k, 193k, 201k | -6% |
+| get-1m | 64 | 14.8k, 15.0k, 14.7k | 15.0k, 14.0k, 14.3k | -4% |
+| put-8m, six runs | 64 | 489 to 547 | 552 to 570 | +5% |
+
+The p99 of put-8m rose from 0.49-0.69 s to 0.67-0.88 s, and one of its new runs had one failed call; no old run had any.
+One of the six runs beside Valkey had failed too. We kept the status of neither.
 
 ## Faults on the previous release
 
