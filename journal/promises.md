@@ -31,7 +31,8 @@ Sixteen earlier reproductions of faults in endings, restarts and recovery pass a
 The copy that joins the log late, `start_over`, the cuts of snapshots, the way out, recoveries and `src/recipes` were read for
 schedules that the simulator cannot reach. That found F17, and one doubt that stands. A small `put_array` is a plain put, and the manual lets
 it be repeated after `Unknown`. If the first try is delayed in the network and its settle is lost, it could land after the repeat and a later array.
-`arrays_repeated` pauses hops to provoke that, and has not shown it.
+`arrays_repeated` pauses hops to provoke that, and has not shown it. The manual and the error now say to settle first, as for a plain put.
+A `put_if` on the version just read would make the repeat safe by itself, for one more round trip; that is not built.
 
 ## Earlier runs
 

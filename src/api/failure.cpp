@@ -84,7 +84,9 @@ holdfast_result result_of_exception() noexcept {
     holdfast_result result =
         translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
     if (result.status == HOLDFAST_UNKNOWN) {
-      result.message = "a write of this call may or may not have happened; repeat the call";
+      result.message =
+          "a write of this call may or may not have happened; repeat the call, but if it puts or "
+          "erases an array, first pass its ticket to settle";
     }
     return result;
   } catch (const ForkedError& error) {
