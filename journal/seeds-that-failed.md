@@ -30,3 +30,4 @@ Real jobs make such copies whenever a write that was sent again is overtaken. So
 
 Seeds 91,000,001 to 91,003,000 ran again at 802e249, which covers the block that hung. One failed, 91000810: a rank was
 dropped from a list 160 ms before the check for spare copies, and was being given its copy back. That is the check's.
+Of 50,000 fresh seeds there (from 92,000,001 and 93,000,001), one failed. 93015118 keeps released results, with settles still open at its last writes, as in 91136281.
