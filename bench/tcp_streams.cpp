@@ -1,6 +1,6 @@
 // What plain TCP streams carry on these cores: the ceiling for large gets. Senders cycle through
 // as many bytes as a store would hold, and receivers check each value as the benchmark does.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <future>

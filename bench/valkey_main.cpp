@@ -1,5 +1,5 @@
 // `holdfast bench`, aimed at a Valkey cluster on this machine. compare.py starts the cluster.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>

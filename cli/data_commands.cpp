@@ -1,5 +1,5 @@
 // get, put, scan and snapshot: the public API, as a guest.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <filesystem>

@@ -1,6 +1,6 @@
 #include "cli/demo_rank.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
 

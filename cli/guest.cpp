@@ -1,7 +1,7 @@
 #include "cli/guest.h"
 
 #include <absl/strings/escaping.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "api/failure.h"
 #include "api/translate.h"

@@ -1,6 +1,7 @@
 // `holdfast recover`: takes the user's word where the job cannot decide for itself.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 #include <set>

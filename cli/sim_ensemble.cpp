@@ -1,6 +1,6 @@
 #include "cli/sim_ensemble.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "sim/cluster.h"
 #include "sim/ensemble/ensemble_costs.h"

@@ -1,6 +1,6 @@
 #include "sim/clients.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "sim/describe.h"
 #include "sim/injector.h"

@@ -1,6 +1,6 @@
 #include "sim/cluster.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "membership/lifecycle/old_values.h"
 #include "wire/codec.h"

@@ -1,6 +1,6 @@
 #include "sim/departures.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace holdfast::sim {
 

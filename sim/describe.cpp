@@ -1,6 +1,6 @@
 #include "sim/describe.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "harness/history/history.h"
 #include "wire/shapes.h"

@@ -1,6 +1,6 @@
 #include "sim/memory_faults.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace holdfast::sim {
 namespace {

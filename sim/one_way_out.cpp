@@ -1,6 +1,6 @@
 #include "sim/one_way_out.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #include "sim/overload.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <iostream>
 #include <nlohmann/json.hpp>

@@ -1,6 +1,6 @@
 #include "sim/overload_faults.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <numeric>
 

@@ -1,6 +1,6 @@
 #include "sim/plan.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include "base/checksum.h"

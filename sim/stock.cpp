@@ -1,6 +1,6 @@
 #include "sim/stock.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "storage/table.h"
 

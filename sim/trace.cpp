@@ -1,6 +1,6 @@
 #include "sim/trace.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "sim/describe.h"
 

@@ -1,6 +1,6 @@
 #include "sim/trial.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "sim/finale.h"
 #include "sim/invariants.h"

@@ -1,7 +1,7 @@
 // A rank, a guest or a Valkey client that does what job.py orders over a Unix socket, a line of
 // JSON each way. It knows Holdfast only by the C API, so it runs on any build of the library.
 #include <dlfcn.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>

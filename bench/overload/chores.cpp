@@ -1,6 +1,6 @@
 #include "bench/overload/chores.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <deque>
 

@@ -1,6 +1,6 @@
 // Owns the network and the processes of one run, and takes orders from stage.py, a line of JSON
 // each. All that it made goes when its input ends.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <iostream>

@@ -1,6 +1,6 @@
 #include "harness/bench/coordinator.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <stdexcept>
 #include <thread>

@@ -1,6 +1,6 @@
 #include "harness/bench/each_call.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
 #include <filesystem>

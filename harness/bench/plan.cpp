@@ -1,6 +1,6 @@
 #include "harness/bench/plan.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sched.h>
 
 #include <CLI/CLI.hpp>

@@ -1,6 +1,6 @@
 #include "harness/bench/run.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <future>

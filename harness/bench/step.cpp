@@ -1,6 +1,6 @@
 #include "harness/bench/step.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <numeric>

@@ -1,6 +1,6 @@
 #include "harness/chaos/plan.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>

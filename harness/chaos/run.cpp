@@ -1,6 +1,7 @@
 #include "harness/chaos/run.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,7 +1,7 @@
 // Builds the key's states from its calls. key_answers.cpp checks the calls against them.
 #include "harness/checker/key_order.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

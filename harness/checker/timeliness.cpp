@@ -1,6 +1,6 @@
 #include "harness/checker/timeliness.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

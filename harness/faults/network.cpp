@@ -1,6 +1,7 @@
 #include "harness/faults/network.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 
 #include <algorithm>

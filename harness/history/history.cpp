@@ -1,6 +1,6 @@
 #include "harness/history/history.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <array>

@@ -1,6 +1,6 @@
 #include "harness/load/resources.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sched.h>
 
 #include <fstream>

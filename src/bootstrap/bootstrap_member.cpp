@@ -1,6 +1,7 @@
 #include "bootstrap/bootstrap_member.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

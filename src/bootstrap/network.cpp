@@ -1,6 +1,7 @@
 #include "bootstrap/network.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -83,7 +84,9 @@ std::string Setting::as_name() const {
 size_t Setting::as_choice(std::initializer_list<std::string_view> words) const {
   if (!given()) return 0;
   const auto* found = std::ranges::find(words, text);
-  if (found == words.end()) refuse(fmt::format("give one of: {}", fmt::join(words, ", ")));
+  if (found == words.end()) {
+    refuse(fmt::format("give one of: {}", fmt::join(words.begin(), words.end(), ", ")));
+  }
   return found - words.begin();
 }
 

@@ -1,6 +1,6 @@
 #include "recipes/array_head.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstring>
 #include <stdexcept>

@@ -1,6 +1,7 @@
 #include "recipes/array_shape.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cctype>

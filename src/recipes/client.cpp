@@ -1,6 +1,6 @@
 #include "recipes/client.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,5 +1,5 @@
 // One job as two launchers that share no files, and `holdfast check` on what they leave.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "tests/support/blocks.h"

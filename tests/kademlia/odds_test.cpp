@@ -1,5 +1,6 @@
 #include "kademlia/odds.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <map>

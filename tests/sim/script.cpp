@@ -1,6 +1,6 @@
 #include "tests/sim/script.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>

@@ -1,5 +1,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include "tools/batch/noticeboard.h"

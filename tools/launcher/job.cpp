@@ -1,6 +1,6 @@
 #include "tools/launcher/job.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <cstring>

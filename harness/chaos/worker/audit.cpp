@@ -1,5 +1,5 @@
 // The final audit. Ranks draw their shares from counters, so it does not matter which have died.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "harness/chaos/worker/ledger_index.h"
 #include "harness/chaos/worker/worker.h"

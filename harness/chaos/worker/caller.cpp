@@ -1,6 +1,6 @@
 #include "harness/chaos/worker/caller.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <thread>
 

@@ -1,5 +1,5 @@
 // What a worker does for --costs: idle time and a race before the load, then readings.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "harness/chaos/worker/observer.h"
 #include "harness/chaos/worker/worker.h"

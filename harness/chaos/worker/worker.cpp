@@ -1,6 +1,6 @@
 #include "harness/chaos/worker/worker.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstring>
 

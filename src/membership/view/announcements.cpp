@@ -1,6 +1,7 @@
 #include "membership/view/announcements.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 #include <set>

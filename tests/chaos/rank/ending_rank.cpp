@@ -1,5 +1,5 @@
 // What each rank runs in the jobs of ending_test.cpp, which picks one by its name.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
