@@ -16,6 +16,7 @@ enum class Signal : uint8_t {
   kHello,
   kAnswer,
   kProof,
+  kKeepAlive,  // From a dialer that is still waiting for its answer.
   kRefusal,
   kMessage,
   kGoodbye,

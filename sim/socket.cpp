@@ -63,9 +63,11 @@ void Socket::read(Signal signal, size_t bytes) {
   last_moved_ = last_heard_ = process_->now();
   switch (signal) {
     case Signal::kSyn:
+    case Signal::kKeepAlive:
       return;  // The kernel has answered it.
     case Signal::kSynAck:
-      process_->set_deadline(*this, process_->now() + kHandshakeTimeout);
+      hello_sent_ = process_->now();
+      process_->set_deadline(*this, hello_sent_ + kFirstKeepAlive);
       return send(Signal::kHello);
     case Signal::kHello:
       return send(connection_->dialed.peer == process_->member() ? Signal::kAnswer
@@ -114,6 +116,13 @@ void Socket::give_up() {
 }
 
 void Socket::on_deadline() {
+  if (stage_ == Stage::kDialing && hello_sent_ != kNever) {
+    const Duration waited = process_->now() - hello_sent_;
+    if (waited >= kHandshakeTimeout) return end(Ending::kBroken);
+    process_->set_deadline(*this, hello_sent_ + std::min(2 * waited, kHandshakeTimeout));
+    if (flow().is_all_delivered()) send(Signal::kKeepAlive);
+    return;
+  }
   if (stage_ == Stage::kOpen && process_->now() < last_moved_ + kGoodbyeSilence) {
     return process_->set_deadline(*this, last_moved_ + kGoodbyeSilence);
   }

@@ -55,6 +55,7 @@ class Socket final : public Stream {
 
   Connection* connection_ = nullptr;
   Process* process_ = nullptr;
+  Time hello_sent_ = kNever;
   Time last_moved_;
   Time last_heard_;
   Stage stage_ = Stage::kUnaccepted;

@@ -61,6 +61,7 @@ class TcpFlow final : public Sleeper {
   [[nodiscard]] bool is_abandoned() const { return abandoned_; }
   [[nodiscard]] bool has_unsent() const { return unsent_.size() > 0; }
   [[nodiscard]] bool is_half_received() const;
+  [[nodiscard]] bool is_all_delivered() const { return undelivered_.first == nullptr; }
   [[nodiscard]] uint32_t timeouts_in_a_row() const { return timeouts_; }
   // Bytes that the process still holds, as its kernel has no room for them.
   [[nodiscard]] size_t queued_bytes() const;

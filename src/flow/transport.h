@@ -11,6 +11,10 @@ namespace holdfast::core {
 inline constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
 // Once the peer's kernel has answered, the path is sound and the process only slow or paused.
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+// A dialer that waits for its answer has nothing in flight, so TCP would never tell it that the
+// other end has lost the connection. It sends a keep-alive after this long, and again each time
+// that its wait has doubled. The other kernel then acknowledges it, or resets the connection.
+inline constexpr Duration kFirstKeepAlive = std::chrono::milliseconds(200);
 // A goodbye that moves no byte for this long is given up.
 inline constexpr Duration kGoodbyeSilence = std::chrono::seconds(2);
 

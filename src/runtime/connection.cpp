@@ -185,7 +185,9 @@ size_t Connection::write_some() {
 }
 
 void Connection::on_deadline() {
-  if (is_open() && !given_up_ && reactor_.now() < last_moved_ + kGoodbyeSilence) {
+  if (stage_ == Stage::kAwaitingAnswer && !given_up_) {
+    keep_dial_alive();
+  } else if (is_open() && !given_up_ && reactor_.now() < last_moved_ + kGoodbyeSilence) {
     deadline_.set(last_moved_ + kGoodbyeSilence);
   } else {
     end(at_deadline_);

@@ -78,6 +78,8 @@ class Connection final : public Watcher, public Stream {
     Handshake handshake;
     std::array<char, sizeof(Greeting)> heard{};
     size_t heard_bytes = 0;
+    Time hello_sent;
+    uint32_t keep_alives_heard = 0;
   };
 
   Connection(Reactor& reactor, const Identity& identity, Descriptor socket, Stage stage);
@@ -97,6 +99,7 @@ class Connection final : public Watcher, public Stream {
   template <class T>
   bool tell(const T& message, int flags = 0);
   void send_hello();
+  void keep_dial_alive();
   void hear_hello();
   void hear_answer();
   void hear_proof();

@@ -9,6 +9,10 @@
 namespace holdfast::core {
 namespace {
 
+// The listener skips these before the proof. A dialer sends at most five.
+constexpr Signature kKeepAlive{};
+constexpr uint32_t kMostKeepAlives = 8;
+
 Ending ending_of(int error) { return error == ECONNREFUSED ? Ending::kRefused : Ending::kBroken; }
 
 }  // namespace
@@ -89,8 +93,20 @@ bool Connection::tell(const T& message, int flags) {
 void Connection::send_hello() {
   if (!tell(introduction_->handshake.hello())) return;
   stage_ = Stage::kAwaitingAnswer;
-  deadline_.set_after(kHandshakeTimeout);
+  introduction_->hello_sent = reactor_.now();
+  deadline_.set_after(kFirstKeepAlive);
   hear_answer();
+}
+
+void Connection::keep_dial_alive() {
+  const Time began = introduction_->hello_sent;
+  const Duration waited = reactor_.now() - began;
+  if (waited >= kHandshakeTimeout) return end(Ending::kBroken);
+  deadline_.set(began + std::min(2 * waited, kHandshakeTimeout));
+  // A failure is left for the reading side to report, as a refusal may be waiting there.
+  if (!has_unacknowledged_data(socket_)) {
+    ::send(socket_.get(), &kKeepAlive, sizeof kKeepAlive, MSG_NOSIGNAL);
+  }
 }
 
 void Connection::hear_hello() {
@@ -128,7 +144,9 @@ void Connection::hear_answer() {
 
 void Connection::hear_proof() {
   Signature proof;
-  if (!hear(proof)) return;
+  do {
+    if (!hear(proof)) return;
+  } while (proof == kKeepAlive && ++introduction_->keep_alives_heard <= kMostKeepAlives);
   if (!introduction_->handshake.take_proof(proof)) return end(Ending::kRefused);
   open(introduction_->handshake.hello().from);
 }

@@ -135,6 +135,13 @@ bool is_backing_off(const Descriptor& socket) {
   return info.tcpi_retransmits >= 2;
 }
 
+bool has_unacknowledged_data(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_unacked > 0;
+}
+
 Address local_address(const Descriptor& socket) {
   SocketAddress system;
   getsockname(socket.get(), system.get(), &system.length);

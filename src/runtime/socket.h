@@ -22,6 +22,7 @@ void delay_acks(const Descriptor& socket);
 
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
+bool has_unacknowledged_data(const Descriptor& socket);
 
 // As the kernel has measured it. 0 if both ends have one IP, or it does not say.
 Duration remote_round_trip(const Descriptor& socket);

@@ -39,6 +39,18 @@ void set_deaf(uint16_t port, bool deaf, bool far_end = false) {
   }
 }
 
+// Resets this process's connections that were accepted at `port`.
+void reset_accepted(uint16_t port) {
+  for (int number = 0; number < 256; ++number) {
+    SocketAddress address;
+    if (getpeername(number, address.get(), &address.length) != 0) continue;
+    getsockname(number, address.get(), &address.length);
+    const sockaddr nowhere{.sa_family = AF_UNSPEC};
+    if (address_of(address.get()).port != port) continue;
+    EXPECT_EQ(connect(number, &nowhere, sizeof nowhere), 0);
+  }
+}
+
 class LinkPair : public testing::Test {
  protected:
   bool run(const std::function<bool()>& holds) { return core::run({&a, &b}, holds); }
@@ -167,6 +179,29 @@ TEST_F(LinkPair, ADialThatADyingListenerResetsIsRepeatedAtOnce) {
                          listen_socket(b.address, {b.address.port, b.address.port}, 0));
   a.send(b, 2);
   EXPECT_EQ(a.connections(), 1);
+}
+
+// The reset goes to `b` alone, as when a firewall answers its packet with one.
+TEST_F(LinkPair, ADialWhoseAnswerWasLostWithItsConnectionEndsLongBeforeItsTimeout) {
+  a.send(b, 1);
+  run_for({&a}, 60ms);  // Its hello is acknowledged by then.
+  const Time began = read_clock();
+  set_deaf(b.address.port, true, /*far_end=*/true);
+  ASSERT_TRUE(core::run({&b}, [&] { return b.connections() == 1; }));
+  reset_accepted(b.address.port);
+  ASSERT_TRUE(core::run({&b}, [&] { return b.connections() == 0; }));
+  set_deaf(b.address.port, false, /*far_end=*/true);
+  ASSERT_TRUE(run([&] { return !a.losses.empty(); }));
+  EXPECT_LT(read_clock() - began, kHandshakeTimeout / 2);
+  EXPECT_THAT(a.losses, ElementsAre(LinkLoss::kBroken));
+  EXPECT_TRUE(arrives(2));
+}
+
+TEST_F(LinkPair, ADialOutlastsAPauseOfItsListener) {
+  a.send(b, 1);
+  run_for({&a}, 5 * kFirstKeepAlive);
+  EXPECT_TRUE(run([&] { return !at_b.empty(); }));
+  EXPECT_THAT(a.losses, IsEmpty());
 }
 
 TEST_F(LinkPair, DialsOfADeadRankBackOff) {
