@@ -2,10 +2,11 @@
 !
 ! Each call is both a function, holdfast_put(store, ...), and a method, store%put(...). A key is a
 ! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
-! is stored as it lies in memory. Timeouts are default reals, in seconds.
+! is stored as it lies in memory. Times are in seconds, as reals or integers of any kind.
 module holdfast
   use holdfast_raw
   use holdfast_raw_ensemble
+  use holdfast_numbers
   use holdfast_handles
   use holdfast_ensemble
   implicit none
@@ -35,10 +36,10 @@ module holdfast
     character(256) :: node = "", domain = "", address = "", ports = "", memory = "", reads = "", &
                       log = ""
     integer :: rank = -1, size = 0, copies = 0, links = 0
-    real :: timeout = 0
+    real(c_double) :: timeout = 0
     type(c_funptr) :: all_gather = c_null_funptr
     type(c_ptr) :: context = c_null_ptr
-    real :: retry_for = 0
+    real(c_double) :: retry_for = 0
   end type
 
   type, public :: holdfast_store
@@ -46,7 +47,7 @@ module holdfast
     integer :: rank = -1, size = 0
   contains
     procedure :: open => holdfast_open, attach => holdfast_attach, close => holdfast_close, &
-      leave => holdfast_leave, down_ranks => holdfast_down_ranks, get => holdfast_get, &
+      leave => holdfast_leave, get => holdfast_get, &
       erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
       wait => holdfast_wait, settle => holdfast_settle, get_many => holdfast_get_many, &
       put_many => holdfast_put_many, start_get_many => holdfast_start_get_many, &
@@ -55,8 +56,10 @@ module holdfast
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
       put_array => holdfast_put_array, get_array => holdfast_get_array, &
       array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
-      checkpoints => holdfast_checkpoints_open, barrier => holdfast_barrier, &
-      ledger => holdfast_ledger_open
+      checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
+    procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
+    generic :: down_ranks => down_ranks32, down_ranks64
+    generic :: barrier => barrier32, barrier64
     procedure, private :: put0, put1, put2, put3, &
       put4, put5, put6, put7
     generic :: put => put0, put1, put2, put3, &
@@ -71,6 +74,12 @@ module holdfast
       get_into4, get_into5, get_into6, get_into7
   end type
 
+  interface holdfast_down_ranks
+    module procedure down_ranks32, down_ranks64
+  end interface
+  interface holdfast_barrier
+    module procedure barrier32, barrier64
+  end interface
   interface holdfast_put
     module procedure put0, put1, put2, put3, &
       put4, put5, put6, put7
@@ -127,7 +136,7 @@ contains
   ! If it succeeds it also frees the store, so no other thread may be using it.
   type(holdfast_result) function holdfast_close(store, timeout) result(outcome)
     class(holdfast_store), intent(inout) :: store
-    real, intent(in), optional :: timeout
+    class(*), intent(in), optional :: timeout
     if (.not. c_associated(store%raw)) return
     call adopt(raw_close(store%raw, seconds(timeout)), outcome)
     if (outcome%status == HOLDFAST_OK) call store%leave()
@@ -139,13 +148,21 @@ contains
     store%raw = c_null_ptr
   end subroutine
 
-  type(holdfast_result) function holdfast_down_ranks(store, ranks) result(outcome)
+  type(holdfast_result) function down_ranks32(store, ranks) result(outcome)
     class(holdfast_store), intent(in) :: store
-    integer, allocatable, intent(out) :: ranks(:)
+    integer(c_int32_t), allocatable, intent(out) :: ranks(:)
     integer(c_int), allocatable :: room(:)
     allocate (room(store%size))
     call adopt(raw_down_ranks(store%raw, room, size(room, kind=c_size_t)), outcome)
     ranks = room(:outcome%size)
+  end function
+
+  type(holdfast_result) function down_ranks64(store, ranks) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    integer(c_int64_t), allocatable, intent(out) :: ranks(:)
+    integer(c_int32_t), allocatable :: narrow(:)
+    outcome = down_ranks32(store, narrow)
+    ranks = narrow
   end function
 
   ! The value comes back as the string outcome%value. For arrays use get_into.
@@ -156,45 +173,51 @@ contains
   end function
 
   ! One assumed-rank argument would do, but gfortran 12 then loses the length of a string.
-#define BYTES scalar_bytes
+#define PACKED(value, fill) scalar_bytes(value)
+#define DROP(value, bytes)
+#define UNPACK(value, bytes, changed)
 #define ANY_VALUE class(*)
 #define PUT put0
 #define PUT_IF put_if0
 #define GET_INTO get_into0
 #include "holdfast_values.inc"
-#undef BYTES
-#define BYTES bytes_of
-#define ANY_VALUE type(*), contiguous, dimension(:)
+#undef PACKED
+#undef DROP
+#undef UNPACK
+#define PACKED pack_bytes
+#define DROP call drop_bytes
+#define UNPACK call unpack_bytes
+#define ANY_VALUE type(*), dimension(:)
 #define PUT put1
 #define PUT_IF put_if1
 #define GET_INTO get_into1
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:)
+#define ANY_VALUE type(*), dimension(:,:)
 #define PUT put2
 #define PUT_IF put_if2
 #define GET_INTO get_into2
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:,:)
+#define ANY_VALUE type(*), dimension(:,:,:)
 #define PUT put3
 #define PUT_IF put_if3
 #define GET_INTO get_into3
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:)
+#define ANY_VALUE type(*), dimension(:,:,:,:)
 #define PUT put4
 #define PUT_IF put_if4
 #define GET_INTO get_into4
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:)
+#define ANY_VALUE type(*), dimension(:,:,:,:,:)
 #define PUT put5
 #define PUT_IF put_if5
 #define GET_INTO get_into5
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:,:)
+#define ANY_VALUE type(*), dimension(:,:,:,:,:,:)
 #define PUT put6
 #define PUT_IF put_if6
 #define GET_INTO get_into6
 #include "holdfast_values.inc"
-#define ANY_VALUE type(*), contiguous, dimension(:,:,:,:,:,:,:)
+#define ANY_VALUE type(*), dimension(:,:,:,:,:,:,:)
 #define PUT put7
 #define PUT_IF put_if7
 #define GET_INTO get_into7
@@ -225,11 +248,11 @@ contains
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: key
     integer(c_int64_t), intent(in), optional :: newer_than
-    real, intent(in), optional :: timeout
+    class(*), intent(in), optional :: timeout
     type(raw_call) :: one
     one = raw_call(op_wait, trimmed(key), timeout=2)
     if (present(newer_than)) one%version = newer_than
-    if (present(timeout)) one%timeout = timeout
+    if (present(timeout)) one%timeout = seconds(timeout)
     call adopt(raw_run(store%raw, one), outcome)
   end function
 
@@ -243,10 +266,13 @@ contains
   function holdfast_get_many(store, keys, into) result(outcomes)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: keys(:)
-    type(*), intent(inout), contiguous, target, optional :: into(..)
+    type(*), intent(inout), target, optional :: into(..)
     type(holdfast_result), allocatable :: outcomes(:)
+    type(raw_bytes) :: packed
     if (present(into)) then
-      call run_all(store, calls_on(op_get_into, keys, array_bytes(into)), outcomes)
+      packed = array_bytes(into)
+      call run_all(store, calls_on(op_get_into, keys, packed), outcomes)
+      call unpack_bytes(into, packed, packed%size)
     else
       call run_all(store, calls_on(op_get, keys, raw_bytes()), outcomes)
     end if
@@ -256,9 +282,12 @@ contains
   function holdfast_put_many(store, keys, values) result(outcomes)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: keys(:)
-    type(*), intent(in), contiguous, target :: values(..)
+    type(*), intent(in), target :: values(..)
     type(holdfast_result), allocatable :: outcomes(:)
-    call run_all(store, calls_on(op_put, keys, array_bytes(values)), outcomes)
+    type(raw_bytes) :: packed
+    packed = array_bytes(values)
+    call run_all(store, calls_on(op_put, keys, packed), outcomes)
+    call drop_bytes(values, packed)
   end function
 
   ! The non-blocking forms. Take the results with task%results, then free the task.
@@ -272,9 +301,12 @@ contains
   type(holdfast_result) function holdfast_start_put_many(store, keys, values, task) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: keys(:)
-    type(*), intent(in), contiguous, target :: values(..)
+    type(*), intent(in), target :: values(..)
     type(holdfast_task), intent(out) :: task
-    call start_all(store, calls_on(op_put, keys, array_bytes(values)), task, outcome)
+    type(raw_bytes) :: packed
+    packed = array_bytes(values)
+    call start_all(store, calls_on(op_put, keys, packed), task, outcome)
+    call drop_bytes(values, packed)
   end function
 
   type(holdfast_result) function holdfast_scan(store, prefix, cursor) result(outcome)
@@ -314,24 +346,30 @@ contains
   type(holdfast_result) function holdfast_put_array(store, key, values) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: key
-    type(*), intent(in), contiguous, target :: values(..)
+    type(*), intent(in), target :: values(..)
     type(raw_array) :: array
-    call describe(values, array)
+    type(raw_bytes) :: packed
+    packed = pack_bytes(values, filled)
+    call describe(values, packed, array)
     call adopt(raw_put_array(store%raw, key, len_trim(key, c_size_t), array), outcome)
+    call drop_bytes(values, packed)
   end function
 
   ! `values` has the array's type and shape, or with `start` that of the section which begins there.
   type(holdfast_result) function holdfast_get_array(store, key, values, start) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: key
-    type(*), intent(inout), contiguous, target :: values(..)
-    integer, intent(in), optional :: start(:)
+    type(*), intent(inout), target :: values(..)
+    class(*), intent(in), optional :: start(:)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
-    call describe(values, array)
+    type(raw_bytes) :: packed
+    packed = pack_bytes(values, unfilled)
+    call describe(values, packed, array)
     slices = section_of(array, start)
     call adopt(raw_get_array(store%raw, key, len_trim(key, c_size_t), slices, &
                              size(slices, kind=c_size_t), array), outcome)
+    call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
   end function
 
   type(holdfast_result) function holdfast_array_shape(store, key, extents) result(outcome)
@@ -354,21 +392,21 @@ contains
       result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: name
-    integer, intent(in) :: parts
+    class(*), intent(in) :: parts
     type(holdfast_checkpoints), intent(out) :: saved
-    integer, intent(in), optional :: keep
+    class(*), intent(in), optional :: keep
     integer(c_int64_t) :: kept
     kept = 2
-    if (present(keep)) kept = keep
-    call adopt(raw_checkpoints_open(store%raw, name, len_trim(name, c_size_t), &
-                                    int(parts, c_int64_t), kept, saved%raw), outcome)
+    if (present(keep)) kept = whole(keep)
+    call adopt(raw_checkpoints_open(store%raw, name, len_trim(name, c_size_t), whole(parts), &
+                                    kept, saved%raw), outcome)
   end function
 
-  type(holdfast_result) function holdfast_barrier(store, name, ranks, timeout) result(outcome)
+  type(holdfast_result) function barrier32(store, name, ranks, timeout) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: name
-    integer, allocatable, intent(out), optional :: ranks(:)
-    real, intent(in), optional :: timeout
+    integer(c_int32_t), allocatable, intent(out), optional :: ranks(:)
+    class(*), intent(in), optional :: timeout
     integer(c_int), allocatable :: room(:)
     allocate (room(store%size))
     call adopt(raw_barrier(store%raw, name, len_trim(name, c_size_t), seconds(timeout), room, &
@@ -376,31 +414,41 @@ contains
     if (present(ranks)) ranks = room(:outcome%size)
   end function
 
+  type(holdfast_result) function barrier64(store, name, ranks, timeout) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    integer(c_int64_t), allocatable, intent(out) :: ranks(:)
+    class(*), intent(in), optional :: timeout
+    integer(c_int32_t), allocatable :: narrow(:)
+    outcome = barrier32(store, name, narrow, timeout)
+    ranks = narrow
+  end function
+
   ! The lease is 60 s unless it is given.
   type(holdfast_result) function holdfast_ledger_open(store, name, count, ledger, lease) &
       result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: name
-    integer, intent(in) :: count
+    class(*), intent(in) :: count
     type(holdfast_ledger), intent(out) :: ledger
-    real, intent(in), optional :: lease
+    class(*), intent(in), optional :: lease
     real(c_double) :: length
     length = 60
-    if (present(lease)) length = lease
-    call adopt(raw_ledger_open(store%raw, name, len_trim(name, c_size_t), int(count, c_int64_t), &
+    if (present(lease)) length = seconds(lease)
+    call adopt(raw_ledger_open(store%raw, name, len_trim(name, c_size_t), whole(count), &
                                length, ledger%raw), outcome)
   end function
 
-  function calls_on(op, keys, whole) result(calls)
+  function calls_on(op, keys, values) result(calls)
     integer(c_int), intent(in) :: op
     character(*), intent(in), target :: keys(:)
-    type(raw_bytes), intent(in) :: whole
+    type(raw_bytes), intent(in) :: values
     type(raw_call), allocatable :: calls(:)
     type(raw_bytes) :: part
     integer :: i
     allocate (calls(size(keys)))
     do i = 1, size(keys)
-      part = part_of(whole, i, size(keys))
+      part = part_of(values, i, size(keys))
       calls(i) = raw_call(op, trimmed(keys(i)))
       if (op == op_put) calls(i)%value = part
       if (op == op_get_into) calls(i)%buffer = part

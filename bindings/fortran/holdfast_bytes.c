@@ -1,7 +1,12 @@
-/* Standard Fortran cannot ask for the size of an argument of any type; C can. */
+/* Standard Fortran cannot ask for the size or layout of an argument of any type; C can.
+ *
+ * Sections with gaps are packed here, on the heap. A `contiguous` argument would leave that to the
+ * caller's compiler, which under -Ofast packs on the stack, and overflows it. */
 #include <ISO_Fortran_binding.h>
 #include <stddef.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
 
 #include "holdfast/ensemble.h"
 
@@ -10,39 +15,118 @@ typedef struct {
   size_t size;
 } holdfast_fortran_span;
 
-/* The memory of a scalar or an array. If it has gaps or no known size, a null pointer to one byte,
- * which every call refuses. */
-holdfast_fortran_span holdfast_fortran_bytes(const CFI_cdesc_t* object) {
+/* Every call refuses this. */
+static const holdfast_fortran_span kRefused = {NULL, 1};
+
+/* The leading axes along which an array has no gaps, and the bytes that they span. */
+typedef struct {
+  int axes;
+  size_t bytes;
+} dense_run;
+
+static dense_run first_run(const CFI_cdesc_t* object) {
+  dense_run run = {0, object->elem_len};
+  for (; run.axes < object->rank; ++run.axes) {
+    const CFI_dim_t* dimension = &object->dim[run.axes];
+    if (dimension->extent > 1 && (size_t)dimension->sm != run.bytes) break;
+    run.bytes *= (size_t)dimension->extent;
+  }
+  return run;
+}
+
+/* A size that the compiler knows turns a copy into one move. */
+static void copy(char* to, const char* from, size_t bytes) {
+  if (bytes == 8) {
+    memcpy(to, from, 8);
+  } else if (bytes == 4) {
+    memcpy(to, from, 4);
+  } else {
+    memcpy(to, from, bytes);
+  }
+}
+
+/* Moves the first `bytes` of an array with gaps into `packed`, or back out of it. */
+static void move(const CFI_cdesc_t* object, char* packed, size_t bytes, int back) {
+  const dense_run run = first_run(object);
+  CFI_index_t index[CFI_MAX_RANK] = {0};
+  char* place = object->base_addr;
+  while (bytes > 0) {
+    const size_t piece = bytes < run.bytes ? bytes : run.bytes;
+    copy(back ? place : packed, back ? packed : place, piece);
+    packed += piece;
+    bytes -= piece;
+    for (int axis = run.axes; axis < object->rank; ++axis) {
+      const CFI_dim_t* dimension = &object->dim[axis];
+      if (++index[axis] < dimension->extent) {
+        place += dimension->sm;
+        break;
+      }
+      place -= dimension->sm * (dimension->extent - 1);
+      index[axis] = 0;
+    }
+  }
+}
+
+/* The elements of a scalar or an array, side by side: its own memory, or else new memory, which
+ * holds them if `fill` is set. Drop or unpack the result. */
+holdfast_fortran_span holdfast_fortran_pack(const CFI_cdesc_t* object, int fill) {
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
   for (int axis = 0; axis < object->rank; ++axis) {
-    const CFI_dim_t* dimension = &object->dim[axis];
-    const int gaps = span.size > 0 && dimension->extent > 1 && (size_t)dimension->sm != span.size;
-    if (gaps || dimension->extent < 0) return (holdfast_fortran_span){NULL, 1};
-    span.size *= (size_t)dimension->extent;
+    if (object->dim[axis].extent < 0) return kRefused; /* Assumed size. */
+    span.size *= (size_t)object->dim[axis].extent;
   }
+  if (span.size == 0 || first_run(object).axes == object->rank) return span;
+  span.data = malloc(span.size);
+  if (span.data == NULL) return kRefused;
+  if (fill) move(object, span.data, span.size, 0);
   return span;
+}
+
+void holdfast_fortran_drop(const CFI_cdesc_t* object, const holdfast_fortran_span* span) {
+  if (span->data != object->base_addr) free(span->data);
+}
+
+/* Drops the memory, after copying its first `changed` bytes back. */
+void holdfast_fortran_unpack(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
+                             size_t changed) {
+  if (span->data == NULL || span->data == object->base_addr) return;
+  move(object, span->data, changed, 1);
+  free(span->data);
 }
 
 static char letter_of(CFI_type_t type) {
   static const struct {
     CFI_type_t type;
     char letter;
-  } kTypes[] = {{CFI_type_int8_t, 'i'},        {CFI_type_int16_t, 'i'},
-                {CFI_type_int32_t, 'i'},       {CFI_type_int64_t, 'i'},
-                {CFI_type_float, 'f'},         {CFI_type_double, 'f'},
-                {CFI_type_long_double, 'f'},   {CFI_type_Bool, 'b'},
-                {CFI_type_float_Complex, 'c'}, {CFI_type_double_Complex, 'c'}};
+  } kTypes[] = {
+      {CFI_type_int8_t, 'i'},
+      {CFI_type_int16_t, 'i'},
+      {CFI_type_int32_t, 'i'},
+      {CFI_type_int64_t, 'i'},
+      {CFI_type_float, 'f'},
+      {CFI_type_double, 'f'},
+      {CFI_type_long_double, 'f'},
+      {CFI_type_Bool, 'b'},
+      {CFI_type_float_Complex, 'c'},
+      {CFI_type_double_Complex, 'c'},
+      {CFI_type_long_double_Complex, 'c'},
+#ifdef CFI_type_float128
+      /* Promoted double precision. NumPy has no such number, so it sees raw bytes. */
+      {CFI_type_float128, 'V'},
+      {CFI_type_float128_Complex, 'V'},
+#endif
+  };
   for (size_t index = 0; index < sizeof kTypes / sizeof kTypes[0]; ++index) {
     if (kTypes[index].type == type) return kTypes[index].letter;
   }
   return '?';
 }
 
-/* Describes an array of numbers. One that has gaps or no known size is refused by every call. */
-void holdfast_fortran_array(const CFI_cdesc_t* object, holdfast_array* array) {
-  const holdfast_fortran_span span = holdfast_fortran_bytes(object);
-  *array = (holdfast_array){.data = span.data, .order = HOLDFAST_FORTRAN_ORDER};
-  array->dimensions = span.data == NULL && span.size > 0 ? -1 : object->rank;
+/* Describes an array of numbers, whose elements are packed in `span`. */
+void holdfast_fortran_array(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
+                            holdfast_array* array) {
+  *array = (holdfast_array){.data = span->data, .order = HOLDFAST_FORTRAN_ORDER};
+  array->dimensions = span->data == NULL && span->size > 0 ? -1 : object->rank;
   snprintf(array->type, sizeof array->type, "%c%u", letter_of(object->type),
            (unsigned)object->elem_len);
   for (int axis = 0; axis < object->rank; ++axis) array->shape[axis] = object->dim[axis].extent;

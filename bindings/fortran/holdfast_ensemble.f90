@@ -2,6 +2,7 @@
 module holdfast_ensemble
   use holdfast_raw
   use holdfast_raw_ensemble
+  use holdfast_numbers
   use holdfast_handles
   implicit none
   private
@@ -40,8 +41,9 @@ contains
   ! As much of a stored array as fits `array`, from the indices in `start` on. Without it, all.
   function section_of(array, start) result(slices)
     type(raw_array), intent(in) :: array
-    integer, intent(in), optional :: start(:)
+    class(*), intent(in), optional :: start(:)
     type(raw_slice), allocatable :: slices(:)
+    integer(c_int64_t) :: first
     integer :: axis
     if (.not. present(start)) then
       allocate (slices(0))
@@ -50,19 +52,31 @@ contains
     allocate (slices(min(size(start), size(array%shape))))
     do axis = 1, size(slices)
       ! An index below 1 selects nothing, and so the shapes differ.
-      if (start(axis) < 1) cycle
-      slices(axis) = raw_slice(start=start(axis) - 1, stop=start(axis) - 1 + array%shape(axis))
+      first = whole(start(axis))
+      if (first >= 1) slices(axis) = raw_slice(start=first - 1, stop=first - 1 + array%shape(axis))
     end do
   end function
 
+  ! A step may be negative, so the library would not refuse no_number.
+  subroutine check_step(step, outcome)
+    class(*), intent(in) :: step
+    type(holdfast_result), intent(out) :: outcome
+    if (whole(step) /= no_number) return
+    outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., "a step must be an integer")
+  end subroutine
+
   type(holdfast_result) function holdfast_checkpoints_put(saved, step, part, values) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
-    integer, intent(in) :: step, part
-    type(*), intent(in), contiguous, target :: values(..)
+    class(*), intent(in) :: step, part
+    type(*), intent(in), target :: values(..)
     type(raw_array) :: array
-    call describe(values, array)
-    call adopt(raw_checkpoints_put(saved%raw, int(step, c_int64_t), int(part, c_int64_t), array), &
-               outcome)
+    type(raw_bytes) :: packed
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    packed = pack_bytes(values, filled)
+    call describe(values, packed, array)
+    call adopt(raw_checkpoints_put(saved%raw, whole(step), whole(part), array), outcome)
+    call drop_bytes(values, packed)
   end function
 
   ! The step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
@@ -74,15 +88,20 @@ contains
   type(holdfast_result) function holdfast_checkpoints_get(saved, step, part, values, start) &
       result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
-    integer, intent(in) :: step, part
-    type(*), intent(inout), contiguous, target :: values(..)
-    integer, intent(in), optional :: start(:)
+    class(*), intent(in) :: step, part
+    type(*), intent(inout), target :: values(..)
+    class(*), intent(in), optional :: start(:)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
-    call describe(values, array)
+    type(raw_bytes) :: packed
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    packed = pack_bytes(values, unfilled)
+    call describe(values, packed, array)
     slices = section_of(array, start)
-    call adopt(raw_checkpoints_get(saved%raw, int(step, c_int64_t), int(part, c_int64_t), slices, &
+    call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
                                    size(slices, kind=c_size_t), array), outcome)
+    call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
   end function
 
   subroutine holdfast_checkpoints_free(saved)
@@ -119,8 +138,8 @@ contains
 
   type(holdfast_result) function holdfast_ledger_result(ledger, index) result(outcome)
     class(holdfast_ledger), intent(in) :: ledger
-    integer(c_int64_t), intent(in) :: index
-    call adopt(raw_ledger_result(ledger%raw, index), outcome)
+    class(*), intent(in) :: index
+    call adopt(raw_ledger_result(ledger%raw, whole(index)), outcome)
   end function
 
   type(holdfast_result) function holdfast_ledger_progress(ledger) result(outcome)

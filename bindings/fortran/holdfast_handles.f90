@@ -1,9 +1,10 @@
 ! Results, and handles to work under way. Programs get these through the module `holdfast`.
 module holdfast_handles
   use holdfast_raw
+  use holdfast_numbers
   implicit none
   private
-  public :: adopt, adopt_all, seconds
+  public :: adopt, adopt_all
 
   enum, bind(c)
     enumerator :: HOLDFAST_OK = 0, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
@@ -76,13 +77,6 @@ contains
     end do
   end subroutine
 
-  ! An absent timeout never ends.
-  real(c_double) function seconds(timeout)
-    real, intent(in), optional :: timeout
-    seconds = huge(seconds)
-    if (present(timeout)) seconds = timeout
-  end function
-
   ! Stops the program with the result's message unless it is ok. Nothing else here stops it.
   subroutine holdfast_check(outcome)
     class(holdfast_result), intent(in) :: outcome
@@ -96,7 +90,7 @@ contains
 
   type(holdfast_result) function holdfast_task_wait(task, timeout) result(outcome)
     class(holdfast_task), intent(in) :: task
-    real, intent(in), optional :: timeout
+    class(*), intent(in), optional :: timeout
     call adopt(raw_task_wait(task%raw, seconds(timeout)), outcome)
   end function
 

@@ -3,9 +3,13 @@
 module holdfast_mpi
   use, intrinsic :: iso_c_binding
   use holdfast
+  use mpi, only: MPI_COMM_WORLD
   implicit none
   private
   public :: holdfast_open_mpi
+
+  ! MPI's integers stay as they are under -fdefault-integer-8.
+  integer, parameter :: handle = kind(MPI_COMM_WORLD)
 
   ! Collective over the communicator, which may come from mpi_f08, mpi or mpif.h.
   interface holdfast_open_mpi
@@ -25,13 +29,15 @@ contains
   type(holdfast_result) function open_from_handle(store, communicator, options) result(outcome)
     use mpi
     type(holdfast_store), intent(out) :: store
-    integer, intent(in), target :: communicator
+    integer(handle), intent(in), target :: communicator
     type(holdfast_options), intent(in), optional :: options
     type(holdfast_options) :: own
-    integer :: error
+    integer(handle) :: rank, ranks, error
     if (present(options)) own = options
-    call MPI_Comm_rank(communicator, own%rank, error)
-    call MPI_Comm_size(communicator, own%size, error)
+    call MPI_Comm_rank(communicator, rank, error)
+    call MPI_Comm_size(communicator, ranks, error)
+    own%rank = rank
+    own%size = ranks
     own%all_gather = c_funloc(all_gather)
     own%context = c_loc(communicator)
     outcome = store%open(own)
@@ -43,10 +49,11 @@ contains
     integer(c_int8_t), intent(in) :: mine(*)
     integer(c_int8_t), intent(out) :: all(*)
     integer(c_size_t), value :: size
-    integer, pointer :: communicator
-    integer :: error
+    integer(handle), pointer :: communicator
+    integer(handle) :: bytes, error
     call c_f_pointer(context, communicator)
-    call MPI_Allgather(mine, int(size), MPI_BYTE, all, int(size), MPI_BYTE, communicator, error)
+    bytes = int(size, handle)
+    call MPI_Allgather(mine, bytes, MPI_BYTE, all, bytes, MPI_BYTE, communicator, error)
     all_gather = error
   end function
 

@@ -8,6 +8,9 @@ module holdfast_raw
                   op_wait, op_settle
   end enum
 
+  ! Whether pack_bytes copies the elements of a section with gaps, or only makes room for them.
+  integer(c_int), parameter :: filled = 1, unfilled = 0
+
   type, bind(c) :: raw_bytes
     type(c_ptr) :: data = c_null_ptr
     integer(c_size_t) :: size = 0
@@ -50,10 +53,24 @@ module holdfast_raw
   end type
 
   interface
-    type(raw_bytes) function bytes_of(object) bind(c, name="holdfast_fortran_bytes")
+    type(raw_bytes) function pack_bytes(object, fill) bind(c, name="holdfast_fortran_pack")
       import
       type(*), intent(in), target :: object(..)
+      integer(c_int), value :: fill
     end function
+
+    subroutine unpack_bytes(object, packed, changed) bind(c, name="holdfast_fortran_unpack")
+      import
+      type(*), target :: object(..)
+      type(raw_bytes), intent(in) :: packed
+      integer(c_size_t), value :: changed
+    end subroutine
+
+    subroutine drop_bytes(object, packed) bind(c, name="holdfast_fortran_drop")
+      import
+      type(*), intent(in), target :: object(..)
+      type(raw_bytes), intent(in) :: packed
+    end subroutine
 
     integer(c_size_t) function strlen(text) bind(c)
       import
@@ -229,7 +246,7 @@ contains
     class(*), intent(in), target :: object
     select type (object)
     type is (character(*))
-      scalar_bytes = bytes_of(object)
+      scalar_bytes = pack_bytes(object, filled)
     class default
       scalar_bytes = raw_bytes(address_of(object), storage_size(object, c_size_t)/8)
     end select
@@ -240,10 +257,10 @@ contains
     address_of = c_loc(object)
   end function
 
-  ! For a scalar, memory that every call refuses.
+  ! Like pack_bytes. For a scalar, memory that every call refuses.
   type(raw_bytes) function array_bytes(object)
     type(*), intent(in), target :: object(..)
-    array_bytes = bytes_of(object)
+    array_bytes = pack_bytes(object, filled)
     if (rank(object) == 0) array_bytes = raw_bytes(c_null_ptr, 1)
   end function
 

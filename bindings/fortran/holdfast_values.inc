@@ -4,7 +4,10 @@
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: key
     ANY_VALUE, intent(in), target :: value
-    call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), BYTES(value))), outcome)
+    type(raw_bytes) :: bytes
+    bytes = PACKED(value, filled)
+    call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), bytes)), outcome)
+    DROP(value, bytes)
   end function
 
   type(holdfast_result) function PUT_IF(store, key, value, version) result(outcome)
@@ -12,8 +15,11 @@
     character(*), intent(in), target :: key
     ANY_VALUE, intent(in), target :: value
     integer(c_int64_t), intent(in) :: version
-    call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), BYTES(value), &
-                                           version=version)), outcome)
+    type(raw_bytes) :: bytes
+    bytes = PACKED(value, filled)
+    call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), bytes, version=version)), &
+               outcome)
+    DROP(value, bytes)
   end function
 
   ! Sets the first outcome%size bytes of `buffer`, and leaves the rest.
@@ -21,8 +27,10 @@
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: key
     ANY_VALUE, intent(inout), target :: buffer
-    call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=BYTES(buffer))), &
-               outcome)
+    type(raw_bytes) :: bytes
+    bytes = PACKED(buffer, unfilled)
+    call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=bytes)), outcome)
+    UNPACK(buffer, bytes, merge(outcome%size, 0_c_size_t, outcome%ok))
   end function
 
 #undef ANY_VALUE

@@ -1,10 +1,11 @@
 ! Each rank publishes a block, and reads that of the next rank.
 program ring
+  use, intrinsic :: iso_fortran_env, only: real64
   use holdfast
   implicit none
   type(holdfast_store) :: store
   type(holdfast_result) :: item
-  double precision :: block(1000)
+  real(real64) :: block(1000)
   character(32) :: key
   integer :: next
 

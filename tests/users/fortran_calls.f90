@@ -12,6 +12,7 @@ program fortran_calls
   if (store%rank == 0) then
     call strings()
     call arrays()
+    call sections()
     call versions()
     call batches()
     call whole_store()
@@ -104,6 +105,56 @@ contains
     call expect(all(back == large), "8 MB")
   end subroutine
 
+  ! Each is larger than the usual stack.
+  subroutine sections()
+    real, allocatable :: field(:, :, :), back(:, :, :)
+    type(holdfast_result), allocatable :: each(:)
+    type(holdfast_checkpoints) :: saved
+    integer, parameter :: n = 140
+    allocate (field(0:n + 1, 0:n + 1, 0:n + 1), back(0:n + 1, 0:n + 1, 0:n + 1))
+    call random_number(field)
+    back = -1
+    call holdfast_check(store%put("inner/plain", field(1:n, 1:n, 1:n)))
+    call holdfast_check(store%get_into("inner/plain", back(1:n, 1:n, 1:n)))
+    call expect_interior(field, back, "put and get_into")
+    call holdfast_check(store%put_array("inner/array", field(n:1:-1, 1:n, 1:n)))
+    call holdfast_check(store%get_array("inner/array", back(n:1:-1, 1:n, 1:n), start=[1, 1, 1]))
+    call expect_interior(field, back, "put_array and get_array")
+    call holdfast_check(store%checkpoints("inner/saved", 1, saved, keep=1))
+    call holdfast_check(saved%put(3, 0, field(1:n, 1:n, 1:n)))
+    call holdfast_check(saved%get(3, 0, back(1:n, 1:n, 1:n)))
+    call expect_interior(field, back, "checkpoints")
+    r = saved%put("3", 0, field(1, 1, :))
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a step that is no number")
+    call saved%free()
+    each = store%put_many(["inner/1", "inner/2"], field(1:n, 1:n, 1:n))
+    each = store%get_many(["inner/1", "inner/2"], back(1:n, 1:n, 1:n))
+    call expect_interior(field, back, "put_many and get_many")
+    call holdfast_check(store%put("inner/plain", field(1:3, 1, 1)))
+    call holdfast_check(store%get_into("inner/plain", back(1:2, 1:n, 1)))
+    call expect(count(back >= 0) == 3 .and. back(1, 2, 1) == field(3, 1, 1), "a shorter value")
+    call erase_all("inner/")
+  end subroutine
+
+  subroutine expect_interior(field, back, what)
+    real, intent(in) :: field(:, :, :)
+    real, intent(inout) :: back(:, :, :)
+    character(*), intent(in) :: what
+    integer :: n
+    n = size(field, 1) - 1
+    call expect(count(back(2:n, 2:n, 2:n) /= field(2:n, 2:n, 2:n)) == 0, what)
+    call expect(count(back >= 0) == (n - 1)**3, what//": the halo")
+    back = -1
+  end subroutine
+
+  subroutine erase_all(prefix)
+    character(*), intent(in) :: prefix
+    type(holdfast_task) :: task
+    call holdfast_check(store%erase_prefix(prefix, task))
+    call holdfast_check(task%wait(60))
+    call task%free()
+  end subroutine
+
   subroutine versions()
     integer(int64) :: first
     r = store%put_if("claim", "mine", 0_int64)
@@ -112,6 +163,10 @@ contains
     call expect(r%status == HOLDFAST_CONFLICT .and. r%version == first, "conflict")
     r = store%wait("claim", newer_than=first, timeout=0.05)
     call expect(r%status == HOLDFAST_TIMEOUT, "timeout")
+    r = store%wait("claim", newer_than=first, timeout=0.05d0)
+    call expect(r%status == HOLDFAST_TIMEOUT, "timeout in double precision")
+    r = store%wait("claim", timeout="soon")
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a timeout that is no number")
     r = store%wait("claim")
     call expect(r%value == "mine", "wait")
     r = store%erase_if("claim", first + 1)
@@ -123,7 +178,7 @@ contains
     r = store%add("count", -7_int64)
     call expect(r%number == -2, "add")
     r = store%settle(123456789_int64)
-    call expect(.not. r%ok, "settle of no write")
+    call expect(r%status /= HOLDFAST_OK, "settle of no write")
   end subroutine
 
   subroutine batches()
@@ -139,7 +194,7 @@ contains
     call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "uneven parts")
     call holdfast_check(store%start_put_many(keys, ["a", "b", "c"], task))
     call holdfast_check(task%results(each))
-    call expect(task%done() .and. all(each%ok), "start_put_many")
+    call expect(logical(task%done() .and. all(each%ok)), "start_put_many")
     call task%free()
     call holdfast_check(store%start_get_many(keys, task))
     call holdfast_check(task%results(each))

@@ -251,3 +251,10 @@ class Calls(JobTest):
 class Fortran(Test):
     def test_every_call(self):
         self.assertIn("all calls passed", run_job(BUILD / "bin/fortran_calls", self.scratch / "s"))
+
+    def test_under_ofast_and_promoted_kinds(self):
+        small_stack = "bash", "-c", 'ulimit -s 8192; exec "$@"', "-"
+        output = run_job(*small_stack, BUILD / "bin/fortran_calls_promoted", self.scratch / "s")
+        self.assertIn("all calls passed", output)
+        self.assert_ring(run_job(BUILD / "bin/ring_promoted"))
+        self.assertEqual(run_job(BUILD / "bin/ensemble_promoted").count("cycle 19"), 6)

@@ -1,0 +1,51 @@
+! Reads numbers of any kind. Flags such as -fdefault-real-8 and -fdefault-integer-8 change the kind
+! of a program's `5.0` and `7`, but not that of a module which is already compiled.
+module holdfast_numbers
+  use, intrinsic :: iso_c_binding, only: c_double
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64, real128
+  implicit none
+  private
+  public :: whole, seconds, no_number
+
+  ! What anything but a number is read as. No time, count or index may be negative.
+  integer(int64), parameter :: no_number = -huge(0_int64)
+  integer, parameter :: widest = max(real64, real128)
+
+contains
+
+  elemental integer(int64) function whole(number)
+    class(*), intent(in) :: number
+    whole = no_number
+    select type (number)
+    type is (integer(int8))
+      whole = number
+    type is (integer(int16))
+      whole = number
+    type is (integer(int32))
+      whole = number
+    type is (integer(int64))
+      whole = number
+    end select
+  end function
+
+  ! An absent time never ends. Each real has its own construct, as two may be of one kind.
+  real(c_double) function seconds(time)
+    class(*), intent(in), optional :: time
+    seconds = huge(seconds)
+    if (.not. present(time)) return
+    seconds = real(whole(time), c_double)
+    select type (time)
+    type is (real(real32))
+      seconds = time
+    end select
+    select type (time)
+    type is (real(real64))
+      seconds = time
+    end select
+    select type (time)
+    type is (real(widest))
+      seconds = real(time, c_double)
+    end select
+  end function
+
+end module
