@@ -43,7 +43,13 @@ target_compile_definitions(holdfast_core PUBLIC HOLDFAST_VERSION="${PROJECT_VERS
 target_link_libraries(holdfast_core PUBLIC holdfast_dependencies)
 
 # What users link: the same code, exporting only the C API.
-add_library(holdfast SHARED $<TARGET_OBJECTS:holdfast_core> src/api/shared_library.cpp)
+add_library(holdfast_boundary OBJECT src/api/shared_library.cpp)
+target_link_libraries(holdfast_boundary PRIVATE holdfast_dependencies)
+target_include_directories(holdfast_boundary PRIVATE src)
+set(library_objects $<TARGET_OBJECTS:holdfast_core> $<TARGET_OBJECTS:holdfast_boundary>)
+# shared_library.cpp says why new is wrapped.
+set(wrap_new -Wl,--wrap=_Znwm,--wrap=_Znam,--wrap=_ZnwmSt11align_val_t)
+add_library(holdfast SHARED ${library_objects})
 add_library(Holdfast::holdfast ALIAS holdfast)
 set_target_properties(holdfast PROPERTIES VERSION ${PROJECT_VERSION}
   SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${PROJECT_SOURCE_DIR}/cmake/exports.map)
@@ -51,10 +57,11 @@ target_include_directories(holdfast PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_libraries(holdfast PRIVATE holdfast_dependencies)
 target_link_options(holdfast PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
-target_include_directories(holdfast PRIVATE src)
-# dlclose must not unmap a rank that still serves. shared_library.cpp says why new is wrapped.
-target_link_options(holdfast PRIVATE LINKER:-z,nodelete
-  LINKER:--wrap=_Znwm,--wrap=_Znam,--wrap=_ZnwmSt11align_val_t)
+# dlclose must not unmap a rank that still serves.
+target_link_options(holdfast PRIVATE LINKER:-z,nodelete ${wrap_new})
+if(NOT HOLDFAST_SANITIZE)
+  include(cmake/StaticLibrary.cmake)
+endif()
 
 file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS tools/*.cpp harness/*.cpp sim/*.cpp)
 add_library(holdfast_tools STATIC ${tool_sources})

@@ -51,7 +51,9 @@ def main() -> None:
         if store.rank != 0:
             return
         each = [json.loads(store[f"times/{rank}"]) for rank in ranks]
-        slowest = {kind: [*map(max, zip(*(own[kind] for own in each)))] for kind in each[0]}
+        slowest: dict[str, list[float]] = {
+            kind: [max(times) for times in zip(*(own[kind] for own in each))] for kind in each[0]
+        }
         barriers = slowest.pop("barrier")
         print(f"{len(ranks)} ranks; each figure is that of the slowest rank")
         median, most = 1e3 * statistics.median(barriers), 1e3 * max(barriers)

@@ -1,6 +1,7 @@
 #include "bench/valkey_target.h"
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <array>
 #include <deque>
@@ -12,6 +13,8 @@
 
 namespace holdfast::bench {
 namespace {
+
+constexpr long kEpollPwait2 = 441;  // On every architecture that has it but Alpha and MIPS.
 
 constexpr size_t kSlots = 16384;
 
@@ -60,7 +63,9 @@ class ValkeyTarget : public Target {
     to_send_.clear();
     std::array<epoll_event, 64> events;
     const timespec limit{timeout.count() / 1'000'000'000, timeout.count() % 1'000'000'000};
-    const int count = epoll_pwait2(poller_.get(), events.data(), events.size(), &limit, nullptr);
+    // The C library has this call only from glibc 2.35 on.
+    const auto count = static_cast<int>(
+        syscall(kEpollPwait2, poller_.get(), events.data(), events.size(), &limit, nullptr, 0));
     if (count < 0 && errno == EINTR) return;
     for (const epoll_event& event : std::span(events.data(), checked(count, "epoll_pwait2"))) {
       if (event.events != EPOLLOUT) connections_[event.data.u64].receive(on_answer);

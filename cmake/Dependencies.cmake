@@ -1,16 +1,26 @@
 # Third-party libraries, as the one target holdfast_dependencies. They are linked statically where
 # an archive is installed, so that what we build runs on compute nodes that lack them.
-# Debian has no usable archive of Abseil, fmt or yaml-cpp, so Install.cmake copies those along.
+# Debian has no usable archive of Abseil, fmt or yaml-cpp for a shared library,
+# so Install.cmake copies those along.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
-find_library(HOLDFAST_XXHASH NAMES libxxhash.a xxhash REQUIRED)
-find_library(HOLDFAST_SODIUM NAMES libsodium.a sodium REQUIRED)
-find_library(HOLDFAST_YAML yaml-cpp REQUIRED)
-find_path(HOLDFAST_XXHASH_INCLUDE xxhash.h REQUIRED)
-find_path(HOLDFAST_SODIUM_INCLUDE sodium.h REQUIRED)
-find_path(HOLDFAST_YAML_INCLUDE yaml-cpp/yaml.h REQUIRED)
+
+# The header comes from beside the library, as the system may have another version's.
+function(holdfast_find name header)
+  find_library(HOLDFAST_${name} NAMES ${ARGN} NAMES_PER_DIR REQUIRED)
+  cmake_path(GET HOLDFAST_${name} PARENT_PATH folder)
+  find_path(HOLDFAST_${name}_INCLUDE ${header} HINTS ${folder}/../include REQUIRED)
+endfunction()
+holdfast_find(XXHASH xxhash.h libxxhash.a xxhash)
+holdfast_find(SODIUM sodium.h libsodium.a sodium)
+holdfast_find(YAML yaml-cpp/yaml.h yaml-cpp)
+
+get_target_property(abseil_file absl::strings LOCATION)
+get_target_property(fmt_file fmt::fmt LOCATION)
+set(dependency_files
+  ${abseil_file} ${fmt_file} ${HOLDFAST_XXHASH} ${HOLDFAST_SODIUM} ${HOLDFAST_YAML})
 
 add_library(holdfast_dependencies INTERFACE)
 target_include_directories(holdfast_dependencies SYSTEM INTERFACE

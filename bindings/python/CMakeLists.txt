@@ -23,6 +23,6 @@ file(RELATIVE_PATH package_to_library
   ${CMAKE_INSTALL_PREFIX}/${HOLDFAST_PYTHON_DIR}/holdfast ${CMAKE_INSTALL_FULL_LIBDIR})
 # In a wheel the libraries are inside the package.
 set_target_properties(holdfast_python PROPERTIES
-  INSTALL_RPATH "$ORIGIN/lib;$ORIGIN/${package_to_library}")
+  INSTALL_RPATH "$ORIGIN/${CMAKE_INSTALL_LIBDIR};$ORIGIN/${package_to_library}")
 install(TARGETS holdfast_python DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)
 install(FILES ${modules} DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)

@@ -74,7 +74,7 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
 }
 
 [[noreturn]] void raise(const py::object& error) {
-  PyErr_SetObject(error.get_type().ptr(), error.ptr());
+  PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
   throw py::error_already_set();
 }
 
@@ -84,7 +84,8 @@ void define_read(py::class_<Read>& type, const Get& get) {
       .def_property_readonly("size", [get](const Read& read) { return get(read).size; })
       .def("__repr__", [](const py::object& read) {
         return py::str("<holdfast.{} of {} bytes, version {}>")
-            .format(read.get_type().attr("__name__"), read.attr("size"), read.attr("version"));
+            .format(py::type::handle_of(read).attr("__name__"), read.attr("size"),
+                    read.attr("version"));
       });
 }
 

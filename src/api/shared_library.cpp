@@ -1,4 +1,5 @@
-// Only the shared library has this file. The linker sends the library's calls of operator new here
+// Only the libraries for users have this file. The linker sends the library's calls of operator new
+// here
 // (--wrap), so they draw on the reserve whatever `new` handler the program has set, and never run
 // that handler. The program's own allocations are untouched.
 #include <dlfcn.h>
@@ -13,6 +14,19 @@
 
 #include "base/memory_reserve.h"
 
+#ifdef FMT_SHARED
+// With these, nothing is left that needs fmt's own library, of which there may be no archive.
+FMT_BEGIN_NAMESPACE
+namespace detail {
+template thousands_sep_result<char> thousands_sep_impl<char>(locale_ref);
+template char decimal_point_impl<char>(locale_ref);
+#if FMT_VERSION < 120000
+template std::locale locale_ref::get<std::locale>() const;
+#endif
+}  // namespace detail
+FMT_END_NAMESPACE
+#endif
+
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names.
 extern "C" {
 void* __real__Znwm(size_t bytes);
@@ -22,14 +36,17 @@ void* __real__ZnwmSt11align_val_t(size_t bytes, std::align_val_t alignment);
 
 namespace {
 
-// Whether operator new is the C++ runtime's, which is malloc and a loop around the handler.
+// Whether operator new is the C++ runtime's, which is malloc and a loop around the handler. That
+// cannot be told if the runtime is linked into the same file as this library.
 bool new_is_malloc() {
   static const bool answer = [] {
     Dl_info allocator{};
     Dl_info runtime{};
+    Dl_info own{};
     return dladdr(reinterpret_cast<void*>(__real__Znwm), &allocator) != 0 &&
            dladdr(reinterpret_cast<void*>(std::get_new_handler), &runtime) != 0 &&
-           allocator.dli_fbase == runtime.dli_fbase;
+           dladdr(reinterpret_cast<void*>(new_is_malloc), &own) != 0 &&
+           allocator.dli_fbase == runtime.dli_fbase && runtime.dli_fbase != own.dli_fbase;
   }();
   return answer;
 }

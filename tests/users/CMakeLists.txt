@@ -14,6 +14,17 @@ foreach(program fortran_calls fortran_ensemble)
   target_link_libraries(${program} PRIVATE holdfast_fortran)
 endforeach()
 
+# A program's flags change its default kinds and where its temporaries go, but not the module's.
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  foreach(source fortran_calls.f90 ../../examples/fortran/ring.f90 ../../examples/fortran/ensemble.f90)
+    cmake_path(GET source STEM name)
+    add_executable(${name}_promoted ${source})
+    target_link_libraries(${name}_promoted PRIVATE holdfast_fortran)
+    target_compile_options(${name}_promoted PRIVATE -Ofast -fdefault-real-8 -fdefault-integer-8)
+    target_link_options(${name}_promoted PRIVATE -Ofast)
+  endforeach()
+endif()
+
 # The python3 on the PATH need not be the one for which the system's NumPy is installed.
 execute_process(COMMAND ${Python3_EXECUTABLE} -c "import numpy" RESULT_VARIABLE lacks_numpy
   ERROR_QUIET)
@@ -30,9 +41,6 @@ foreach(script IN LISTS scripts)
   set_tests_properties(users.${name} PROPERTIES ${real_properties} TIMEOUT 1800
     ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)
 endforeach()
-
-# pip compiles on every core, which would starve the tests whose calls are timed.
-set_tests_properties(users.install PROPERTIES RUN_SERIAL ON)
 
 add_test(NAME promises.quick COMMAND ${Python3_EXECUTABLE} -B
   ${PROJECT_SOURCE_DIR}/tests/promises/run.py --quick --build ${PROJECT_BINARY_DIR})

@@ -2,7 +2,9 @@
 
 import os
 import re
+import shutil
 import sys
+import tarfile
 import unittest
 
 from jobs import BUILD, SOURCE, PageTest, run_job, shell
@@ -19,8 +21,9 @@ class Install(PageTest):
             self.assertTrue(str(folder) in line or re.search(RUNTIME, line), line)
 
     def test_the_page(self):
-        # A Python job from the prefix, three through CMake, two through pkg-config, one by pip.
-        self.assert_ring(self.follow("install.md"), jobs=7)
+        # A Python job from the prefix, three through CMake, two through pkg-config, two static,
+        # and one by pip.
+        self.assert_ring(self.follow("install.md"), jobs=9)
         self.assert_self_contained(self.scratch / "holdfast")
         self.assert_self_contained(next(self.scratch.glob("venv/lib/*/site-packages/holdfast")))
 
@@ -33,6 +36,8 @@ class Install(PageTest):
 
     def test_only_the_c_api_is_exported(self):
         symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")
+        static = shell("nm", "-g", "--defined-only", "-j", BUILD / "lib/libholdfast_static.a")
+        self.assertEqual(static.split(), symbols.split())
         header = "".join(
             (SOURCE / "include/holdfast" / name).read_text()
             for name in ("holdfast.h", "binding.h", "ensemble.h")
@@ -41,13 +46,41 @@ class Install(PageTest):
         # The header now has a macro for this one, but programs that are already built call it.
         self.assertEqual(set(symbols.split()), declared | {"holdfast_default_options"})
 
+    def test_a_wheel_that_would_lack_a_library_is_refused(self):
+        prefix = self.scratch / "prefix"
+        shell("cmake", "--install", BUILD, "--prefix", prefix)
+        list_contents = (
+            "import pathlib, sys, wheel_backend;"
+            "print(*(name for name, _ in wheel_backend._contents(pathlib.Path(sys.argv[1]))))"
+        )
+        command = sys.executable, "-Bc", list_contents, prefix
+        self.assertIn("/holdfast/libabsl_hash.so.", shell(*command, cwd=SOURCE / "packaging"))
+        for library in prefix.glob("lib*/holdfast/libabsl_hash.*"):
+            library.unlink()
+        self.assertRegex(shell(*command, cwd=SOURCE / "packaging", code=1), "needs libabsl_hash")
+
+    def test_an_sdist_makes_the_same_sdist(self):
+        make = "import sys, wheel_backend; wheel_backend.build_sdist(sys.argv[1])"
+        source, names = SOURCE, []
+        for folder in self.scratch / "first", self.scratch / "second":
+            shell(sys.executable, "-c", make, folder, cwd=source / "packaging")
+            (archive,) = folder.iterdir()
+            with tarfile.open(archive) as files:
+                names.append(sorted(files.getnames()))
+            shutil.unpack_archive(archive, folder)
+            source = folder / archive.name.removesuffix(".tar.gz")
+        self.assertEqual(*names)
+        self.assertIn("Name: holdfast", (source / "PKG-INFO").read_text())
+
     @unittest.skipUnless(os.environ.get("HOLDFAST_TEST_FROM_GIT"), "it compiles everything again")
     def test_pip_builds_from_a_git_url(self):
         # It compiles sooner without optimization.
         venv, env = self.scratch / "venv", {"PYTHONPATH": "", "CMAKE_BUILD_TYPE": "None"}
         shell(sys.executable, "-m", "venv", venv)
         url = f"git+file://{SOURCE}"
-        shell(venv / "bin/pip", "install", "--no-index", url, env=env, timeout=1500)
+        # On idle cycles only, so that it does not starve the tests whose calls are timed.
+        pip = "chrt", "--idle", "0", venv / "bin/pip"
+        shell(*pip, "install", "--no-index", url, env=env, timeout=1500)
         self.assert_ring(
             run_job(venv / "bin/python", RING, launcher=venv / "bin/holdfast", env=env)
         )

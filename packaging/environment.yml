@@ -1,0 +1,24 @@
+# What building needs, from conda-forge, for machines without root or Debian. See docs/install.md.
+name: holdfast
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - c-compiler
+  - cxx-compiler
+  - fortran-compiler
+  - binutils
+  - cmake >=3.24
+  - ninja
+  - pkg-config
+  - cli11
+  - fmt >=9
+  - libabseil
+  - libsodium
+  - nlohmann_json
+  - pybind11
+  - xxhash
+  - yaml-cpp
+  - python >=3.9
+  - numpy
+  - pip
