@@ -9,6 +9,9 @@ void Staging::add(Request&& request, bool is_whole) {
   Pending& pending = entry->second;
   if (!is_new && (pending.has_failed || (pending.is_whole && !is_whole))) return;
   if (is_whole && !pending.is_whole) pending.doubt_at = services_.context.now + kHoldUp;
+  if (is_whole && request.value.is_block() && !request.value.is_refused()) {
+    pending.name = services_.blocks.hold_name(request.value);
+  }
   pending.request = std::move(request);
   pending.is_whole = is_whole;
 }

@@ -37,7 +37,8 @@ class Staging {
     Sequence ordered = 0;  // Its place in the log, if it has one.
     bool is_whole = false;
     bool has_failed = false;
-    Members sent_to;  // Since send_again_at last came.
+    std::shared_ptr<void> name;  // See BlockSender::hold_name.
+    Members sent_to;             // Since send_again_at last came.
     Members kept_by;
     Time send_again_at = kNever;
     Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.

@@ -12,6 +12,10 @@ constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 constexpr size_t kMostUnfinished = 2;
+// Blocks that are under way pass new ones that are up to so much older, as a queue costs least
+// before any bytes have moved. Without a limit, a busy rank would never begin its own blocks: it
+// always has some under way for other primaries.
+constexpr Duration kHeadStart = milliseconds(250);
 // A reader that was referred has another source to turn to, so it asks and gives up sooner.
 constexpr Duration kReferralSilence = kResendBackstop / 6;
 
@@ -204,13 +208,8 @@ Time BlockReceiver::tick() {
   room_at_ = kNever;
   window_.set_urgent(!line(Priority::kUrgent).empty());
   if (!blocks_.empty()) window_.review(now);
-  for (Turn turn = Turn::kMoved; turn == Turn::kMoved && !blocks_.empty();) {
-    turn = pull_next(Priority::kUrgent);
-    if (turn == Turn::kNothingToPull && copies_turn_) turn = pull_next(Priority::kCopy);
-    if (turn == Turn::kNothingToPull) turn = pull_next(Priority::kUnderWay);
-    if (turn == Turn::kNothingToPull) turn = pull_next(Priority::kNew);
-    if (turn == Turn::kNothingToPull && !copies_turn_) turn = pull_next(Priority::kCopy);
-    if (turn == Turn::kMoved) copies_turn_ = !copies_turn_;
+  for (Block* block = next_block(); block != nullptr && advance(*block); block = next_block()) {
+    copies_turn_ = !copies_turn_;
   }
   if (line(Priority::kNew).empty()) is_overloaded_ = false;
 
@@ -221,34 +220,54 @@ Time BlockReceiver::tick() {
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
-BlockReceiver::Turn BlockReceiver::pull_next(Priority priority) {
-  const Time now = host_.now();
+BlockReceiver::Block* BlockReceiver::next_block() {
+  if (blocks_.empty()) return nullptr;
+  if (Block* urgent = first_of(Priority::kUrgent)) return urgent;
+  Block* const copy = first_of(Priority::kCopy);
+  if (copy != nullptr && copies_turn_) return copy;
+  Block* const under_way = first_of(Priority::kUnderWay);
+  if (under_way != nullptr && is_overloaded_) return under_way;
+  Block* const fresh = first_of(Priority::kNew);
+  if (fresh != nullptr && (under_way == nullptr || fresh->turn + kHeadStart < under_way->turn)) {
+    return fresh;
+  }
+  return under_way != nullptr ? under_way : copy;
+}
+
+// The first in its line that has a piece to pull.
+BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
   for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
     const BlockHandle& handle = block.handle;
-    const bool is_early = block.asked >= handle.ready;
-    if ((is_early && !may_pull_early(block)) || window_.is_stuck(handle.source.rank.value))
-      continue;
-    if (!block.has_begun() && filling_bytes_ + handle.size > kMostFillingBytes) continue;
-    const uint64_t piece =
-        std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
-    // A short rest is not worth a piece of its own.
-    const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
-    const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-    if (const Time room_at = is_early ? now : window_.room_at(Lane::kBulk, bytes); room_at > now) {
-      room_at_ = room_at;
-      return Turn::kNoRoom;
-    }
-    if (!is_any_wanted(block.claims) || gives_way(block)) {
-      end(block, Arrival::kTooLate);
-    } else if (!block.has_begun()) {
-      if (!begin(block)) end(block, Arrival::kWhole);
-    } else {
-      pull(block, bytes);
-    }
-    return Turn::kMoved;
+    if (block.asked >= handle.ready && !may_pull_early(block)) continue;
+    if (window_.is_stuck(handle.source.rank.value)) continue;
+    if (block.has_begun() || filling_bytes_ + handle.size <= kMostFillingBytes) return &block;
   }
-  return Turn::kNothingToPull;
+  return nullptr;
+}
+
+// Returns false if the window has no room for the block's next piece.
+bool BlockReceiver::advance(Block& block) {
+  const Time now = host_.now();
+  const BlockHandle& handle = block.handle;
+  const bool is_early = block.asked >= handle.ready;
+  const uint64_t piece =
+      std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
+  // A short rest is not worth a piece of its own.
+  const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
+  const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
+  if (const Time room_at = is_early ? now : window_.room_at(Lane::kBulk, bytes); room_at > now) {
+    room_at_ = room_at;
+    return false;
+  }
+  if (!is_any_wanted(block.claims) || gives_way(block)) {
+    end(block, Arrival::kTooLate);
+  } else if (!block.has_begun()) {
+    if (!begin(block)) end(block, Arrival::kWhole);
+  } else {
+    pull(block, bytes);
+  }
+  return true;
 }
 
 // Waiting to be told of each piece would add a round trip to every link of a chain. Such pulls say

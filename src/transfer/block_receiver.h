@@ -14,11 +14,12 @@
 
 namespace holdfast::core {
 
-// Pulls the values that this process is offered, under one window for all their senders. It goes on
-// with the blocks that are under way before it begins another, and begins the oldest.
+// Pulls the values that this process is offered, under one window for all their senders. The
+// oldest goes first, and those that are under way have a head start.
 //
 // It makes no forecast. A block is tried, and cancelled when its time is up. Only after that has
-// happened, and until the queue is gone, are blocks that have waited long turned away.
+// happened, and until the queue is gone, do blocks that are under way go before all others, and
+// are those that have waited long turned away.
 class BlockReceiver {
  public:
   enum class Arrival : uint8_t {
@@ -28,7 +29,7 @@ class BlockReceiver {
     kLost,
   };
 
-  // In the order in which they are pulled. Copies take turns with the two before them.
+  // Urgent blocks go first. Copies take turns with the two kinds before them.
   enum class Priority : uint8_t {
     kUrgent,    // A range cannot serve without it.
     kUnderWay,  // It has begun to move, here or further up its chain, or others wait for it here.
@@ -100,14 +101,15 @@ class BlockReceiver {
   };
   // Blocks of one turn go in random order, or all receivers would turn to one sender first.
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
-  enum class Turn : uint8_t { kMoved, kNothingToPull, kNoRoom };
 
   [[nodiscard]] Line& line(Priority priority) { return lines_[static_cast<size_t>(priority)]; }
   void enter(const Block& block);
   void leave(const Block& block);
   void promote(Block& block);
   void take_up(Block& block, const BlockHandle& handle);
-  Turn pull_next(Priority priority);
+  Block* next_block();
+  Block* first_of(Priority priority);
+  bool advance(Block& block);
   [[nodiscard]] bool may_pull_early(const Block& block) const;
   void pull(Block& block, uint32_t bytes);
   void drop_pulls(Block& block);

@@ -63,6 +63,17 @@ bool BlockSender::send(Member to, Carrier&& carrier, size_t credit, Time deadlin
   return true;
 }
 
+std::shared_ptr<void> BlockSender::hold_name(const Value& value) {
+  const auto block = block_for(value);
+  ++block->second.holds;
+  return {this, [this, id = block->first](void* /*sender*/) {
+            const auto found = blocks_.find(id);
+            if (found == blocks_.end() || found->second.holds == 0) return;
+            --found->second.holds;
+            forget_if_unused(found);
+          }};
+}
+
 bool BlockSender::has_left(BlockId id) const {
   const auto block = blocks_.find(id);
   return block == blocks_.end() || block->second.sent == block->second.value.size();
@@ -212,7 +223,8 @@ BlockSender::Blocks::iterator BlockSender::forget(Blocks::iterator block) {
 // Returns the next block.
 BlockSender::Blocks::iterator BlockSender::forget_if_unused(Blocks::iterator found) {
   const Block& block = found->second;
-  const bool is_used = !block.receivers.empty() || block.state == State::kArriving ||
+  const bool is_used = !block.receivers.empty() || block.holds > 0 ||
+                       block.state == State::kArriving ||
                        std::ranges::any_of(kept_, [&](const auto& kept) {
                          return kept.first == found->first && host_.now() < kept.second;
                        });

@@ -22,6 +22,9 @@ class BlockSender {
   // Sends the message, with an offer in place of a value that is larger than `credit`. Returns
   // whether the value was only offered.
   bool send(Member to, Carrier&& carrier, size_t credit, Time deadline);
+  // While the result lasts, every offer of this whole value has the same name. So a receiver that
+  // is offered it by two ranks pulls it once. The result must not outlive this object.
+  [[nodiscard]] std::shared_ptr<void> hold_name(const Value& value);
   // False only if some of the bytes have certainly never been sent.
   [[nodiscard]] bool has_left(BlockId id) const;
 
@@ -57,6 +60,7 @@ class BlockSender {
     Value value;
     uint32_t ready = 0;
     uint32_t sent = 0;  // To the receiver that is furthest.
+    uint32_t holds = 0;
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
   };

@@ -59,6 +59,16 @@ TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {
   }
 }
 
+// The primary offers the value again, after the first follower has let go of it.
+TEST(Transfer, ASlowFollowerDoesNotBeginItsBlockASecondTime) {
+  Script job(slow_job(1));
+  job.cluster.network().set_slowdown(job.cluster.layout().node_of(job.holder(3)), 7);
+  ASSERT_EQ(job.put(block_of(size_t{16} << 20)).status, Status::kOk);
+  job.pass(1s);
+  EXPECT_EQ(job.count("block_offered_again"), 1);
+  EXPECT_EQ(job.count("block_too_late"), 0);
+}
+
 TEST(Transfer, APutOutlivesTheLossOfAnyHolderInMidChain) {
   const std::string block = block_of(size_t{16} << 20);
   for (size_t lost = 0; lost < 4; ++lost) {
