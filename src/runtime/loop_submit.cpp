@@ -32,6 +32,13 @@ void pass_on(Machine& machine, CallId id, Call&& call, Duration waited) {
   }
 }
 
+// `began` is set back by time that has yet to pass, and that must not shorten a wait. One that is
+// due within the bound stays so.
+Duration extended_wait(Duration timeout, Duration set_back) {
+  const Duration longest = timeout > kPromisedBound ? std::chrono::years(100) : kPromisedBound;
+  return std::min(timeout, longest - set_back) + set_back;
+}
+
 using Copies = absl::InlinedVector<Call, 1>;
 
 // Fewer, if the system refuses the memory.
@@ -93,6 +100,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
       for (Call& call : calls) {
         const CallId id = machine_.calls.add(call.op, group, next, source.charge(next));
         ++next;
+        if (call.op == Op::kWait) call.timeout = extended_wait(call.timeout, source.spent);
         pass_on(machine_, id, std::move(call), reactor_.now() - began);
       }
       settle();

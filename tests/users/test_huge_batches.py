@@ -62,6 +62,13 @@ class HugeBatches(JobTest):
             self.assertEqual(form([Call.wait("never", timeout=2), Call.add("n", Slow())])[0], None)
             self.assertLess(time.monotonic() - began, 1.92)
 
+    def test_a_conversion_does_not_shorten_a_wait(self):
+        store = self.open()
+        for form in (store.batch, lambda calls: store.batch_async(calls).wait(), self.queued):
+            began = time.monotonic()
+            self.assertEqual(form([Call.wait("never", timeout=1), Call.add("n", Slow())])[0], None)
+            self.assertGreater(time.monotonic() - began, 0.995)
+
     def test_a_task_waits_for_its_last_call(self):
         store = self.open()
         gets = [Call.get("absent")] * EARLY
