@@ -2,8 +2,7 @@
  *
  * Each function here is a series of plain calls, and each of those keeps to the store's 2 s or its
  * `retry_for`. So the whole takes as long as its data or its waiting needs. It ends with the error
- * of the first plain call that fails, and may then be repeated as it is. If an array's put or erase
- * ends UNKNOWN, settle the ticket first, as for any write.
+ * of the first plain call that fails, and may then be repeated as it is, also after UNKNOWN.
  *
  * A name, or an array's key, has 1 to 900 bytes. The library keeps keys of its own behind it, which
  * scans leave out, and holdfast_erase_prefix and snapshots include. */

@@ -28,7 +28,11 @@ class SessionFlight final : public Client::Flight {
       work.reset();
     }
     const Duration retry_for = session_.call_options().retry_for;
-    for (Call& call : calls) call.retry_for = retry_for;
+    for (Call& call : calls) {
+      call.retry_for = retry_for;
+      has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
+    }
+    uncollected_ += calls.size();
     const ReserveAccess access(Need::kVital);
     with_source_of(calls, [&](CallSource source) {
       source.owner = arrived_.get();
@@ -47,18 +51,35 @@ class SessionFlight final : public Client::Flight {
       if (taken.empty()) taken.swap(*arrived_);
       return !taken.empty();
     };
-    if (session_.endpoint().drive(take, std::min(timeout, Session::kSlice))) return taken;
+    if (session_.endpoint().drive(take, std::min(timeout, Session::kSlice))) {
+      uncollected_ -= taken.size();
+      return taken;
+    }
     if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
     if (!session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);
   }
 
+  Arrivals drain() override {
+    Arrivals taken;
+    if (!has_writes_ || uncollected_ == 0) return taken;
+    session_.endpoint().stop_retrying(arrived_.get());
+    const auto take = [&] {
+      std::ranges::move(std::exchange(*arrived_, {}), std::back_inserter(taken));
+      return taken.size() >= uncollected_;
+    };
+    session_.endpoint().drive(take, kPromisedBound);
+    return taken;
+  }
+
  private:
   Session& session_;
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
+  size_t uncollected_ = 0;
   bool has_waits_ = false;
+  bool has_writes_ = false;
 };
 
 }  // namespace

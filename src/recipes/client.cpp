@@ -25,27 +25,69 @@ Outcome Client::run(Call call) {
   return answer;
 }
 
+Outcome Client::run_bare(Call call) {
+  const std::unique_ptr<Flight> flight = begin_flight();
+  flight->start(0, {std::move(call)});
+  Flight::Arrivals arrived;
+  while (arrived.empty()) arrived = flight->collect(kCallDeadline);
+  return std::move(arrived.front().second);
+}
+
+std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
+  const size_t key_hash = UnsettledWrites::hash_of(key);
+  const std::vector<uint64_t> tickets = unsettled_.tickets_of(key_hash);
+  if (tickets.empty()) return std::nullopt;
+  // A settle waits for a lost range to be reset, where a get says at once that it is lost.
+  if (Outcome got = run_bare({Op::kGet, key}); !is_answer(got.status)) return got;
+  for (const uint64_t ticket : tickets) {
+    const Status status = run_bare({.op = Op::kSettle, .argument = ticket}).status;
+    if (status == Status::kClosed) return Outcome{status};
+    // The new call has not begun, so its own outcome is certain.
+    if (status == Status::kUnknown || status == Status::kUnavailable) {
+      return Outcome{Status::kUnavailable};
+    }
+    unsettled_.remove(key_hash, ticket);
+  }
+  return std::nullopt;
+}
+
 void Client::run_all(size_t count, size_t window, Make make, Take take) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
-  for (size_t started = 0, ended = 0; ended < (failure ? started : count);) {
-    // Large values leave one by one, so that the next is copied while the last is on its way.
-    std::vector<Call> calls;
-    while (!failure && started + calls.size() < std::min(count, ended + window) &&
-           (calls.empty() || !calls.back().value.large())) {
-      calls.push_back(make(started + calls.size()));
+  std::vector<size_t> key_hashes;  // Of the calls that have been made.
+  const auto note_unknown = [&](Flight::Arrivals arrived) {
+    for (const auto& [index, outcome] : arrived) {
+      if (outcome.status == Status::kUnknown) unsettled_.add(key_hashes[index], outcome.ticket);
     }
-    const size_t first = std::exchange(started, started + calls.size());
-    if (!calls.empty()) flight->start(first, std::move(calls));
-    if (!failure && started < std::min(count, ended + window)) continue;
-    for (auto& [index, outcome] : flight->collect(kCallDeadline)) {
-      ++ended;
-      if (is_answer(outcome.status)) {
-        take(index, std::move(outcome));
-      } else if (!failure || outcome.status == Status::kUnknown) {
-        failure = std::move(outcome);
+    return arrived;
+  };
+  try {
+    for (size_t started = 0, ended = 0; ended < (failure ? started : count);) {
+      // Large values leave one by one, so that the next is copied while the last is on its way.
+      std::vector<Call> calls;
+      while (!failure && key_hashes.size() < std::min(count, ended + window) &&
+             (calls.empty() || !calls.back().value.large())) {
+        Call call = make(key_hashes.size());
+        failure = settle_writes_to(call.key);
+        if (failure) break;
+        key_hashes.push_back(UnsettledWrites::hash_of(call.key));
+        calls.push_back(std::move(call));
+      }
+      const size_t first = std::exchange(started, key_hashes.size());
+      if (!calls.empty()) flight->start(first, std::move(calls));
+      if (failure ? ended == started : started < std::min(count, ended + window)) continue;
+      for (auto& [index, outcome] : note_unknown(flight->collect(kCallDeadline))) {
+        ++ended;
+        if (is_answer(outcome.status)) {
+          take(index, std::move(outcome));
+        } else if (!failure || outcome.status == Status::kUnknown) {
+          failure = std::move(outcome);
+        }
       }
     }
+  } catch (...) {
+    note_unknown(flight->drain());
+    throw;
   }
   if (failure) throw CallFailed(std::move(*failure));
 }

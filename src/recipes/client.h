@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "recipes/crew.h"
+#include "recipes/unsettled_writes.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -23,6 +24,9 @@ class CallFailed : public std::runtime_error {
 
 // Plain calls, on which arrays and the other recipes are built. A process's store and the simulator
 // each provide them. Every method blocks, and may be called by several threads.
+//
+// A write that ends Unknown is settled before the next call on its key. So a recipe may be repeated
+// as it is: its first try cannot land after the second, or after a later write.
 class Client {
  public:
   using Make = absl::FunctionRef<Call(size_t index)>;
@@ -37,6 +41,8 @@ class Client {
     virtual void start(size_t first_index, std::vector<Call> calls) = 0;
     // Hands over the outcomes that have arrived, after waiting at most `timeout` for one.
     virtual Arrivals collect(Duration timeout) = 0;
+    // For a caller that gives up: stops all retrying, and waits for the outcome of each write.
+    virtual Arrivals drain() { return {}; }
   };
 
   virtual ~Client() = default;
@@ -69,6 +75,13 @@ class Client {
   }
 
   Owner self();
+
+ private:
+  Outcome run_bare(Call call);
+  // Returns the failure that keeps a call on `key` from starting, if any.
+  std::optional<Outcome> settle_writes_to(const std::string& key);
+
+  UnsettledWrites unsettled_;
 };
 
 inline constexpr size_t kSmallCallWindow = 1024;
