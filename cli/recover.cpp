@@ -140,7 +140,8 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
          {"ranges", after.layout().size()},
          {"reset_ranges", reset},
          {"unavailable_ranges", outage.unavailable},
-         {"lost_ranges", outage.lost}});
+         {"lost_ranges", outage.lost},
+         {"ranges_in_doubt", outage.in_doubt}});
   }
   if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
   if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
@@ -179,7 +180,15 @@ int recover(const Arguments& arguments) {
     }
     throw std::runtime_error(text);
   }
-  report(arguments, recovery, *before, *fetch_view(*job, before));
+  const core::ViewPtr after = fetch_view(*job, before);
+  report(arguments, recovery, *before, *after);
+  if (const auto doubtful = core::doubtful_holders(*after);
+      recovery.reset_lost && !doubtful.empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} ranges were not reset, as these holders refuse connections but may only be behind a "
+        "firewall: {}; if they are gone for good, add them to --dead, and run this again",
+        core::outage_of(*after).in_doubt, core::describe_ranks(after->layout(), doubtful)));
+  }
   return 0;
 }
 
@@ -189,7 +198,7 @@ void declare(CLI::App& app, Arguments& arguments) {
                  "must be off, not merely cut off: two halves that each recover diverge");
   app.add_option("--dead-ranks", arguments.dead_ranks, "The same for single ranks")->delimiter(',');
   app.add_flag("--reset-lost", arguments.reset_lost,
-               "Start ranges whose every holder is dead again, empty");
+               "Start ranges whose every holder is known to be dead, or named here, again empty");
   app.add_flag("--accept-old-values", arguments.accept_old_values,
                "Carry on even if the dead nodes could have taken writes without the others");
   arguments.guest.declare(app);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "kademlia/placement.h"
+#include "membership/view/announcements.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -210,6 +211,9 @@ void Aftermath::demand_everyone_back() {
       refusals_at_half_time = cluster_.count("learner_full");
     restart_the_dead();
     act_on_lack_of_hardware();
+    // A restart on another machine does not replace a last holder without the user's word.
+    if (cluster_.now() > began + 2s && any_lost() && outage_of(cluster_.view()).in_doubt > 0)
+      recover(false);
     const View& view = cluster_.view();
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       const Process* process = cluster_.find(view.member(rank));

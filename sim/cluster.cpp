@@ -139,6 +139,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
   Join request{known.member(rank), known.next_incarnation(rank),
                joiner.address(),   joiner.site(),
                joiner.index(),     presumes_death || old.state() == Process::State::kKilled};
+  request.exited = joiner.has_exited(request.replaces, old.address());
   const Restart noted{
       {rank, request.incarnation}, joiner.site() != old.site(), {}, joiner.address()};
   const Call claim{.op = Op::kJoin, .value = encode_value(request)};

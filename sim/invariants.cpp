@@ -117,15 +117,29 @@ void ListRules::on_view(const Process& /*process*/) {
   last_ = cluster_.shared_view();
 }
 
+void ProcessRules::on_call(const Process& /*at*/, const Call& call, const Outcome* /*outcome*/) {
+  if (call.op != Op::kRecover) return;
+  const Recovery recovery = decode_value<Recovery>(call.value).value_or(Recovery{});
+  declared_dead_.insert(recovery.dead.begin(), recovery.dead.end());
+}
+
 void ProcessRules::on_view(const Process& /*process*/) {
   const ViewPtr before = std::exchange(last_, cluster_.shared_view());
   const View& view = *last_;
   for (const Process& process : cluster_.processes()) {
     if (!process.live()) continue;
     const Member member = process.member();
-    if (view.epoch() == before->epoch().next() && !before->is_dead(member) &&
+    if (view.epoch() == before->epoch().next() && !before->is_gone(member) &&
         !view.is_current(member)) {
       check_replacement(process, *before, view);
+    }
+    const bool may_be_gone = declared_dead_.contains(member.rank) || !view.is_current(member) ||
+                             view.state(member.rank).departure == Departure::kReleased;
+    if (may_be_gone || !view.is_dead(member)) continue;
+    for (const RangeId id : view.ranges_of(member)) {
+      if (!view.is_lost(id)) continue;
+      throw Violation("lost", fmt::format("view {} calls range {} lost while its holder {} runs",
+                                          view.epoch().value, id.value, describe(member)));
     }
   }
 }

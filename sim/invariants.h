@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "harness/history/history.h"
@@ -39,9 +40,11 @@ class ListRules final : public Observer {
 };
 
 // A restart replaces a process that still runs only if that is suspended and holds no last copy.
+// No range is lost while a holder runs, unless the user has declared that one dead.
 class ProcessRules final : public Observer {
  public:
   explicit ProcessRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
   void on_views_lost() override { last_ = cluster_.shared_view(); }
 
@@ -50,6 +53,7 @@ class ProcessRules final : public Observer {
 
   Cluster& cluster_;
   ViewPtr last_;
+  std::set<Rank> declared_dead_;
 };
 
 // Every acknowledged write is on every listed holder that still has its memory.

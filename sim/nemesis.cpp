@@ -170,6 +170,7 @@ void Nemesis::strike(Trouble trouble, const Ranks& victims) {
       }
       return;
     case Trouble::kPartition:
+      if (dice_.chance(0.3)) return injector_.reject(victims, length);
       return injector_.apply(FaultKind::kPartition, victims, length);
     case Trouble::kMute:
       return injector_.apply(FaultKind::kMute, victims, length);

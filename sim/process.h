@@ -80,6 +80,7 @@ class Process final : Host, Transport, Sleeper {
   void count_sockets(int change) { sockets_ += change; }
   // Spends the time to read or write a packet. The first of a waking on each `channel` costs more.
   void charge(uint32_t channel, size_t bytes);
+  bool has_exited(Member who, const Address& address) override;
 
  private:
   struct Submission {
@@ -98,7 +99,6 @@ class Process final : Host, Transport, Sleeper {
   Outcome snapshot(RangeId range, std::string_view description) override;
   bool job_has_ended() override;
   std::vector<Contact> contacts_on_record() override;
-  bool has_exited(Member who, const Address& address) override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 
   StreamPtr dial(LinkId link, const Address& address) override;

@@ -35,7 +35,7 @@ void Autosaver::stop() {
 bool Autosaver::may_still_write(const Peer& peer, Rank rank) {
   const View& view = peer.view();
   const RankState& state = view.state(rank);
-  const bool is_absent = !view.is_up(rank) && !peer.has_exited(view.member(rank));
+  const bool is_absent = !view.is_up(rank) && !state.is_gone && !peer.has_exited(view.member(rank));
   if (is_absent && state.since > last_silence_) {
     last_silence_ = state.since;
     silent_until_ = peer.awake() + kExpectedBack;

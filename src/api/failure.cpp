@@ -38,10 +38,8 @@ constexpr std::array<Words, HOLDFAST_LOST + 1> kWords{{
     {"failed", "the system refused memory; free some, or lower HOLDFAST_MEMORY"},
     {"interrupted", "the call was interrupted"},
     {"lost",
-     "every copy of the key is gone, as its holders' ports refuse connections; unless a firewall "
-     "does that, repeating will not help: restart the job from a snapshot, or run `holdfast "
-     "recover "
-     "--reset-lost` to carry on without the lost keys"},
+     "every copy of the key is gone, so repeating will not help: restart the job from a snapshot, "
+     "or run `holdfast recover --reset-lost` to carry on without the lost keys"},
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {
@@ -84,9 +82,7 @@ holdfast_result result_of_exception() noexcept {
     holdfast_result result =
         translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
     if (result.status == HOLDFAST_UNKNOWN) {
-      result.message =
-          "a write of this call may or may not have happened; repeat the call, but if it puts or "
-          "erases an array, first pass its ticket to settle";
+      result.message = "a write of this call may or may not have happened; repeat the call";
     }
     return result;
   } catch (const ForkedError& error) {

@@ -7,6 +7,7 @@
 
 #include "kademlia/capacity.h"
 #include "kademlia/odds.h"
+#include "membership/view/announcements.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -15,7 +16,8 @@ namespace {
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
 
-// What `recover` would have to be told is dead: all that does not answer and is not known dead.
+// What `recover` would have to be told is dead: all that does not answer and is not taken for dead,
+// and those that are, if keys would be lost with them.
 // Each part is named by the largest unit in which nothing answers.
 HealthReport silent_hardware(const Reading& now) {
   const Layout& layout = now.view->layout();
@@ -30,8 +32,11 @@ HealthReport silent_hardware(const Reading& now) {
   std::set<NodeId> nodes;
   std::set<NodeId> lone_nodes;
   std::vector<uint32_t> ranks;
+  const std::vector<Rank> doubtful = doubtful_holders(*now.view);
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    if (now.ranks[rank.value] || now.view->is_dead(now.view->member(rank))) continue;
+    if (now.ranks[rank.value]) continue;
+    if (now.view->is_dead(now.view->member(rank)) && !std::ranges::binary_search(doubtful, rank))
+      continue;
     const NodeId node = layout.node_of(rank);
     const DomainId domain = layout.domain_of(rank);
     if (node_answers[node.value]) {
@@ -147,6 +152,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
                       {"unavailable", unavailable},         {"lost", lost},
                       {"refusing_values", refusing_values}, {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
+  health["ranges"]["in_doubt"] = outage_of(view).in_doubt;
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
                         {"any_domain", domains_known(layout) && fewest_domains >= 2},
                         {"five_percent_nodes", five_percent},

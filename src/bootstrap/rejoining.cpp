@@ -7,6 +7,7 @@
 #include "directory/restart_notes.h"
 #include "membership/lifecycle/old_values.h"
 #include "runtime/address.h"
+#include "runtime/socket.h"
 
 namespace holdfast::core {
 
@@ -45,6 +46,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   const bool gone = old_process_is_gone(secret, *view);
   const std::optional<Address> address = checks.address(reached);
   if (!address || !checks.suits_restore() || has_rival_half(secret, *view)) return nullptr;
+  const Address& old_address = view->state(rank_).address;
   Join join{.replaces = view->member(rank_),
             .incarnation = view->next_incarnation(rank_),
             .address = *address,
@@ -53,14 +55,16 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
             .gone = gone,
             .epoch = view->epoch(),
             .kernel = kernel_of(kernel_id()),
-            .named_by_user = !start_.config.node_is_default};
+            .named_by_user = !start_.config.node_is_default,
+            // This process may have been given the very port that the old one had.
+            .exited = old_address == *address || is_vacant_here(old_address)};
   const Admission admission = view->admission_of(join);
   if (admission == Admission::kLastCopy) {
     start_.obstacle = fmt::format(
-        "the process that was rank {0} is only silent, and may hold the last copy of some keys; "
+        "the process that was rank {0} may only be cut off, and hold the last copy of some keys; "
         "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
         rank_.value);
-  } else if (needs_force(join.replaces, *view) && !may_force(join, *view, !start_.rendezvous)) {
+  } else if (needs_force(join.replaces, *view) && !may_force(join, !start_.rendezvous)) {
     start_.obstacle = fmt::format(
         "only two ranks decide for this job, and with HOLDFAST_RENDEZVOUS neither can tell the "
         "other's death from a firewall; restart rank {0} on its old host, or if it is gone for "

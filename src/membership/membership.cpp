@@ -11,6 +11,7 @@
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
+#include "membership/lifecycle/exit_reports.h"
 #include "membership/lifecycle/joins.h"
 #include "membership/lifecycle/readmission.h"
 #include "membership/lifecycle/recoveries.h"
@@ -60,6 +61,7 @@ class Membership::Roles {
       lasting_links_.on_view();
       readmission_.on_view();
       closer_.on_view();
+      exit_reports_.on_view();
       council_client_.on_view(!news.down.empty());
       upkeep_.on_view(standings_changed);
       council_.on_view(standings_changed);
@@ -296,10 +298,10 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
-    const Time next =
-        std::min({tick_detector(), path_tests_.tick(),
-                  lasting_links_.delays_return() ? kNever : readmission_.tick(), joins_.tick(),
-                  council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
+    const Time next = std::min({tick_detector(), path_tests_.tick(),
+                                lasting_links_.delays_return() ? kNever : readmission_.tick(),
+                                joins_.tick(), exit_reports_.tick(), council_client_.tick(),
+                                upkeep_.tick(), recoveries_.tick()});
     return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
                      canvasser_.tick()});
   }
@@ -328,6 +330,7 @@ class Membership::Roles {
   PathTests path_tests_{context_, timeouts_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
+  ExitReports exit_reports_{context_, council_client_};
   Joins joins_{context_, council_client_, recoveries_};
   Closer closer_{context_, told_of_end_, council_client_, [this] {
                    changed_ = true;

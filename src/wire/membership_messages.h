@@ -115,7 +115,9 @@ struct Requests {
   std::vector<LoadReport> loads;
   std::vector<Leave> leaves;
   std::vector<Complaint> complaints;
-  HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints)
+  std::vector<Member> exited;
+  HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
+                  exited)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

@@ -43,7 +43,7 @@ struct Move {
 enum class Standing : uint8_t {
   kUp,
   kSilent,  // Suspended, and may come back with its data.
-  kDead,    // Suspended, and known to have lost its memory.
+  kDead,    // Suspended, and not expected back: its port refuses connections, or it is gone.
   kLast = kDead,
 };
 
@@ -83,6 +83,9 @@ struct RankState {
   Departure departure = Departure::kNone;
   Kernel kernel;
   std::optional<BadPath> bad_path;  // It must prove this path before it returns.
+  // Dead beyond doubt: its machine's kernel or the user has said so, or it was released. A refusal
+  // is not enough, as a firewall refuses too.
+  bool is_gone = false;
 
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {
@@ -90,7 +93,7 @@ struct RankState {
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel, bad_path)
+                  kernel, bad_path, is_gone)
 };
 
 struct RangeState {
@@ -126,9 +129,10 @@ struct Join {
   Epoch epoch;             // Of the rank that passed the request on.
   Kernel kernel;
   bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
+  bool exited = false;         // The new process's own kernel says that the old one has ended.
   bool operator==(const Join&) const = default;
   HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed, epoch, kernel,
-                  named_by_user)
+                  named_by_user, exited)
 };
 
 // A rank's request to take its next step in leaving.
@@ -164,7 +168,7 @@ struct Restart {
 // What the user has declared with `holdfast recover`.
 struct Recovery {
   std::vector<Rank> dead;
-  bool reset_lost = false;         // Ranges whose holders are all dead start again, empty.
+  bool reset_lost = false;         // Ranges whose holders are all gone start again, empty.
   bool accept_old_values = false;  // Even if the dead may have taken writes by themselves.
   std::vector<Restart> restarts;   // Left out of a Change.
   bool operator==(const Recovery&) const = default;
@@ -209,9 +213,10 @@ struct Change {
   std::vector<Leave> leaves;
   std::optional<Fork> fork;
   std::vector<std::pair<Member, BadPath>> bad_paths;  // For some of `silent`.
+  std::vector<Member> exited;                         // By the word of their machine's kernel.
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author, leaves, fork, bad_paths)
+                  loads, author, leaves, fork, bad_paths, exited)
 };
 
 // A whole view, for a process that has no earlier one to advance.

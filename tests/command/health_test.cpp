@@ -109,7 +109,11 @@ TEST(Health, SaysLostOnlyWhenEveryHolderIsKnownDead) {
   const auto& listed = whole->range({0}).holders;
   const std::vector<core::Member> holders(listed.begin(), listed.end());
   EXPECT_EQ(health_of(View::advance(whole, {.silent = holders}))["verdict"], "unavailable");
-  EXPECT_EQ(health_of(View::advance(whole, {.dead = holders}))["verdict"], "lost");
+  const tools::HealthReport refusing = health_of(View::advance(whole, {.dead = holders}));
+  EXPECT_EQ(refusing["verdict"], "unavailable");
+  EXPECT_EQ(refusing["silent"]["nodes"].size(), holders.size());
+  EXPECT_THAT(tools::health_text(refusing), HasSubstr("firewall"));
+  EXPECT_EQ(health_of(View::advance(whole, {.exited = holders}))["verdict"], "lost");
 }
 
 TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {

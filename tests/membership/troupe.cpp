@@ -156,7 +156,8 @@ CallId Troupe::ask(Rank sponsor, const Join& join) {
 Status Troupe::restart(Rank rank, Rank sponsor) {
   const bool gone = actor(rank).state == State::kKilled;
   if (!gone) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
-  const Join claim = claim_on(view(), view().member(rank), last_call_ + 1, gone);
+  Join claim = claim_on(view(), view().member(rank), last_call_ + 1, gone);
+  claim.exited = gone && one_machine;
   Outcome outcome = await(ask(sponsor, claim));
   if (outcome.status == Status::kOk) outcome = await(ask(sponsor, confirmed(claim)));
   if (outcome.status == Status::kOk) {
@@ -200,6 +201,10 @@ uint64_t Troupe::count(std::string_view event) const {
     if (const auto found = events.find(event); found != events.end()) total += found->second;
   }
   return total;
+}
+
+Outcome recover(Troupe& job, Rank through, const Recovery& recovery) {
+  return job.await(job.call(through, {.op = Op::kRecover, .value = encode_value(recovery)}));
 }
 
 }  // namespace holdfast::core

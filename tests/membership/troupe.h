@@ -51,8 +51,10 @@ class Troupe {
     }
     bool has_exited(Member who, const Address& /*address*/) override {
       const auto found = troupe_.actors_.find(who);
-      return troupe_.one_machine && found != troupe_.actors_.end() &&
-             found->second->state == State::kKilled;
+      const Layout& layout = context.layout();
+      const bool is_here =
+          troupe_.one_machine || layout.node_of(who.rank) == layout.node_of(context.self.rank);
+      return is_here && found != troupe_.actors_.end() && found->second->state == State::kKilled;
     }
     [[nodiscard]] Time now() const override { return context.now; }
     [[nodiscard]] bool is_up(Rank rank) const override { return context.view->is_up(rank); }
@@ -143,5 +145,7 @@ struct WarmTroupe : Troupe {
 };
 
 using State = Troupe::State;
+
+Outcome recover(Troupe& job, Rank through, const Recovery& recovery);
 
 }  // namespace holdfast::core

@@ -104,15 +104,30 @@ TEST(View, ARefusedPromotionStillEndsTheGeneration) {
   EXPECT_EQ(next->range({0}).generation, Generation{2});
 }
 
-TEST(View, OnlyRangesWhoseHoldersAreAllKnownDeadAreReset) {
+TEST(View, OnlyRangesWhoseHoldersAreAllGoneAreLostOrReset) {
   const ViewPtr view = launch(16, 1, 4);
   const Members holders = view->range({0}).holders;
   const Change reset{.recoveries = {{.reset_lost = true}}};
   ViewPtr next =
-      View::advance(view, {.silent = {holders[0]}, .dead = {holders.begin() + 1, holders.end()}});
+      View::advance(view, {.silent = {holders[0]}, .exited = {holders.begin() + 1, holders.end()}});
   next = View::advance(next, reset);
   EXPECT_EQ(next->range({0}).holders, holders);
-  next = View::advance(next, restarts({claim_on(*next, holders[0], 1)}));
+
+  // A refusal neither loses the range, nor lets a reset or a restart take its last copy.
+  next = View::advance(View::advance(next, {.dead = {holders[0]}}), reset);
+  Join claim = claim_on(*next, holders[0], 1);
+  next = View::advance(next, restarts({claim}));
+  EXPECT_FALSE(next->is_lost({0}));
+  EXPECT_EQ(next->range({0}).holders, holders);
+  EXPECT_EQ(next->admission_of(claim), Admission::kLastCopy);
+
+  // The user's word holds until the rank comes back.
+  const ViewPtr declared = View::advance(next, {.recoveries = {{{holders[0].rank}}}});
+  EXPECT_TRUE(declared->is_lost({0}));
+  EXPECT_FALSE(View::advance(declared, {.resumed = {holders[0]}})->is_gone(holders[0]));
+
+  claim.exited = true;
+  next = View::advance(next, restarts({claim}));
   EXPECT_TRUE(next->is_lost({0}));
   next = View::advance(next, reset);
   EXPECT_TRUE(next->serves({0}));

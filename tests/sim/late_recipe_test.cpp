@@ -71,8 +71,8 @@ class DelayingClient final : public Client {
     return {entry.result.status, entry.result.version};
   }
 
-  CrewPtr crew_ = std::make_shared<Crew>(
-      *View::launch(std::make_shared<Layout>(std::vector<Site>{{"n", "d"}}, 1), std::vector<Address>(1)));
+  CrewPtr crew_ = std::make_shared<Crew>(*View::launch(
+      std::make_shared<Layout>(std::vector<Site>{{"n", "d"}}, 1), std::vector<Address>(1)));
   std::map<std::string, Outcome> table_;
   std::optional<Call> delayed_;
   Version last_version_ = 0;

@@ -38,6 +38,12 @@ std::string headline(const HealthReport& health) {
         "with `holdfast recover`.",
         ranges("lost"));
   }
+  if (health["ranges"]["in_doubt"] != 0) {
+    return fmt::format(
+        "UNAVAILABLE: every holder of {} refuses connections. If the silent nodes are dead, and "
+        "not behind a firewall, those keys are lost: say so with `holdfast recover`.",
+        ranges("in_doubt"));
+  }
   if (health["verdict"] == "unavailable") {
     const bool majority = 2 * count(health, "council", "up") > count(health, "council", "seats");
     return fmt::format(

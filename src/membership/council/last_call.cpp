@@ -10,33 +10,14 @@ constexpr Duration kCallRound = seconds(1);
 constexpr Duration kTimeToAnswer = 2 * kCallRound;
 constexpr size_t kMostCalledInRound = 128;
 
-// The ranks that the user has declared dead, and that have not been up since.
-std::vector<bool> declared_dead(const View& view) {
-  std::vector<bool> declared(view.layout().size());
-  const std::vector<Change> changes = view.last_changes(SIZE_MAX);
-  uint64_t epoch = view.epoch().value - changes.size();
-  for (const Change& change : changes) {
-    ++epoch;
-    for (const Recovery& recovery : change.recoveries) {
-      for (const Rank rank : recovery.dead) {
-        if (rank.value < declared.size() && view.state(rank).since.value <= epoch) {
-          declared[rank.value] = true;
-        }
-      }
-    }
-  }
-  return declared;
-}
-
 }  // namespace
 
 std::vector<Member> LastCall::absent() const {
   const View& view = *context_.view;
-  const std::vector<bool> declared = declared_dead(view);
   std::vector<Member> absent;
   for (const Rank rank : view.suspended()) {
     const Member who = view.member(rank);
-    if (view.state(rank).finished || declared[rank.value] || context_.has_exited(who)) continue;
+    if (view.state(rank).finished || view.is_gone(who) || context_.has_exited(who)) continue;
     absent.push_back(who);
   }
   return absent;

@@ -92,6 +92,7 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.resumes, from.resumes, bound,
          [&](const ResumeRequest& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
+  append(into.exited, from.exited, bound, exists);
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.loads, from.loads, bound,
          [&](const LoadReport& each) { return exists({each.share}); });
@@ -118,6 +119,7 @@ void prune(Requests& requests, const View& view) {
   });
   prune_list(requests.finished, std::identity{},
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
+  prune_list(requests.exited, std::identity{}, [&](Member who) { return view.is_gone(who); });
   prune_list(requests.loads, &LoadReport::share,
              [&](const LoadReport& each) { return is_stale(each, view.restore()); });
   const std::vector<Member> released = releasable(view, requests.leaves);
@@ -169,10 +171,10 @@ Duration view_spacing(const Requests& requests, const View& view) {
                                [&](Member who) { return view.is_leaving(who.rank); });
   };
   // Nobody waits for an ordinary promotion. Some process does for each of the others.
-  const bool awaited = !requests.accusations.empty() || !requests.resumes.empty() ||
-                       !requests.joins.empty() || !requests.finished.empty() ||
-                       !requests.leaves.empty() || !requests.loads.empty() ||
-                       std::ranges::any_of(requests.promotions, hands_over);
+  const bool awaited =
+      !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
+      !requests.finished.empty() || !requests.leaves.empty() || !requests.loads.empty() ||
+      !requests.exited.empty() || std::ranges::any_of(requests.promotions, hands_over);
   return awaited ? longest / 4 : longest;
 }
 
@@ -203,7 +205,8 @@ Change change_for(const Requests& requests, const View& view) {
   Change change{.finished = requests.finished,
                 .joins = requests.joins,
                 .loads = requests.loads,
-                .leaves = requests.leaves};
+                .leaves = requests.leaves,
+                .exited = requests.exited};
   add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
   const auto add_promotions = [&](bool urgent, size_t most) {

@@ -102,7 +102,7 @@ void ViewBroadcast::advance(std::span<const Change> changes) {
     if (rank.value < context_.layout().size()) before.try_emplace(rank, context_.view->state(rank));
   };
   for (const Change& change : changes) {
-    for (const auto* members : {&change.silent, &change.dead, &change.resumed}) {
+    for (const auto* members : {&change.silent, &change.dead, &change.resumed, &change.exited}) {
       for (const Member who : *members) note(who.rank);
     }
     for (const Join& join : change.joins) note(join.replaces.rank);

@@ -25,7 +25,7 @@ void Joins::on_call(CallId id, const Call& call) {
   on_view();
   const View& view = *context_.view;
   if (needs_force(join->replaces, view) && !is_settled(*join, view) &&
-      may_force(*join, view, context_.settings.restarts_on_record)) {
+      may_force(*join, context_.settings.restarts_on_record)) {
     recoveries_.force_join(*join);
   }
 }

@@ -41,8 +41,8 @@ bool needs_force(Member old, const View& view) {
   return view.council().size() == 2 && view.is_seated(old);
 }
 
-bool may_force(const Join& join, const View& view, bool restarts_on_record) {
-  return restarts_on_record || join.address.ip == view.state(join.replaces.rank).address.ip;
+bool may_force(const Join& join, bool restarts_on_record) {
+  return restarts_on_record || join.exited;
 }
 
 bool is_unseen(const Restart& restart, const View& view) {

@@ -8,8 +8,8 @@ namespace holdfast::core {
 // Whether `old` is one seat of two. A majority would take both, so the other replaces it alone.
 bool needs_force(Member old, const View& view);
 // A firewall refuses connections as a dead process's host does, so each seat could replace the
-// other. That takes a record of restarts to rule out, or a restart on the old process's own host.
-bool may_force(const Join& join, const View& view, bool restarts_on_record);
+// other. That takes a record of restarts to rule out, or the word of the old process's kernel.
+bool may_force(const Join& join, bool restarts_on_record);
 
 // Whether `restart` is on record for this era, but is not in `view`.
 bool is_unseen(const Restart& restart, const View& view);

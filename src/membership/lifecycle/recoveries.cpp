@@ -87,7 +87,10 @@ std::vector<Restart> Recoveries::unseen_restarts() const {
   return unseen;
 }
 
+// A rank that this view calls dead may have been restarted since. Only the record can rule that
+// out, so without one the user has to name it.
 void Recoveries::find_known_dead() {
+  if (!context_.settings.restarts_on_record) return;
   const View& view = *context_.view;
   const Recovery& request = attempt_->request;
   std::vector<bool> restarted(view.layout().size());

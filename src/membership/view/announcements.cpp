@@ -96,6 +96,12 @@ std::string describe_outage(const View& view, Outage outage) {
         "recover --reset-lost` to carry on without their keys",
         outage.lost, ranges);
   }
+  if (outage.in_doubt > 0) {
+    return fmt::format(
+        "every holder of {} of {} ranges refuses connections; if they are dead and not behind a "
+        "firewall, those keys are lost: say so with `holdfast recover --dead NODE...`",
+        outage.in_doubt, ranges);
+  }
   if (outage.unavailable == 0) return "every range serves again";
   return fmt::format(
       "{} of {} ranges are unavailable until they are copied or their ranks return; if that "
@@ -150,9 +156,21 @@ Outage outage_of(const View& view) {
   for (uint32_t index = 0; index < view.layout().size(); ++index) {
     if (view.serves({index})) continue;
     ++outage.unavailable;
-    if (view.is_lost({index})) ++outage.lost;
+    if (view.has_only_dead_holders({index}))
+      ++(view.is_lost({index}) ? outage.lost : outage.in_doubt);
   }
   return outage;
+}
+
+std::vector<Rank> doubtful_holders(const View& view) {
+  std::set<Rank> ranks;
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    if (!view.has_only_dead_holders(id)) continue;
+    for (const Member holder : view.range(id).holders) {
+      if (!view.is_gone(holder)) ranks.insert(holder.rank);
+    }
+  }
+  return {ranks.begin(), ranks.end()};
 }
 
 std::string describe_change(const Change& change, Outage before, const View& view) {
@@ -192,7 +210,8 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   }
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
-  if (ended || (after.unavailable > 0 && after != before && !parts.empty())) {
+  if (ended || (after.unavailable > 0 && after != before && !parts.empty()) ||
+      after.lost > before.lost) {
     parts.push_back(describe_outage(view, after));
   }
   if (parts.empty()) return {};

@@ -147,10 +147,10 @@ Admission View::admission_of(const Join& join) const {
       (join.confirmed && state(old.rank).claimant != join.nonce)) {
     return Admission::kOutdated;
   }
-  // A process that has come back since has outlived the word that it was gone.
-  const bool came_back = is_up(old) && state(old.rank).since > join.epoch;
-  if (is_dead(old) || (join.gone && !join.confirmed && !came_back)) return Admission::kAllowed;
-  if (is_up(old)) return Admission::kUp;
+  if (is_gone(old) || join.exited) return Admission::kAllowed;
+  // A process that has come back since has outlived the word that its port refuses connections.
+  const bool is_refusing = join.gone && !join.confirmed && state(old.rank).since <= join.epoch;
+  if (is_up(old) && !is_refusing) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
 }
 
@@ -165,7 +165,9 @@ bool View::holds_last_copy(Member who) const {
   if (!last_holders_) {
     last_holders_.emplace();
     for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-      if (!primary(id)) std::ranges::copy(range(id).holders, std::back_inserter(*last_holders_));
+      const Members up = those_up(range(id).holders);
+      if (up.size() > 1) continue;
+      std::ranges::copy(up.empty() ? range(id).holders : up, std::back_inserter(*last_holders_));
     }
     std::ranges::sort(*last_holders_);
   }
@@ -200,6 +202,10 @@ bool View::has_urgent_copies() const {
 }
 
 bool View::is_lost(RangeId id) const {
+  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_gone(who); });
+}
+
+bool View::has_only_dead_holders(RangeId id) const {
   return std::ranges::all_of(range(id).holders, [&](Member who) { return is_dead(who); });
 }
 

@@ -23,7 +23,7 @@ enum class Admission : uint8_t {
   kAllowed,
   kOutdated,  // Another process has taken the rank, or the claim has lapsed.
   kUp,        // The process that it would replace is not suspended.
-  kLastCopy,  // That process is only silent, and a range has no other holder that is up.
+  kLastCopy,  // That process may still run, and a range has no other holder that is up.
 };
 
 // The agreed answer to "who is up, and who holds each range now?".
@@ -69,9 +69,13 @@ class View {
   [[nodiscard]] bool is_current(Member who) const {
     return who.rank.value < ranks_.size() && member(who.rank) == who;
   }
-  // Whether `who` is known to have lost its memory: it was found dead, or a restart replaced it.
+  // Whether `who` is taken for dead. It may only be behind a firewall, and come back.
   [[nodiscard]] bool is_dead(Member who) const {
     return !is_current(who) || state(who.rank).standing == Standing::kDead;
+  }
+  // Whether there is proof of that, or a restart has replaced it. Only this may cost a last copy.
+  [[nodiscard]] bool is_gone(Member who) const {
+    return !is_current(who) || state(who.rank).is_gone;
   }
   [[nodiscard]] bool is_up(Member who) const { return is_current(who) && is_up(who.rank); }
   [[nodiscard]] bool is_leaving(Rank rank) const {
@@ -103,8 +107,11 @@ class View {
   [[nodiscard]] bool serves(RangeId id) const;
   // Whether the range waits for a copy in order to serve, or to let a holder leave.
   [[nodiscard]] bool needs_urgent_copy(RangeId id) const;
-  [[nodiscard]] bool has_urgent_copies() const;  // In any range.
-  [[nodiscard]] bool is_lost(RangeId id) const;  // Every holder is known to be dead.
+  [[nodiscard]] bool has_urgent_copies() const;                // In any range.
+  [[nodiscard]] bool is_lost(RangeId id) const;                // Every holder is gone.
+  [[nodiscard]] bool has_only_dead_holders(RangeId id) const;  // Lost, or behind firewalls.
+  // Whether some range lists `who`, and no other holder that is up.
+  [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
   [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // Its other holders are up.
@@ -122,7 +129,7 @@ class View {
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
   void apply_departures(const Change& change);
-  void apply_joins(const Change& change, absl::FunctionRef<void(Member, Standing)> set);
+  void apply_joins(const Change& change, absl::FunctionRef<void(Member, bool is_gone)> set_dead);
   [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
@@ -135,7 +142,6 @@ class View {
   void index_departures();
   void index_depleted();
   void remember(const Change& change);
-  [[nodiscard]] bool holds_last_copy(Member who) const;
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
   [[nodiscard]] Members those_up(std::span<const Member> members) const;
   [[nodiscard]] Floor span_of(std::span<const Member> members) const;

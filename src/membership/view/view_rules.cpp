@@ -22,7 +22,7 @@ constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
          change.finished.size() + change.joins.size() + change.promotions.size() +
-         change.loads.size() + change.leaves.size();
+         change.loads.size() + change.leaves.size() + change.exited.size();
 }
 
 }  // namespace
@@ -68,7 +68,12 @@ std::vector<Member> View::apply_standings(const Change& change) {
     ranks_[who.rank.value].standing = standing;
     ranks_[who.rank.value].since = epoch_;
     ranks_[who.rank.value].bad_path.reset();
+    ranks_[who.rank.value].is_gone = false;
     if (standing == Standing::kUp) ranks_[who.rank.value].claimant = 0;
+  };
+  const auto set_dead = [&](Member who, bool is_gone) {
+    set(who, Standing::kDead);
+    if (is_gone && is_current(who)) ranks_[who.rank.value].is_gone = true;
   };
   for (const Member who : change.resumed) set(who, Standing::kUp);
   for (const Member who : change.silent) {
@@ -77,20 +82,21 @@ std::vector<Member> View::apply_standings(const Change& change) {
   for (const auto& [who, path] : change.bad_paths) {
     if (is_current(who) && !is_up(who)) ranks_[who.rank.value].bad_path = path;
   }
-  for (const Member who : change.dead) set(who, Standing::kDead);
+  for (const Member who : change.dead) set_dead(who, false);
+  for (const Member who : change.exited) set_dead(who, true);
   const auto exists = [&](Rank rank) { return rank.value < ranks_.size(); };
   for (const Recovery& recovery : change.recoveries) {
     for (const Rank rank : recovery.dead | std::views::filter(exists)) {
-      set(member(rank), Standing::kDead);
+      set_dead(member(rank), true);
     }
   }
   apply_departures(change);
   for (const Member who : releasable(*this, change.leaves)) {
     ranks_[who.rank.value].departure = Departure::kReleased;
-    set(who, Standing::kDead);
+    set_dead(who, true);
   }
   last_holders_.reset();
-  apply_joins(change, set);
+  apply_joins(change, set_dead);
   if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
 
   std::vector<Member> moved;
@@ -112,11 +118,12 @@ void View::apply_departures(const Change& change) {
   }
 }
 
-void View::apply_joins(const Change& change, absl::FunctionRef<void(Member, Standing)> set) {
+void View::apply_joins(const Change& change,
+                       absl::FunctionRef<void(Member, bool is_gone)> set_dead) {
   std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
   for (const Join& join : change.joins) {
     if (admission_of(join) != Admission::kAllowed) continue;
-    if (join.gone || join.confirmed) set(join.replaces, Standing::kDead);
+    if (join.gone || join.exited || join.confirmed) set_dead(join.replaces, join.exited);
     ranks_[join.replaces.rank.value].claimant = join.nonce;
     if (join.confirmed) admit(join, moves);
   }
@@ -167,7 +174,7 @@ void View::apply_promotion(const Promotion& promotion) {
 
   if (promotion.thin) {
     // A silent holder stays listed, as it may yet be the only one left.
-    if (!lacks_only_the_dead(promotion.range) || is_lost(promotion.range)) return;
+    if (!lacks_only_the_dead(promotion.range) || has_only_dead_holders(promotion.range)) return;
     range.holders = those_up(range.holders);
     range.thin = !meets_floor(range.holders);
     return;
@@ -206,7 +213,7 @@ void View::raise_floor() {
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     weakest = lower_of(weakest, span_of(ranges_[index].holders));
     // A list that waits for repair may name dead ranks, and a higher floor could strand it.
-    if (!serves({index}) && !is_lost({index})) return;
+    if (!serves({index}) && !has_only_dead_holders({index})) return;
   }
   floor_ = {std::max(floor_.nodes, weakest.nodes), std::max(floor_.domains, weakest.domains)};
 }

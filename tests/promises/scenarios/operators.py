@@ -96,9 +96,6 @@ def absent_holders(trial: Trial) -> None:
     for fate in ("pause", "drop", RESET):
         key = f"stock/100/{trial.dice.randrange(800)}"
         holders = _holders(job, key)
-        # Refused connections pass for death, so only they may make a key seem Lost.
-        job.record.may_lose = fate == RESET
-        trial.demand(all(call.status != "lost" for call in job.calls()), "a silent holder is Lost")
         if fate == "pause":
             job.pause(holders)
         else:

@@ -1,0 +1,64 @@
+// A key is Lost only on proof that its holders are gone.
+
+#include <gtest/gtest.h>
+
+#include "tests/sim/script.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+Job on_many_machines() {
+  Job job = Script::job(12, 3);
+  job.model.one_machine = false;
+  return job;
+}
+
+Ranks all_holders(const Script& job) { return {job.holder(0), job.holder(1), job.holder(2)}; }
+
+bool is_told_lost(Script& job) {
+  const Outcome outcome = job.finish(job.start(job.client(), Op::kGet));
+  EXPECT_EQ(outcome.status, Status::kUnavailable);
+  return outcome.is_lost;
+}
+
+void declare(Script& job, const Recovery& recovery) {
+  const Outcome outcome = job.finish(job.start(job.client(), Op::kRecover, encode(recovery)));
+  EXPECT_EQ(outcome.status, Status::kOk);
+}
+
+TEST(Lost, IsNotSaidOfHoldersBehindAFirewallAndNothingTakesTheirCopies) {
+  Script job(on_many_machines());
+  job.put("value");
+  const Ranks holders = all_holders(job);
+  job.faults.reject(holders, 10s);
+  job.until([&] {
+    return std::ranges::all_of(holders, [&](Rank rank) { return job.view().is_dead({rank}); });
+  });
+  EXPECT_FALSE(is_told_lost(job));
+  declare(job, {.reset_lost = true});
+  job.pass(15s);
+  EXPECT_EQ(job.get(job.client()), "value");
+}
+
+TEST(Lost, IsSaidOnceTheUserHasDeclaredTheHoldersDead) {
+  Script job(on_many_machines());
+  job.put("value");
+  job.faults.apply(FaultKind::kKill, all_holders(job), kForGood);
+  job.pass(3s);
+  EXPECT_FALSE(is_told_lost(job));
+  declare(job, {all_holders(job)});
+  EXPECT_TRUE(is_told_lost(job));
+}
+
+TEST(Lost, IsSaidAtOnceOnTheKernelsWord) {
+  Job plan = on_many_machines();
+  plan.model.one_machine = true;
+  Script job(plan);
+  job.put("value");
+  job.faults.apply(FaultKind::kKill, all_holders(job), kForGood);
+  EXPECT_TRUE(is_told_lost(job));
+}
+
+}  // namespace
+}  // namespace holdfast::sim
