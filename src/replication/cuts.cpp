@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "flow/timing.h"
 #include "replication/replica.h"
 
 namespace holdfast::core {
@@ -11,15 +10,10 @@ namespace {
 
 constexpr size_t kMaxCuts = 64;
 constexpr Duration kCutLife = seconds(30);  // After the last word from its asker.
-constexpr Duration kUsualHold = milliseconds(200);
-constexpr Duration kLongestHold = kCallDeadline / 2;
-constexpr uint64_t kAttemptsPerDoubling = 8;
+// An attempt that takes longer fails if anything is written, and its asker tries again.
+constexpr Duration kLongestHold = milliseconds(200);
 
 }  // namespace
-
-Duration Cuts::hold_for(uint64_t attempt) {
-  return doubled(kUsualHold, static_cast<uint32_t>(attempt / kAttemptsPerDoubling), kLongestHold);
-}
 
 Cuts::Cut* Cuts::find(std::string_view name) {
   const auto found = std::ranges::find(cuts_, name, &Cut::name);
@@ -36,7 +30,7 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
   cuts_.push_back({request.key, request.argument, last, now + kCutLife});
   // Cuts that overlap share one hold, so no write waits for more than one.
   owes_turn_ = true;
-  hold_ends_ = std::min(hold_ends_, now + hold_for(request.argument));
+  hold_ends_ = std::min(hold_ends_, now + kLongestHold);
   return {.version = last};
 }
 

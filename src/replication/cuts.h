@@ -16,9 +16,6 @@ namespace holdfast::core {
 // the hold and on the clock, not safety.
 class Cuts {
  public:
-  // How long an attempt may hold commits. Only a job whose passes keep taking longer gets more.
-  static Duration hold_for(uint64_t attempt);
-
   // These answer confirmed reads. `last` is the version of the last committed entry.
   Outcome take(const Request& request, Version last, Time now);
   Outcome check(const Request& request);

@@ -49,6 +49,39 @@ Span cut_a_busy_job(uint32_t nodes, uint32_t links) {
 
 TEST(Cut, SucceedsAtOnceInABusyJobWithHops) { EXPECT_LT(cut_a_busy_job(32, 64), 20ms); }
 
+// A node that falls silent keeps the first pass from ending, so nobody releases the other ranges.
+TEST(Cut, HoldsNoWriteFor250MsHoweverManyAttemptsAFailoverSpoils) {
+  Cluster cluster({.sites = uniform_sites(32, 1, 8), .model = servers_on({})}, 1);
+  cluster.agenda().run_for(1s);
+  const std::string key = "held";
+  const RangeId range = cluster.layout().range_of(key);
+  Span longest{};
+  uint64_t attempt = 1;
+  for (Rank victim{8}; attempt < 100; victim = victim.next()) {
+    if (std::ranges::count(cluster.view().range(range).holders, victim, &Member::rank) > 0) continue;
+    cluster.process(victim).pause(false);
+    for (uint32_t target = 0; target < cluster.layout().size(); ++target) {
+      cluster.process({0}).call(
+          {.op = Op::kCut, .key = "/saved", .argument = attempt, .target = target},
+          [](const std::optional<Outcome>&) {});
+    }
+    cluster.agenda().run_for(1ms);
+    const Instant began = cluster.now();
+    std::optional<Outcome> written;
+    cluster.process({1}).call({.op = Op::kPut, .key = key, .value = Value::copy_of("x")},
+                              [&](std::optional<Outcome> outcome) { written = outcome; });
+    ASSERT_TRUE(cluster.agenda().run_until([&] { return written.has_value(); }, 5s));
+    EXPECT_EQ(written->status, Status::kOk);
+    longest = std::max<Span>(longest, cluster.now() - began);
+    cluster.process(victim).resume();
+    cluster.agenda().run_for(5s);
+    attempt *= 3;
+  }
+  fmt::print("the slowest write took {} us\n", longest / 1us);
+  EXPECT_GT(longest, 100ms) << "no write met the hold";
+  EXPECT_LT(longest, 250ms);
+}
+
 // It takes minutes and gigabytes. See journal/one-instant.md.
 TEST(Cut, DISABLED_SucceedsAtOnceAt16000Ranks) { EXPECT_LT(cut_a_busy_job(2000, 384), 250ms); }
 
