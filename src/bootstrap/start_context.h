@@ -50,6 +50,7 @@ class StartContext {
   // Between half of `length` and all of it, so that ranks do not act in step.
   Duration scatter(Duration length);
   [[nodiscard]] bool expired() const { return net.reactor.now() >= deadline_; }
+  [[nodiscard]] Duration time_left() const { return deadline_ - net.reactor.now(); }
   // Throws, saying that `obstacle` outlasted the timeout.
   [[noreturn]] void time_out() const;
   [[nodiscard]] std::string timeout_text() const;

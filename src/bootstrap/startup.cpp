@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
-constexpr Duration kPausePerWaitingRank = 1100us;  // Under 5,000 opens a second in all.
+// A look at the directory takes at most four opens, so all ranks make under 5,000 a second.
+constexpr Duration kPausePerWaitingRank = 1100us;
 constexpr uint32_t kMaxGuessedRuns = 32;
 
 void check(const RankConfig& config) {
@@ -62,6 +63,7 @@ class Startup {
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
+  Duration next_pause();
 
   StartContext start_;
   Rejoining rejoining_{start_};
@@ -113,8 +115,9 @@ bool Startup::has_ended(const JobRecord& job) const {
 
 bool Startup::may_replace(const JobRecord& job) const { return has_ended(job) || job == dead_; }
 
+// It follows review_record.
 std::optional<Meeting> Startup::read_meeting() const {
-  auto meeting = start_.directory.read_meeting();
+  auto meeting = start_.directory.read_meeting(Directory::Names::kAreFresh);
   if (meeting && start_.config.batch_job.supersedes(meeting->batch_job)) meeting.reset();
   return meeting;
 }
@@ -256,13 +259,16 @@ void Startup::back_off() {
         return gateway_ || directory_is_free() != was_free ||
                (registering && start_.callers_have_news());
       },
-      start_.scatter(pause_));
-  // All ranks may be waiting for rank 0, and each look at the directory takes four opens.
-  const bool awaits_rank_zero = !search_ && !registering && !start_.rendezvous;
-  const Duration longest = start_.poll_interval() / 4;
-  pause_ = std::min(2 * pause_, awaits_rank_zero
-                                    ? std::max(longest, start_.config.size * kPausePerWaitingRank)
-                                    : longest);
+      std::min(start_.scatter(next_pause()), start_.time_left()));
+}
+
+// Rank 0, the collectors and restarts are few, so they may look often.
+Duration Startup::next_pause() {
+  const RankConfig& config = start_.config;
+  const Duration own = std::exchange(pause_, std::min(2 * pause_, start_.poll_interval() / 4));
+  const bool is_one_of_many = !start_.rendezvous && !config.all_gather && !failed_rejoin_ &&
+                              collector_of({config.rank}, config.size).value != config.rank;
+  return is_one_of_many ? std::max(own, config.size * kPausePerWaitingRank) : own;
 }
 
 Meeting Startup::open_meeting() {

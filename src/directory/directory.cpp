@@ -103,11 +103,11 @@ JobRecord record_of(const Secret& secret, const View& view) {
   return record;
 }
 
-std::optional<Meeting> Directory::read_meeting() const {
-  return unseal<Meeting>(read_file(kMeetingFile));
+std::optional<Meeting> Directory::read_meeting(Names names) const {
+  return unseal<Meeting>(read_file(kMeetingFile, names));
 }
 std::optional<JobRecord> Directory::read_job() const {
-  return unseal<JobRecord>(read_file(kJobFile));
+  return unseal<JobRecord>(read_file(kJobFile, Names::kRefresh));
 }
 void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
 void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }
@@ -146,8 +146,8 @@ void Directory::remove_meeting() const {
   if (!path_.empty()) unlink((path_ + "/" + kMeetingFile).c_str());
 }
 
-std::optional<Meeting> Directory::read_collector(Rank rank) const {
-  return unseal<Meeting>(read_file(collector_file(rank).c_str()));
+std::optional<Meeting> Directory::read_collector(Rank rank, Names names) const {
+  return unseal<Meeting>(read_file(collector_file(rank).c_str(), names));
 }
 void Directory::write_collector(Rank rank, const Meeting& meeting) const {
   write_file(collector_file(rank).c_str(), seal(meeting));
@@ -158,11 +158,13 @@ void Directory::remove_collector(Rank rank) const {
 
 std::string Directory::job_path() const { return path_ + "/" + kJobFile; }
 
-std::string Directory::read_file(const char* name) const {
+std::string Directory::read_file(const char* name, Names names) const {
   if (path_.empty()) return {};
-  const Descriptor directory = open_afresh(path_);
-  const Descriptor file =
-      directory ? adopt_opened(open_to_read(directory.get(), name)) : Descriptor();
+  const std::string path = path_ + "/" + name;
+  const Descriptor directory = names == Names::kRefresh ? open_afresh(path_) : Descriptor();
+  const Descriptor file = directory || names == Names::kAreFresh
+                              ? adopt_opened(open_to_read(AT_FDCWD, path.c_str()))
+                              : Descriptor();
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
   struct stat status {};
   if (!file || fstat(file.get(), &status) != 0) fail("read", name);
@@ -170,7 +172,7 @@ std::string Directory::read_file(const char* name) const {
     throw StartError(
         fmt::format("{:?} belongs to user {}, not to this one ({}); run as that user, or give this "
                     "job a HOLDFAST_DIR of its own",
-                    path_ + "/" + name, status.st_uid, geteuid()));
+                    path, status.st_uid, geteuid()));
   }
   std::string bytes(kMaxFileBytes, '\0');
   const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), bytes.data(), bytes.size()));

@@ -64,13 +64,17 @@ class Directory {
  public:
   explicit Directory(std::string path) : path_(std::move(path)) {}
 
-  [[nodiscard]] std::optional<Meeting> read_meeting() const;
+  // A read first opens the directory, to refresh NFS's cache of names. One that directly follows
+  // another can spare the file system that.
+  enum class Names : uint8_t { kRefresh, kAreFresh };
+
+  [[nodiscard]] std::optional<Meeting> read_meeting(Names names = Names::kRefresh) const;
   [[nodiscard]] std::optional<JobRecord> read_job() const;
   void write(const Meeting& meeting) const;
   void write(const JobRecord& job) const;
   void remove_meeting() const;
   // Where a rank collects the registrations of others. It has no address if it is on rank 0's host.
-  [[nodiscard]] std::optional<Meeting> read_collector(Rank rank) const;
+  [[nodiscard]] std::optional<Meeting> read_collector(Rank rank, Names names = Names::kRefresh) const;
   void write_collector(Rank rank, const Meeting& meeting) const;
   void remove_collector(Rank rank) const;
 
@@ -84,7 +88,7 @@ class Directory {
   [[nodiscard]] std::string job_path() const;
 
  private:
-  [[nodiscard]] std::string read_file(const char* name) const;
+  [[nodiscard]] std::string read_file(const char* name, Names names) const;
   void write_file(const char* name, const std::string& bytes) const;
   void create_file(const std::string& draft, const char* name, const std::string& bytes) const;
   [[nodiscard]] bool swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const;

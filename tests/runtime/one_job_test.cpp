@@ -1,4 +1,5 @@
 #include <sys/fsuid.h>
+#include <sys/inotify.h>
 #include <barrier>
 #include <cstring>
 #include <fstream>
@@ -104,6 +105,38 @@ TEST(OneJob, OpensWhereNewFilesGetAnotherOwnerButTrustsNoThirdOne) {
   as_file_owner(65534, [&] { directory.write(JobRecord{.host = "mapped"}); });
   EXPECT_THAT(error_of([&] { static_cast<void>(directory.read_job()); }), HasSubstr("belongs to"));
   as_file_owner(65534, [&] { EXPECT_EQ(directory.read_job().value().host, "mapped"); });
+}
+
+// In a second, 16,000 ranks have a share of a third of an open each.
+TEST(OneJob, ARankOfALargeJobLooksForRankZeroOnlyOnArrivalAndAtItsTimeout) {
+  for (const bool has_dead_job : {false, true}) {
+    const TestJob job(1);
+    if (has_dead_job) {
+      static_cast<void>(job.open());
+      JobRecord record = record_in(job);
+      record.finished = false;
+      Directory(job.dir()).write(record);
+    }
+    std::filesystem::create_directories(job.dir());
+    const tools::Descriptor watch(inotify_init1(IN_NONBLOCK));
+    // Without the closes in between, the kernel would merge the opens into one event.
+    ASSERT_GE(inotify_add_watch(watch.get(), job.dir().c_str(), IN_OPEN | IN_CLOSE), 0);
+    RankConfig config = job.config(0);
+    config.rank = 5;
+    config.size = 16'000;
+    config.open_timeout = std::chrono::seconds(1);
+    EXPECT_THAT(error_of([&] { open_rank(config); }), HasSubstr("rank 0 never arrived"));
+    alignas(inotify_event) std::array<char, 1 << 16> events{};
+    const ssize_t bytes = read(watch.get(), events.data(), events.size());
+    int looks = 0;
+    for (ssize_t at = 0; at < bytes;) {
+      const auto* event = reinterpret_cast<const inotify_event*>(&events[at]);
+      if (event->len == 0 && (event->mask & IN_OPEN) != 0) ++looks;
+      at += static_cast<ssize_t>(sizeof *event + event->len);
+    }
+    // Learning that the old job is dead is worth one more.
+    EXPECT_THAT(looks, AllOf(testing::Ge(1), testing::Le(has_dead_job ? 3 : 2)));
+  }
 }
 
 TEST(OneJob, ARankOfAnotherBatchJobIsRefusedAtLaunchAndHarmsNobody) {
