@@ -20,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr core::Duration kTaskTick = 100ms;
+constexpr const char* kWaiting = "/waiting";
 constexpr int kCannotRun = 127;
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
@@ -31,16 +32,17 @@ uint32_t slurm_number(const char* name) {
 
 class Task {
  public:
-  Task(Noticeboard board, Orders orders) : board_(std::move(board)), orders_(std::move(orders)) {}
+  Task(Noticeboard board, Orders orders) : board_(std::move(board)), orders_(std::move(orders)) {
+    if (is_lead()) waiting_.emplace(name_of(0) + kWaiting);
+  }
 
   int run() {
     for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
       try {
         if (interrupts_.take() == SIGTERM) on_terminated();
         if (is_lead()) report();
-        if (Clock::now() >= next_round) {
-          // Ranks that start together open the store sooner.
-          next_round = Clock::now() + (roster_ ? orders_.period : orders_.period / 4);
+        if (Clock::now() >= next_round && wants_roster()) {
+          next_round = Clock::now() + time_to_next_round();
           run_round();
         }
         reap();
@@ -74,6 +76,17 @@ class Task {
                        seat);
   }
 
+  // Only the lead polls the file system. The others of its node read once it has a slot, or is gone.
+  [[nodiscard]] bool wants_roster() const {
+    return is_lead() || (!has_slot_ && !Presence::exists(name_of(0) + kWaiting));
+  }
+
+  // Ranks that start together open the store sooner, and more so if rank 0 is first.
+  [[nodiscard]] core::Duration time_to_next_round() const {
+    if (roster_) return orders_.period;
+    return is_lead() && slurm_number("SLURM_NODEID") == 0 ? kTaskTick : orders_.period / 4;
+  }
+
   // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
   void watch_other_tasks() {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
@@ -95,7 +108,6 @@ class Task {
   }
 
   void run_round() {
-    if (has_slot_ && !is_lead()) return;
     if (supervisor_ && !is_terminated_ && !supervisor_->run_round()) supervisor_.reset();
     std::optional<Roster> roster = board_.roster();
     if (!roster) return;
@@ -130,6 +142,7 @@ class Task {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
     if (slot == roster_->slots.end()) return;
     has_slot_ = true;
+    waiting_.reset();
     for (uint32_t seat = seat_; seat < slot->ranks; seat += tasks_) {
       const uint32_t rank = slot->first_rank + seat;
       if (std::ranges::count(slot->done, rank) > 0) continue;
@@ -255,6 +268,7 @@ class Task {
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
   const Presence presence_{name_of(seat_)};
+  std::optional<Presence> waiting_;
   std::set<uint32_t> seen_seats_;
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
