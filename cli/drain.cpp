@@ -34,7 +34,9 @@ std::set<core::Rank> ranks_on(const std::vector<std::string>& lists, const core:
   };
   for (const std::string& list : lists) {
     if (add(list)) continue;
-    for (const std::string& name : core::expand_hosts(list)) {
+    const std::vector<std::string> names = core::expand_hosts(list);
+    if (names.empty()) throw std::invalid_argument(fmt::format("{:?} names no node", list));
+    for (const std::string& name : names) {
       if (add(name)) continue;
       throw std::invalid_argument(fmt::format("the job has no ranks on a node {}; its first is {}",
                                               tools::shown(name),
@@ -131,7 +133,7 @@ int drain(const Arguments& arguments) {
 void declare(CLI::App& app, Arguments& given) {
   app.add_option("nodes", given.nodes, "Names, or lists such as n[3-5]")->required();
   app.add_option("--timeout", given.timeout, "Seconds to wait")
-      ->check(CLI::PositiveNumber)
+      ->check(seconds_between(0.001, 1e9))
       ->capture_default_str();
   given.guest.declare(app);
 }

@@ -31,7 +31,7 @@ int launch(const Arguments& arguments) {
 
 void declare(CLI::App& app, Arguments& given) {
   const CLI::Range count(0, 1'000'000);
-  const CLI::Range seconds(1.0, 1e6);
+  const CLI::Validator seconds = seconds_between(1, 1e6);
   app.add_option("--spares", given.orders.spares, "Nodes to keep idle until others are lost")
       ->check(count);
   app.add_option("--members", given.orders.members,

@@ -54,7 +54,7 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->excludes("--json");
   app.add_flag("--watch", arguments.watch, "Report after every interval, until the job ends");
   app.add_option("--interval", arguments.interval_seconds, "Seconds over which rates are measured")
-      ->check(CLI::Range(0.05, 86400.0))
+      ->check(seconds_between(0.05, 86400))
       ->capture_default_str();
 }
 

@@ -88,6 +88,8 @@ class Commands(JobTest):
         keys = [f"key/{index}" for index in range(2000)]
         store.put_many([(key, bytes(1000)) for key in keys])
         self.assertIn("no ranks on a node node9", self.refusal("node9"))
+        self.assertIn("names no node", self.refusal(""))
+        self.assertIn("not a number of seconds", self.refusal("--timeout=nan"))
         self.assertIn("would leave 3 nodes", self.refusal("node[1-3]"))
         command = [HOLDFAST, "drain", "node1", "node4", "--dir", self.scratch, "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as drain:
