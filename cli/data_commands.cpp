@@ -9,6 +9,7 @@
 #include "cli/guest.h"
 #include "config/options.h"
 #include "holdfast/store.h"
+#include "tools/launcher/job_notes.h"
 #include "tools/system/files.h"
 #include "tools/system/shown.h"
 
@@ -119,7 +120,12 @@ int scan(const Arguments& arguments) {
 }
 
 std::string save_in_series(const Arguments& arguments) {
-  const core::SeriesOptions series = core::series_options(core::process_environment);
+  // The job's own number to keep counts, or a shell that lacks it would remove the job's snapshots.
+  core::SeriesOptions series = core::series_options(core::process_environment);
+  if (const auto own = tools::JobNotes(arguments.guest.dir).series();
+      own && (series.directory.empty() || series.directory == own->directory)) {
+    series = *own;
+  }
   if (series.directory.empty()) {
     throw std::invalid_argument("name a new directory to save in, or set HOLDFAST_SNAPSHOT_DIR");
   }

@@ -114,6 +114,23 @@ TEST_F(Dispatch, AMemberWithNoSpareLeftWaitsForARequeueOrFails) {
   EXPECT_EQ(roster.members[1].exit_code, 1);
 }
 
+TEST_F(Dispatch, WithoutTheStepManagerOnlyARequeueRestartsAMember) {
+  start(2);
+  evidence.can_start_steps = false;
+  evidence.may_requeue = true;
+  decide();
+  EXPECT_FALSE(roster.needs_nodes) << "members that run need no step";
+  evidence.nodes["a"] = NodeHealth::kGone;
+  decide();
+  EXPECT_TRUE(roster.needs_nodes);
+  EXPECT_THAT(roster.spares, ElementsAre("s"));
+  evidence.nodes["a"] = NodeHealth::kAnswering;
+  evidence.exit_codes[{true, 1, 0}] = 1;
+  decide();
+  EXPECT_TRUE(roster.needs_nodes);
+  EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{}));
+}
+
 TEST(FirstRoster, RefusesShapesThatCannotWork) {
   EXPECT_THROW(first_roster({{"a", 1}}, 1, 0), std::invalid_argument);
   EXPECT_THROW(first_roster({{"a", 1}, {"b", 1}, {"c", 1}}, 0, 2), std::invalid_argument);

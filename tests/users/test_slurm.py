@@ -53,6 +53,27 @@ SUBMIT_MODEL = SUBMIT_MODEL.replace("=66", "=5").replace("=8", "=2")
 RUN_ENSEMBLE = OVER_TCP + re.sub(r"\$\(pkg-config.*\)", FORTRAN, RUN_ENSEMBLE)
 RUN_ENSEMBLE = RUN_ENSEMBLE.replace("mpif90", "mpif90.openmpi").strip()
 
+FOLLOW_ENSEMBLE = f"""{RUN_ENSEMBLE.replace("./member", "--lost-after 5 ./member")}
+starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
+is_safe() {{ holdfast status --dir holdfast-1 | grep -q ^SAFE; }}
+await starts 3; sleep 3"""
+# The default is flat, and the partition's has two leaves.
+TWO_TOPOLOGIES = """
+- {topology: plain, cluster_default: true, flat: true}
+- topology: fabric
+  tree:
+    switches:
+      - {switch: top, children: "left,right"}
+      - {switch: left, nodes: "n[0-3]"}
+      - {switch: right, nodes: "n[4-7]"}
+"""
+
+
+def slurm_is_from(release):
+    """Whether the Slurm on the PATH is of that release or a later one."""
+    return bool(shutil.which("slurmd")) and shell("slurmd", "-V").split()[1] >= release
+
+
 # Each is the arguments of slurm_cluster.
 SCENARIOS = {
     "nodes": [
@@ -107,7 +128,11 @@ SCENARIOS = {
         """export HOLDFAST_SNAPSHOT_DIR=saved HOLDFAST_SNAPSHOT_EVERY=1
         sbatch --nodes=5 job.sbatch "$PYTHON" counter.py; await test -e count-5
         await test -e saved/snapshot-000003; scontrol update nodename=n0 state=down reason=test
-        release_requeued; await test -e count-10; touch go""",
+        await eval 'is_requeued || grep -q "node n0 is lost" slurm-1.out'
+        if is_requeued; then
+          echo "newest: $(ls -d saved/snapshot-?????? | tail -1)"
+          release_requeued; await test -e count-10
+        fi; touch go""",
         "KillWait=10",
     ],
     # The script runs on and has the file system, but can do nothing for the job.
@@ -122,6 +147,18 @@ SCENARIOS = {
         """sbatch --nodes=3 --time=1 job.sbatch --requeue "$PYTHON" counter.py
         release_requeued; await test -e count-6; touch go"""
     ],
+    # The operator's shell has none of the job's settings.
+    "saved_by_operator": [
+        """HOLDFAST_SNAPSHOT_EVERY=3600 HOLDFAST_SNAPSHOT_KEEP=3 \\
+        sbatch --nodes=3 job.sbatch "$PYTHON" counter.py; await test -e count-3
+        for _ in 1 2 3 4; do holdfast snapshot --dir holdfast-1; done; echo holdfast-1/snapshots/*
+        scontrol requeue 1; release_requeued; await test -e count-6; touch go"""
+    ],
+    "mistakes": [
+        """sbatch --nodes=2 --wrap 'srun holdfast launch true'; await job_has_ended
+        sbatch --nodes=2 job.sbatch ./absent; await job_has_ended
+        sbatch --nodes=2 job.sbatch --spares 2 true"""
+    ],
     "cancelled": [
         """sbatch --nodes=3 job.sbatch "$PYTHON" counter.py; await test -e count-3; sleep 2
         scancel 1; sleep 4"""
@@ -130,10 +167,7 @@ SCENARIOS = {
     "manual": ["touch go; " + SUBMIT_MODEL.replace("./model input", '"$PYTHON" counter.py')],
     # The reboot and the batch node take the two spares, so the drain ends in a requeue.
     "ensemble": [
-        f"""{RUN_ENSEMBLE.replace("./member", "--lost-after 5 ./member")}
-        starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
-        is_safe() {{ holdfast status --dir holdfast-1 | grep -q ^SAFE; }}
-        await starts 3; sleep 3; reboot n3; await starts 4; await is_safe
+        f"""{FOLLOW_ENSEMBLE}; reboot n3; await starts 4; await is_safe
         power_off n0; await starts 5; await is_safe
         holdfast drain --dir holdfast-1 n5; await grep -q requeueing holdfast-1/launch.out
         power_on n0; release_requeued; await job_has_ended; cat holdfast-1/*.out""",
@@ -146,6 +180,35 @@ SCENARIOS = {
         *STAYS_IN_JOB,
     ],
 }
+if slurm_is_from("23.02"):
+    # Root is exempt. A request for each node would use up the bucket.
+    SCENARIOS["rate_limit"] = [
+        """chmod 777 .; touch go; setpriv --reuid=65534 --regid=65534 --clear-groups \\
+        sbatch --nodes=8 job.sbatch true; await job_has_ended; grep -c 'rate limit exceeded' controller.log || true""",
+        "SlurmctldParameters=rl_enable,rl_bucket_size=20,rl_refill_period=600",
+    ]
+if slurm_is_from("24.05"):
+    SCENARIOS["step_manager_rebooted"] = [
+        """sbatch --nodes=5 job.sbatch "$PYTHON" counter.py; await test -e count-5
+        sleep 16; power_off n0; await test -e holdfast-1/snapshots/snapshot-000001; power_on n0
+        release_requeued; await test -e count-10; touch go""",
+        *STAYS_IN_JOB,
+        "SlurmdTimeout=300",
+        "SlurmctldParameters=enable_stepmgr",
+    ]
+    SCENARIOS["step_manager_off"] = [
+        f"""{FOLLOW_ENSEMBLE}; power_off n0; await grep -q requeueing holdfast-1/launch.out
+        power_on n0; release_requeued; await job_has_ended; cat holdfast-1/*.out""",
+        *STAYS_IN_JOB,
+        "SlurmdTimeout=300",
+        "SlurmctldParameters=enable_stepmgr",
+    ]
+if slurm_is_from("25.05"):
+    SCENARIOS["partition"] = [
+        f"""echo '{TWO_TOPOLOGIES}' >topology.yaml; scontrol reconfigure
+        await scontrol update partition=all topology=fabric
+        touch go; sbatch --nodes=8 job.sbatch "$PYTHON" counter.py"""
+    ]
 
 
 def can_run():
@@ -222,10 +285,37 @@ class Slurm(unittest.TestCase):
         self.assertIn("node n2 is lost with rank 2", output)
         self.assertIn("Restarts=0\nExitCode=0:0", output)
 
-    def test_a_job_that_ends_with_its_batch_node_is_requeued_and_resumes(self):
+    def test_a_job_that_ends_with_its_batch_node_resumes_from_its_newest_snapshot(self):
         output = self.played["batch_node_set_down"].result()
+        newest = re.search(r"^newest: (.*)", output, re.M)
+        if newest is None and slurm_is_from("25.11"):  # It lets the job go on.
+            self.assertIn("node n0 is lost with rank 0", output)
+            self.assertIn("Restarts=0\nExitCode=0:0", output)
+            return
+        self.assertIn(f'resuming from "{newest[1]}"', output)
         self.assertIn("counts 10", output)
         self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def output_if_supported(self, scenario):
+        if scenario not in self.played:
+            self.skipTest("it needs a newer Slurm")
+        return self.played[scenario].result()
+
+    def test_a_start_stays_within_the_rate_limit(self):
+        self.assertIn("\n0\nRestarts=0\nExitCode=0:0", self.output_if_supported("rate_limit"))
+
+    def test_a_partition_with_its_own_topology_has_its_own_domains(self):
+        self.assertIn("8 nodes in 2 domains", self.output_if_supported("partition"))
+
+    def test_a_job_whose_step_manager_reboots_is_saved_and_resumes(self):
+        output = self.output_if_supported("step_manager_rebooted")
+        self.assertIn("counts 10", output)
+        self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def test_an_ensemble_that_loses_its_step_manager_requeues_and_gives_the_same_bits(self):
+        output = self.output_if_supported("step_manager_off")
+        self.assertIn("the step manager is lost; requeueing", output)
+        self.assert_calm_results(output)
 
     def test_a_supervisor_that_is_cut_off_makes_way_for_another(self):
         output = self.played["batch_node_cut_off"].result()
@@ -239,21 +329,38 @@ class Slurm(unittest.TestCase):
         self.assertIn("counts 6", output)
         self.assertIn("Restarts=1\nExitCode=0:0", output)
 
+    def test_an_operator_saves_into_the_jobs_own_series_and_a_requeue_finds_it(self):
+        output = self.played["saved_by_operator"].result()
+        kept = " ".join(f"holdfast-1/snapshots/snapshot-00000{number}" for number in (2, 3, 4))
+        self.assertIn(f"\n{kept}\n", output)
+        self.assertRegex(output, "resuming from .*snapshot-000004")
+        self.assertIn("counts 6", output)
+
+    def test_mistakes_end_the_job_and_are_named(self):
+        output = self.played["mistakes"].result()
+        for cause in ("not by srun", 'cannot run "./absent"', "--spares must be below"):
+            self.assertIn(cause, output)
+        self.assertNotIn("ExitCode=0:0", output)
+
     def test_a_cancelled_job_is_not_requeued(self):
         self.assertIn("Restarts=0", self.played["cancelled"].result())
 
-    def test_an_mpi_ensemble_gives_the_same_bits_through_every_fault(self):
+    def assert_calm_results(self, output):
         def results(output):
             return sorted(set(re.findall(r"^member \d ends with \w+", output, re.M)))
 
-        calm, output = self.played["calm_ensemble"].result(), self.played["ensemble"].result()
+        calm = self.played["calm_ensemble"].result()
         self.assertEqual(len({line.split()[-1] for line in results(calm)}), 3, calm)
         self.assertEqual(results(output), results(calm), output)
-        for event in ("restarting rank 3 on n6", "restarting rank 0 on n7", "no spare is left"):
-            self.assertIn(event, output)
         resumed = output.split("resuming from")[1].split("ends with")[0]
         self.assertEqual(len(re.findall(r"starts after cycle [1-9]", resumed)), 3, output)
         self.assertIn("Restarts=1\nExitCode=0:0", output)
+
+    def test_an_mpi_ensemble_gives_the_same_bits_through_every_fault(self):
+        output = self.played["ensemble"].result()
+        for event in ("restarting rank 3 on n6", "restarting rank 0 on n7", "no spare is left"):
+            self.assertIn(event, output)
+        self.assert_calm_results(output)
 
     def test_mpi_ranks_share_one_step_and_so_show_what_a_reboot_does_to_it(self):
         output = self.played["mpi"].result()

@@ -70,11 +70,18 @@ class Dispatcher {
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;
     });
-    if (spare == roster_.spares.end() || !evidence_.store.is_running) {
+    const char* obstacle = nullptr;
+    if (spare == roster_.spares.end()) {
+      obstacle = "no spare is ready";
+    } else if (!evidence_.store.is_running) {
+      obstacle = "no store is running";
+    } else if (!roster_.members.empty() && !evidence_.can_start_steps) {
+      obstacle = "no step can start without the batch node";
+    }
+    if (obstacle != nullptr) {
       if (was_lost) return;
       lines_.push_back(
-          fmt::format("node {} is lost with {}, and {}", slot.node, ranks_of(slot),
-                      spare == roster_.spares.end() ? "no spare is ready" : "no store is running"));
+          fmt::format("node {} is lost with {}, and {}", slot.node, ranks_of(slot), obstacle));
       return;
     }
     lines_.push_back(
@@ -100,13 +107,15 @@ class Dispatcher {
                               });
     if (code == 0) {
       run.exit_code = 0;
-    } else if (std::ranges::any_of(slots, &Slot::is_lost)) {
-      if (evidence_.store.is_running && has_spare_to_come()) return;
+    } else if (const bool is_cut_short = std::ranges::any_of(slots, &Slot::is_lost);
+               is_cut_short || (code && !evidence_.can_start_steps)) {
+      if (evidence_.can_start_steps && evidence_.store.is_running && has_spare_to_come()) return;
       if (evidence_.may_requeue) {
         roster_.needs_nodes = true;
         return;
       }
-      lines_.push_back(fmt::format("member {} cannot go on without its node", member));
+      lines_.push_back(fmt::format("member {} cannot go on without {}", member,
+                                   is_cut_short ? "its node" : "the batch node, which starts steps"));
       run.exit_code = 1;
     } else if (moved_members_.contains(member)) {
       lines_.push_back(fmt::format("restarting member {}", member));

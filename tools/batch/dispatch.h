@@ -34,6 +34,7 @@ struct Evidence {
   std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
   StoreNews store;
   bool may_requeue = false;
+  bool can_start_steps = true;  // Not once a batch node that manages them is lost.
 };
 
 // Rounds after which a node that reports is known to have outlived an event, and one that does not

@@ -22,13 +22,14 @@ struct Orders {
   std::string job;  // As squeue wants it.
   uint32_t restart_count = 0;
   std::string batch_node;
+  bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.
   std::string snapshots;
   std::string input;  // The batch script's standard input, if that is a file.
   uint32_t member_tasks_per_node = 1;
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, spares, members, respawns, requeues, lost_after, save_before, job,
-                  restart_count, batch_node, snapshots, input, member_tasks_per_node,
+                  restart_count, batch_node, batch_node_manages_steps, snapshots, input, member_tasks_per_node,
                   slurm_variables, period)
 };
 

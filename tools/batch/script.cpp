@@ -10,6 +10,7 @@
 #include "config/options.h"
 #include "config/sources.h"
 #include "config/topology/host_lists.h"
+#include "config/topology/topology.h"
 #include "tools/batch/output_relay.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
@@ -27,6 +28,7 @@ constexpr size_t kFilesRelayedPerTick = 100;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
+constexpr std::string_view kSnapshotDir = "HOLDFAST_SNAPSHOT_DIR";
 
 std::string variable(const char* name) { return core::process_environment(name); }
 
@@ -56,8 +58,13 @@ class Script {
           "`holdfast launch` runs inside a Slurm job, and SLURM_JOB_ID is not set; submit it with "
           "sbatch, or use `holdfast run` on one machine");
     }
+    if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
+      throw std::invalid_argument(
+          "`holdfast launch` starts its own tasks; call it once from the batch script, not by srun");
+    }
     read_allocation(id);
     prepare_directory(id);
+    if (variable("HOLDFAST_TOPOLOGY").empty()) read_partition_topology();
   }
 
   int run() {
@@ -93,7 +100,9 @@ class Script {
     if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
     orders_.restart_count = std::stoul("0" + variable("SLURM_RESTART_COUNT"));
     orders_.batch_node = own_slurm_node();
+    orders_.batch_node_manages_steps = !variable("SLURM_STEPMGR").empty();
     const std::vector<std::string> names = core::expand_hosts(variable("SLURM_JOB_NODELIST"));
+    if (names.empty()) throw std::invalid_argument("SLURM_JOB_NODELIST names none of the job's nodes");
     const std::vector<uint32_t> counts = tasks_per_node(names.size());
     for (size_t index = 0; index < names.size(); ++index) {
       nodes_.emplace_back(names[index], orders_.members > 0 ? 1 : counts[index]);
@@ -130,18 +139,50 @@ class Script {
     const fs::path lasting = named.empty() ? first : fs::absolute(named) / ("holdfast-" + id);
     directory_ = named.empty() ? fs::path(first.native() + suffix) : fs::absolute(named);
     board_prefix_ = fmt::format("launch-{}{}", id, suffix);
-    fs::create_directories(directory_);
-    fs::create_directories(lasting);
+    for (const fs::path& path : {directory_, lasting}) {
+      std::error_code error;
+      fs::create_directories(path, error);
+      if (!error) continue;
+      throw std::runtime_error(fmt::format(
+          "cannot create {:?}: {}; submit the job from a directory that all nodes can write, or "
+          "set HOLDFAST_DIR to one",
+          path.native(), error.message()));
+    }
     JobNotes(directory_).clear();
     environment_["HOLDFAST_DIR"] = directory_;
 
-    const std::string series = core::series_options(core::process_environment).directory;
-    orders_.snapshots = series.empty() ? lasting / "snapshots" : fs::path(series);
+    const core::SeriesOptions series = core::series_options([&](const char* name) {
+      const bool is_default = name == kSnapshotDir && variable(name).empty();
+      return is_default ? (lasting / "snapshots").native() : variable(name);
+    });
+    JobNotes(directory_).note_series(series);
+    orders_.snapshots = series.directory;
+    if (!(variable("HOLDFAST_SNAPSHOT_EVERY") + variable("HOLDFAST_SNAPSHOT_KEEP")).empty()) {
+      environment_[std::string(kSnapshotDir)] = series.directory;
+    }
     // A snapshot that was there before the first run is another job's.
     const fs::path mark = lasting / "earlier-snapshot";
     const std::string newest = core::newest_in_series(orders_.snapshots).value_or("");
     if (orders_.restart_count == 0 || !exists(mark)) write_file(mark, newest);
     if (!newest.empty() && newest != read_file(mark)) environment_["HOLDFAST_RESTORE"] = newest;
+  }
+
+  // Slurm tells tasks their place only in the cluster's default topology.
+  void read_partition_topology() {
+    const fs::path file = directory_ / (board_prefix_ + ".topology");
+    try {
+      const std::string text = partition_topology(variable("SLURM_JOB_PARTITION"));
+      if (text.empty()) return;
+      write_file(file, text);
+      const core::Topology topology(file);
+      for (const auto& node : nodes_) {
+        if (!topology.has(node.first)) throw std::runtime_error("it lacks " + node.first);
+      }
+      environment_["HOLDFAST_TOPOLOGY"] = file;
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "holdfast: using the default topology, not the partition's: {}\n",
+                 error.what());
+    }
   }
 
   [[nodiscard]] Launch step() const {

@@ -88,6 +88,21 @@ std::optional<JobStatus> parse_status(std::string_view output) {
   return std::nullopt;
 }
 
+std::string partition_topology(const std::string& partition) {
+  const auto show = [](std::string what, std::string name) {
+    Errand errand({{"scontrol", "show", std::move(what), std::move(name)}});
+    if (const std::optional<std::string> output = errand.await()) return *output;
+    throw std::runtime_error("scontrol failed: " + errand.output());
+  };
+  constexpr std::string_view kField = "Topology=";
+  const std::vector<std::string> words =
+      absl::StrSplit(show("partition", partition), absl::ByAnyChar(" \n"));
+  for (const std::string& word : words) {
+    if (word.starts_with(kField)) return show("topology", word.substr(kField.size()));
+  }
+  return {};
+}
+
 std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output) {
   constexpr std::string_view kMark = " failed on node ";
   std::vector<std::string> nodes;

@@ -48,6 +48,9 @@ Launch step_launch(const Orders& orders, const std::vector<std::string>& words);
 Launch status_query(const std::string& job);
 std::optional<JobStatus> parse_status(std::string_view output);
 
+// What `scontrol show topology` prints for the partition's own topology; empty if it has none.
+std::string partition_topology(const std::string& partition);
+
 // The nodes on which srun, by its messages, could not start its tasks.
 std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output);
 

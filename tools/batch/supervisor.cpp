@@ -118,6 +118,8 @@ Evidence Supervisor::gather() {
     if (drained.contains(slot.first_rank)) health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }
+  // A node takes over from the script when that is lost, and the step manager is lost with it.
+  evidence.can_start_steps = roster_.term == 0 || !orders_.batch_node_manages_steps;
   for (uint32_t member = 0; member < roster_.members.size(); ++member) {
     const bool ended =
         evidence.exit_codes.contains({true, member, roster_.members[member].attempt});
@@ -219,7 +221,10 @@ bool Supervisor::run_round() {
       !has_stopped_store_) {
     has_stopped_store_ = notes.ask_servers_to_stop();
   }
-  if (roster_.needs_nodes && !needed_nodes) save("as it has run out of nodes", "no spare is left");
+  if (roster_.needs_nodes && !needed_nodes) {
+    save("as a member cannot restart",
+         evidence.can_start_steps ? "no spare is left" : "the step manager is lost");
+  }
   follow_save();
   if (roster_.term > 0) stand_in_for_script(evidence);
   ++roster_.round;

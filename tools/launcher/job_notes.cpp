@@ -13,6 +13,7 @@ namespace holdfast::tools {
 namespace {
 
 constexpr const char* kDrainFolder = "holdfast.drains";
+constexpr const char* kSeriesFile = "holdfast.saves";
 
 }  // namespace
 
@@ -20,7 +21,21 @@ std::filesystem::path JobNotes::drain_note(uint32_t rank, const char* stage) con
   return directory_ / kDrainFolder / fmt::format("{}.{}", rank, stage);
 }
 
-void JobNotes::clear() const { remove_all(directory_ / kDrainFolder); }
+void JobNotes::clear() const {
+  for (const char* name : {kDrainFolder, kSeriesFile}) remove_all(directory_ / name);
+}
+
+void JobNotes::note_series(const core::SeriesOptions& series) const {
+  write_file(directory_ / kSeriesFile, core::encode(std::pair(series.directory, series.keep)));
+}
+
+std::optional<core::SeriesOptions> JobNotes::series() const {
+  if (std::error_code ignored; !exists(directory_ / kSeriesFile, ignored)) return std::nullopt;
+  const auto noted =
+      core::decode<std::pair<std::string, uint32_t>>(read_file(directory_ / kSeriesFile));
+  if (!noted) return std::nullopt;
+  return core::SeriesOptions{.directory = noted->first, .keep = noted->second};
+}
 
 void JobNotes::note_draining(uint32_t rank) const {
   create_directory(directory_ / kDrainFolder);

@@ -5,6 +5,8 @@
 #include <optional>
 #include <set>
 
+#include "snapshot/series.h"
+
 namespace holdfast::tools {
 
 // What operators' commands leave in HOLDFAST_DIR for launchers and for `holdfast serve`.
@@ -23,6 +25,10 @@ class JobNotes {
   [[nodiscard]] bool may_restart(uint32_t rank) const;
   // Once the job has finished, the ranks that it ever took back. No other restart has joined it.
   [[nodiscard]] std::optional<std::set<uint32_t>> rejoined_if_finished() const;
+
+  // Where the job is saved, for an operator whose shell lacks the batch script's variables.
+  void note_series(const core::SeriesOptions& series) const;
+  [[nodiscard]] std::optional<core::SeriesOptions> series() const;
 
   // The note names the job, so it stops no later one. False if no job has started.
   [[nodiscard]] bool ask_servers_to_stop() const;
