@@ -151,7 +151,8 @@ ChannelPtr BootstrapMember::reach_rank_zero() {
 // Returns false while it is worth waiting for.
 bool BootstrapMember::look_for_collector() {
   if (!look_until_) return true;
-  const std::optional<Meeting> found = start_.directory.read_collector(collector_rank_, Directory::Names::kAreFresh);
+  const std::optional<Meeting> found =
+      start_.directory.read_collector(collector_rank_, Directory::Names::kAreFresh);
   if (found && found->secret == secret()) {
     if (!found->addresses.empty()) set_collector(found->addresses.front());
     look_until_.reset();

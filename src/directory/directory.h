@@ -74,7 +74,8 @@ class Directory {
   void write(const JobRecord& job) const;
   void remove_meeting() const;
   // Where a rank collects the registrations of others. It has no address if it is on rank 0's host.
-  [[nodiscard]] std::optional<Meeting> read_collector(Rank rank, Names names = Names::kRefresh) const;
+  [[nodiscard]] std::optional<Meeting> read_collector(Rank rank,
+                                                      Names names = Names::kRefresh) const;
   void write_collector(Rank rank, const Meeting& meeting) const;
   void remove_collector(Rank rank) const;
 

@@ -58,7 +58,8 @@ TEST(Cut, HoldsNoWriteFor250MsHoweverManyAttemptsAFailoverSpoils) {
   Span longest{};
   uint64_t attempt = 1;
   for (Rank victim{8}; attempt < 100; victim = victim.next()) {
-    if (std::ranges::count(cluster.view().range(range).holders, victim, &Member::rank) > 0) continue;
+    if (std::ranges::count(cluster.view().range(range).holders, victim, &Member::rank) > 0)
+      continue;
     cluster.process(victim).pause(false);
     for (uint32_t target = 0; target < cluster.layout().size(); ++target) {
       cluster.process({0}).call(

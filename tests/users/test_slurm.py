@@ -292,7 +292,7 @@ class Slurm(unittest.TestCase):
             self.assertIn("node n0 is lost with rank 0", output)
             self.assertIn("Restarts=0\nExitCode=0:0", output)
             return
-        self.assertIn(f'resuming from "{newest[1]}"', output)
+        self.assertRegex(output, f'resuming from ".*/{newest[1]}"')
         self.assertIn("counts 10", output)
         self.assertIn("Restarts=1\nExitCode=0:0", output)
 

@@ -114,8 +114,9 @@ class Dispatcher {
         roster_.needs_nodes = true;
         return;
       }
-      lines_.push_back(fmt::format("member {} cannot go on without {}", member,
-                                   is_cut_short ? "its node" : "the batch node, which starts steps"));
+      lines_.push_back(
+          fmt::format("member {} cannot go on without {}", member,
+                      is_cut_short ? "its node" : "the batch node, which starts steps"));
       run.exit_code = 1;
     } else if (moved_members_.contains(member)) {
       lines_.push_back(fmt::format("restarting member {}", member));

@@ -29,8 +29,8 @@ struct Orders {
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, spares, members, respawns, requeues, lost_after, save_before, job,
-                  restart_count, batch_node, batch_node_manages_steps, snapshots, input, member_tasks_per_node,
-                  slurm_variables, period)
+                  restart_count, batch_node, batch_node_manages_steps, snapshots, input,
+                  member_tasks_per_node, slurm_variables, period)
 };
 
 // The ranks that began on one node, and where they run now.

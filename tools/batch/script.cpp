@@ -60,7 +60,8 @@ class Script {
     }
     if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
       throw std::invalid_argument(
-          "`holdfast launch` starts its own tasks; call it once from the batch script, not by srun");
+          "`holdfast launch` starts its own tasks; call it once from the batch script, not by "
+          "srun");
     }
     read_allocation(id);
     prepare_directory(id);
@@ -102,7 +103,8 @@ class Script {
     orders_.batch_node = own_slurm_node();
     orders_.batch_node_manages_steps = !variable("SLURM_STEPMGR").empty();
     const std::vector<std::string> names = core::expand_hosts(variable("SLURM_JOB_NODELIST"));
-    if (names.empty()) throw std::invalid_argument("SLURM_JOB_NODELIST names none of the job's nodes");
+    if (names.empty())
+      throw std::invalid_argument("SLURM_JOB_NODELIST names none of the job's nodes");
     const std::vector<uint32_t> counts = tasks_per_node(names.size());
     for (size_t index = 0; index < names.size(); ++index) {
       nodes_.emplace_back(names[index], orders_.members > 0 ? 1 : counts[index]);

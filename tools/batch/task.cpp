@@ -76,7 +76,8 @@ class Task {
                        seat);
   }
 
-  // Only the lead polls the file system. The others of its node read once it has a slot, or is gone.
+  // Only the lead polls the file system. The others of its node read once it has a slot, or is
+  // gone.
   [[nodiscard]] bool wants_roster() const {
     return is_lead() || (!has_slot_ && !Presence::exists(name_of(0) + kWaiting));
   }
