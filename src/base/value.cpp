@@ -24,6 +24,7 @@ struct StoredLink {
   StoredLink* next = nullptr;
   std::atomic<bool> is_stored = false;
   std::atomic<bool> is_lent = false;
+  std::atomic<bool> may_reuse_pages = true;
 };
 
 class StoredValues {
@@ -82,6 +83,14 @@ struct Value::Block {
     return has_link ? reinterpret_cast<StoredLink*>(this + 1) : nullptr;
   }
 
+  StoredLink* owner_link() {
+    Block* block = this;
+    while (block->kind == Kind::kSlice && block->whole()->block_ != nullptr) {
+      block = block->whole()->block_;
+    }
+    return block->link();
+  }
+
   static BlockPool& pool() { return BlockPool::shared(BlockPool::Use::kDense); }
 
   static Value make(size_t size, size_t kept, uint32_t checksum) {
@@ -113,8 +122,9 @@ Value::~Value() {
   if (block_->kind == Block::Kind::kSlice) {
     std::destroy_at(block_->whole());
   } else if (block_->kept >= BlockPool::kLeastBlockBytes) {
-    if (StoredLink* link = block_->link(); link != nullptr && link->is_stored) {
-      StoredValues::all().remove(*link);
+    if (StoredLink* link = block_->link()) {
+      if (link->is_stored) StoredValues::all().remove(*link);
+      if (!link->may_reuse_pages) BlockPool::discard(block_->data, block_->kept);
     }
     Block::pool().free(block_->data, block_->kept);
   }
@@ -194,9 +204,12 @@ void Value::note_stored() const {
 }
 
 void Value::note_lent() const {
-  Block* block = block_;
-  while (block != nullptr && block->kind == Block::Kind::kSlice) block = block->whole()->block_;
-  if (block != nullptr && block->link() != nullptr) block->link()->is_lent = true;
+  if (StoredLink* link = block_ != nullptr ? block_->owner_link() : nullptr) link->is_lent = true;
+}
+
+void Value::never_reuse_pages() const {
+  StoredLink* link = block_ != nullptr ? block_->owner_link() : nullptr;
+  if (link != nullptr) link->may_reuse_pages = false;
 }
 
 std::span<char> Value::writable() {

@@ -46,6 +46,8 @@ class Value {
   // replaced it. So it drops the bytes of large values that were stored and never lent to the user.
   void note_stored() const;
   void note_lent() const;
+  // A socket may still read the pages of this large value after it has been freed.
+  void never_reuse_pages() const;
 
   [[nodiscard]] std::span<char> writable();
   [[nodiscard]] std::string_view bytes() const;

@@ -10,29 +10,12 @@
 namespace holdfast::core {
 namespace {
 
-// The most that one connection sends before the others have their turn.
-constexpr size_t kSliceBytes = size_t{256} << 10;
-constexpr size_t kMaxPieces = 32;
-
-// Shortens `pieces` to one slice, and returns its length.
-size_t cut_slice(std::span<iovec>& pieces) {
-  size_t bytes = 0;
-  size_t count = 0;
-  for (; count < pieces.size() && bytes < kSliceBytes; ++count) {
-    pieces[count].iov_len = std::min(pieces[count].iov_len, kSliceBytes);
-    bytes += pieces[count].iov_len;
-  }
-  pieces = pieces.first(count);
-  return bytes;
-}
-
-ssize_t send_pieces(const Descriptor& socket, std::span<iovec> pieces) {
-  if (pieces.size() == 1) {
-    return ::send(socket.get(), pieces[0].iov_base, pieces[0].iov_len, MSG_NOSIGNAL);
-  }
-  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  return sendmsg(socket.get(), &message, MSG_NOSIGNAL);
-}
+// A receipt rides on any other packet. After so many bytes of large values it goes by itself.
+constexpr size_t kReceiptBytes = size_t{1} << 20;
+// What is read with a frame's head is copied twice, if it is part of a large value. So heads are
+// read in short steps, until so many in a row have had no such value.
+constexpr size_t kShortReadBytes = size_t{1} << 10;
+constexpr uint8_t kShortReads = 8;
 
 }  // namespace
 
@@ -66,7 +49,7 @@ void Connection::on_events(uint32_t events) {
   if ((events & EPOLLOUT) != 0) writable_ = true;
   if (!is_open()) greet();
   if (!is_open()) return;
-  if (readable_ && !is_bulk()) read_some();
+  if (!is_bulk()) read_some(reactor_.scratch().size());
   if (readable_) plan_work();
   plan_send();
 }
@@ -91,19 +74,35 @@ void Connection::on_send() {
 
 size_t Connection::on_work() {
   work_planned_ = false;
-  size_t bytes = read_some();
+  size_t bytes = read_some(kSliceBytes);
   bytes += write_some();
   if (readable_) plan_work();
   return bytes;
 }
 
-size_t Connection::read_some() {
-  if (!is_open() || !readable_) return 0;
+size_t Connection::read_some(size_t enough) {
+  size_t bytes = 0;
+  while (is_open() && readable_ && bytes < enough) {
+    const size_t more = read_once();
+    bytes += more;
+    if (more == 0 || hung_up_) break;
+  }
+  if (reader_.attached_bytes() >= receipted_ + kReceiptBytes) {
+    send_receipt();
+    plan_send();
+  }
+  return bytes;
+}
+
+size_t Connection::read_once() {
   if (!acks_.consume()) {
     end(Ending::kBroken);
     return 0;
   }
-  const std::span<char> buffer = reader_.next_buffer(reactor_.scratch());
+  const uint64_t attached = reader_.attached_bytes();
+  const std::span<char> scratch = reactor_.scratch();
+  const std::span<char> buffer = reader_.next_buffer(
+      short_reads_ > 0 && !reader_.mid_frame() ? scratch.first(kShortReadBytes) : scratch);
   const bool peeks = !is_bulk() && !reader_.mid_frame();
   if (peeks && !std::exchange(send_planned_, true)) reactor_.send_later(socket_);
   const ssize_t result =
@@ -120,11 +119,14 @@ size_t Connection::read_some() {
   // A short read has drained the socket, and the next byte brings a new edge.
   readable_ = hung_up_ || bytes == buffer.size();
   last_moved_ = last_heard_ = reactor_.now();
+  read_ += bytes;
+  if (short_reads_ > 0) --short_reads_;
   if (!reader_.received(
           buffer.first(bytes), [&](Packet&& got) { deliver(std::move(got)); },
           [&](Packet& got, Value& attachment) { place(got, attachment); })) {
     end(Ending::kBroken);
   }
+  if (reader_.attached_bytes() > attached) short_reads_ = kShortReads;
   return bytes;
 }
 
@@ -149,6 +151,8 @@ void Connection::deliver(Packet&& packet) {
   if (const auto* roster = std::get_if<EncodedRoster>(&packet);
       roster != nullptr && roster->bytes.is_refused()) {
     end(Ending::kBroken);
+  } else if (const auto* receipt = std::get_if<ReadReceipt>(&packet)) {
+    loans_.on_receipt(receipt->position);
   } else if (std::holds_alternative<Goodbye>(packet)) {
     heard_goodbye_ = true;
     say_goodbye();
@@ -156,32 +160,6 @@ void Connection::deliver(Packet&& packet) {
   } else if (on.packet) {
     on.packet(std::move(packet));
   }
-}
-
-size_t Connection::write_some() {
-  if (!is_open() || !writable_ || writer_.empty()) return 0;
-  std::array<iovec, kMaxPieces> room;
-  std::span<iovec> pieces = std::span(room).first(writer_.gather(room));
-  const size_t wanted = cut_slice(pieces);
-  const ssize_t result = send_pieces(socket_, pieces);
-  if (result < 0) {
-    writable_ = false;
-    if (errno != EAGAIN) {
-      // What the peer sent before it went is still to be read. The reading side ends it.
-      readable_ = hung_up_ = true;
-      plan_work();
-    }
-    return 0;
-  }
-  const auto bytes = static_cast<size_t>(result);
-  last_moved_ = reactor_.now();
-  writer_.consume(bytes);
-  if (!is_bulk()) acks_.on_sent();
-  writable_ = bytes == wanted;
-  // The end of the stream tells the peer that all of its packets have been read.
-  if (has_parted()) shutdown(socket_.get(), SHUT_WR);
-  if (writable_ && !writer_.empty()) plan_work();
-  return bytes;
 }
 
 void Connection::on_deadline() {
@@ -206,6 +184,7 @@ void Connection::close() {
   acks_.consume();  // Unread bytes would turn the close into a reset.
   reactor_.forget(socket_);
   socket_.reset();
+  loans_.write_off_all();
 }
 
 }  // namespace holdfast::core

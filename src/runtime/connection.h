@@ -65,6 +65,9 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] Member peer() const { return peer_; }
 
  private:
+  // The most that one connection moves before the others have their turn.
+  static constexpr size_t kSliceBytes = size_t{256} << 10;
+
   enum class Stage : uint8_t {
     kConnecting,
     kAwaitingAnswer,
@@ -106,8 +109,10 @@ class Connection final : public Watcher, public Stream {
   void open(Member peer);
 
   [[nodiscard]] bool is_bulk() const { return purpose_ != Purpose::kSmallLane; }
-  size_t read_some();
+  size_t read_some(size_t enough);
+  size_t read_once();
   size_t write_some();
+  void send_receipt();
   void place(Packet& packet, Value& attachment) const;
   void deliver(Packet&& packet);
   void plan_send();
@@ -133,6 +138,11 @@ class Connection final : public Watcher, public Stream {
   bool heard_goodbye_ = false;
   Time last_moved_ = reactor_.now();
   Time last_heard_ = reactor_.now();
+  uint8_t short_reads_ = 0;  // That are still to be made.
+  uint64_t written_ = 0;     // Positions in the two streams of frames.
+  uint64_t read_ = 0;
+  uint64_t receipted_ = 0;  // The reader's attached bytes at the last receipt.
+  Loans loans_{reactor_.lender()};
   FrameWriter writer_;
   std::unique_ptr<Introduction> introduction_;
   Timer deadline_{reactor_, [this] { on_deadline(); }};

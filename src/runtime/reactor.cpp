@@ -82,6 +82,7 @@ void Reactor::send_all() {
     if (Watcher* watcher = watcher_of(socket)) watcher->on_all_sent();
   }
   senders_.clear();
+  lender_.review(now_);
   while (!reminders_.empty() && reminders_.front().first <= now_) {
     Watcher* watcher = watcher_of(reminders_.front().second);
     reminders_.pop_front();

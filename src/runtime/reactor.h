@@ -12,6 +12,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/descriptor.h"
+#include "runtime/page_lender.h"
 
 namespace holdfast::core {
 
@@ -96,6 +97,7 @@ class Reactor {
 
   // For receiving into. Its bytes last until the next receive on any socket.
   std::span<char> scratch() { return *scratch_; }
+  PageLender& lender() { return lender_; }
 
  private:
   friend class Timer;
@@ -105,6 +107,7 @@ class Reactor {
   [[nodiscard]] Watcher* watcher_of(int socket) const;
   [[nodiscard]] bool add(const Descriptor& descriptor, uint32_t events) const;
 
+  PageLender lender_;  // Outlives the watchers.
   Descriptor epoll_;
   Descriptor alarm_;
   Descriptor wakeup_;

@@ -43,6 +43,10 @@ class FrameWriter {
   // Points `pieces` at the next bytes to send, and returns how many it used. They stay valid until
   // the next push or consume.
   size_t gather(std::span<iovec> pieces) const;
+  // The large value that the piece at this index of `gather` is of, if any.
+  [[nodiscard]] const Value& attachment(size_t index) const {
+    return pieces_[first_ + index].attachment;
+  }
   void consume(size_t sent_bytes);
 
   [[nodiscard]] size_t queued_bytes() const { return queued_bytes_; }
@@ -79,6 +83,7 @@ class FrameSplitter {
   // It may replace the attachments that the decoder has listed.
   using Decode = absl::FunctionRef<bool(Decoder&, std::vector<Value>& attachments)>;
   bool received(std::string_view bytes, Decode decode, absl::FunctionRef<void()> deliver);
+  [[nodiscard]] uint64_t attached_bytes() const { return attached_bytes_; }
   [[nodiscard]] bool mid_frame() const { return !leftover_.empty() || filling_ != nullptr; }
 
  private:
@@ -91,6 +96,7 @@ class FrameSplitter {
   size_t max_frame_bytes_;
   std::string leftover_;  // The start of a frame whose header or body is incomplete.
   std::unique_ptr<Filling> filling_;
+  uint64_t attached_bytes_ = 0;
   bool broken_ = false;
 };
 
@@ -132,6 +138,8 @@ class FrameReader {
         });
   }
 
+  // How many of all the bytes so far were those of large values.
+  [[nodiscard]] uint64_t attached_bytes() const { return splitter_.attached_bytes(); }
   [[nodiscard]] bool mid_frame() const { return splitter_.mid_frame(); }
 
  private:

@@ -92,6 +92,7 @@ bool FrameSplitter::take_attachment(std::string_view& bytes) {
     if (value.has_checksum()) filling.hash.add(taken);
   }
   filling.filled += taken.size();
+  attached_bytes_ += taken.size();
   if (filling.filled < value.size()) return true;
 
   const auto checksum = static_cast<uint32_t>(filling.hash.result());

@@ -14,6 +14,13 @@ struct Goodbye {
   HOLDFAST_FIELDS()
 };
 
+// The sender has read the connection's frames up to this byte, so the memory that they were sent
+// from may be used again.
+struct ReadReceipt {
+  uint64_t position = 0;
+  HOLDFAST_FIELDS(position)
+};
+
 // A nearby guest's small calls are charged at most this much at once, and a gateway keeps at most
 // this much of answers that a guest has not read.
 inline constexpr uint64_t kGuestAllowance = uint64_t{1} << 20;
@@ -62,6 +69,6 @@ struct WriteIdGrant {
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
                             Progress, EncodedRoster, Registrations, RegistrationAnswers,
-                            WriteIdGrant, GuestHeld, GuestDone>;
+                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt>;
 
 }  // namespace holdfast::core
