@@ -20,17 +20,17 @@ constexpr size_t kWindowCalls = 4096;
 constexpr auto kPatience = 30s;
 
 // Keys of one range that are erased by one write, whose value stays small.
-using List = std::span<const Item>;
+using List = std::span<const ItemView>;
 
-std::vector<List> lists_of(List items, std::span<const size_t> page_ends) {
+std::vector<List> lists_of(std::span<const ScannedPage> pages) {
   constexpr size_t kMostBytesBesideKey = 12;
   constexpr size_t kListBytes = kLargeValueBytes - kMaxKeyBytes - 2 * kMostBytesBesideKey;
   std::vector<List> lists;
-  size_t next = 0;
-  for (const size_t end : page_ends) {
-    while (next < end) {
+  for (const ScannedPage& page : pages) {
+    const List items = page.items;
+    for (size_t next = 0; next < items.size();) {
       const size_t first = next;
-      for (size_t bytes = 0; next < end && bytes < kListBytes; ++next) {
+      for (size_t bytes = 0; next < items.size() && bytes < kListBytes; ++next) {
         bytes += items[next].key.size() + kMostBytesBesideKey;
       }
       lists.push_back(items.subspan(first, next - first));
@@ -40,11 +40,11 @@ std::vector<List> lists_of(List items, std::span<const size_t> page_ends) {
 }
 
 Call call_to_erase(List list) {
-  std::vector<Fingerprint> keys;
+  std::vector<FingerprintView> keys;
   keys.reserve(list.size());
-  for (const Item& item : list) keys.push_back({item.key, item.version});
+  for (const ItemView& item : list) keys.push_back({item.key, item.version});
   return {.op = Op::kEraseIf,
-          .key = list.front().key,
+          .key = std::string(list.front().key),
           .value = Value::or_refused(encoded_size(keys), [&] { return encode_value(keys); })};
 }
 
@@ -53,20 +53,20 @@ class Eraser {
   Eraser(Endpoint& endpoint, const CallOptions& options) : endpoint_(endpoint), options_(options) {}
 
   int64_t run(Scanner& scanner) {
-    std::vector<Item> items;
-    for (Status status{}; (status = scanner.step(items)) != Status::kNotFound;) {
+    std::vector<ScannedPage> pages;
+    for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
       if (status != Status::kOk && scanner.is_lost() && options_.knows_lost) {
         throw Failure(HOLDFAST_LOST);
       }
       if (status != Status::kOk) tolerate(status);
-      erase_singly(erase_in_lists(lists_of(items, scanner.page_ends())));
+      erase_singly(erase_in_lists(lists_of(pages)));
     }
     return erased_;
   }
 
  private:
   struct Target {
-    const Item* item;
+    const ItemView* item;
     bool maybe_erased = false;
   };
 
@@ -84,7 +84,7 @@ class Eraser {
         erased_ += outcomes[index].number;
         last_progress_ = Clock::now();
       } else {
-        for (const Item& item : lists[index]) open.push_back({&item, status == Status::kUnknown});
+        for (const ItemView& item : lists[index]) open.push_back({&item, status == Status::kUnknown});
       }
     }
     return open;
@@ -108,7 +108,7 @@ class Eraser {
       calls.reserve(targets.size());
       for (const Target& target : targets) {
         calls.push_back(
-            {.op = Op::kEraseIf, .key = target.item->key, .argument = target.item->version});
+            {.op = Op::kEraseIf, .key = std::string(target.item->key), .argument = target.item->version});
       }
       std::vector<Outcome> outcomes(calls.size());
       endpoint_.run(calls, outcomes);

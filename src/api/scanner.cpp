@@ -1,7 +1,6 @@
 #include "api/scanner.h"
 
-#include <algorithm>
-#include <iterator>
+#include <utility>
 
 #include "base/memory_reserve.h"
 #include "wire/codec.h"
@@ -29,13 +28,22 @@ Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Durati
 
 Status Scanner::step(std::vector<Item>& items) {
   items.clear();
-  page_ends_.clear();
+  std::vector<ScannedPage> pages;
+  const Status status = step(pages);
+  for (const ScannedPage& page : pages) {
+    for (const ItemView& item : page.items) items.push_back({std::string(item.key), item.version});
+  }
+  return status;
+}
+
+Status Scanner::step(std::vector<ScannedPage>& pages) {
+  pages.clear();
   if (failure_ == Status::kOk) {
     if (unread_.empty() && asked_ == 0) return Status::kNotFound;
     ask_more();
-    take_arrivals(items);
+    take_arrivals(pages);
   }
-  return items.empty() ? std::exchange(failure_, Status::kOk) : Status::kOk;
+  return pages.empty() ? std::exchange(failure_, Status::kOk) : Status::kOk;
 }
 
 void Scanner::ask_more() {
@@ -55,7 +63,7 @@ void Scanner::ask_more() {
   }
 }
 
-void Scanner::take_arrivals(std::vector<Item>& items) {
+void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
   std::vector<std::pair<Position, Outcome>> arrived;
   endpoint_.drive(
       [&] {
@@ -66,19 +74,18 @@ void Scanner::take_arrivals(std::vector<Item>& items) {
   for (const auto& [position, outcome] : arrived) {
     --asked_;
     // The reserve has room for one page. The others are read again.
-    if (!items.empty() && reserve::is_drawn_on()) {
+    if (!pages.empty() && reserve::is_drawn_on()) {
       unread_.push_back(position);
       continue;
     }
-    auto page = outcome.status == Status::kOk ? decode_value<Page>(outcome.value) : std::nullopt;
+    auto page = outcome.status == Status::kOk ? decode_value<PageView>(outcome.value) : std::nullopt;
     if (!page) {
       is_lost_ = outcome.is_lost;
       failure_ = outcome.status == Status::kClosed ? Status::kClosed : Status::kUnavailable;
       unread_.push_back(position);
       continue;
     }
-    std::ranges::move(page->items, std::back_inserter(items));
-    page_ends_.push_back(items.size());
+    if (!page->items.empty()) pages.push_back({outcome.value, std::move(page->items)});
     if (!page->last)
       unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});
   }

@@ -9,6 +9,12 @@
 
 namespace holdfast::core {
 
+// Keys of one range.
+struct ScannedPage {
+  Value bytes;
+  std::vector<ItemView> items;  // They point into `bytes`.
+};
+
 // Lists the keys with a prefix, reading several ranges at a time. Not thread-safe.
 class Scanner {
  public:
@@ -18,8 +24,8 @@ class Scanner {
   // every range has been read to its end, or why a range could not be read. A later step tries it
   // again.
   Status step(std::vector<Item>& items);
-  // Where each page ends in the last step's items. A page's keys are all of one range.
-  [[nodiscard]] const std::vector<size_t>& page_ends() const { return page_ends_; }
+  // The same, with the keys left in the pages that they came in.
+  Status step(std::vector<ScannedPage>& pages);
   // Whether the last range that could not be read has lost every copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
 
@@ -32,14 +38,13 @@ class Scanner {
   struct Arrivals;
 
   void ask_more();
-  void take_arrivals(std::vector<Item>& items);
+  void take_arrivals(std::vector<ScannedPage>& pages);
 
   Endpoint& endpoint_;
   std::string prefix_;
   Duration retry_for_;
   bool is_lost_ = false;
   std::deque<Position> unread_;
-  std::vector<size_t> page_ends_;
   size_t asked_ = 0;
   std::shared_ptr<Arrivals> arrivals_;  // Outlives the scanner while pages are on their way.
   Status failure_ = Status::kOk;        // Not reported yet.

@@ -48,7 +48,7 @@ void Reads::answer(Request&& request) {
 
 Outcome Reads::page(const Request& request) {
   const bool exports = request.op == Op::kExport;
-  Page page{.last = true};
+  PageView page{.last = true};
   size_t rows = 0;
   size_t bytes = 0;
   const Cursor from{request.argument, request.value.bytes()};
@@ -62,7 +62,7 @@ Outcome Reads::page(const Request& request) {
     if (exports || row.key().starts_with(request.key)) {
       Value value = exports ? row.value() : Value{};
       bytes += row.key().size() + value.size();
-      page.items.push_back({std::string(row.key()), row.version(), std::move(value)});
+      page.items.push_back({row.key(), row.version(), std::move(value)});
     }
     return true;
   };

@@ -20,17 +20,19 @@ inline std::vector<Item> parcel_of(const Entry& entry) {
   if (entry.effect != Effect::kStoreAll) return {};
   return decode_value<std::vector<Item>>(entry.value).value_or(std::vector<Item>{});
 }
-// The keys that an entry erases together; none unless its effect is kEraseAll.
-inline std::vector<std::string> erased_by(const Entry& entry) {
+// The keys that an entry erases together; none unless its effect is kEraseAll. They point into its
+// value.
+inline std::vector<std::string_view> erased_by(const Entry& entry) {
+  using Keys = std::vector<std::string_view>;
   if (entry.effect != Effect::kEraseAll) return {};
-  return decode_value<std::vector<std::string>>(entry.value).value_or(std::vector<std::string>{});
+  return decode_value<Keys>(entry.value).value_or(Keys{});
 }
 // Visits each key that an entry changes, some perhaps twice.
 template <class Visit>
 void for_each_key(const Entry& entry, Visit visit) {
   if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll) visit(entry.key);
   for (const Item& item : parcel_of(entry)) visit(item.key);
-  for (const std::string& key : erased_by(entry)) visit(key);
+  for (const std::string_view key : erased_by(entry)) visit(std::string(key));
 }
 
 // One rank's copy of a range: what is committed, and the tail of the log that may not be.

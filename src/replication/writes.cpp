@@ -39,9 +39,7 @@ void Writes::index(Sequence sequence) {
   // the table or inherited, and one that this primary still has to commit is a repeat.
   if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
   if (entry.effect != Effect::kEraseAll) return index_key(entry.key, sequence);
-  for (const std::string& key : erased_lists_.emplace_back(erased_by(entry))) {
-    index_key(key, sequence);
-  }
+  for (const std::string_view key : erased_by(entry)) index_key(key, sequence);
 }
 
 // The map's key must point into the newest entry, which is the last to leave the tail.
@@ -105,16 +103,16 @@ KeyState Writes::state_of(std::string_view key, Op op) const {
 }
 
 void Writes::decide_erase_all(const Request& request, Version version, Entry& entry) const {
-  auto listed = decode_value<std::vector<Fingerprint>>(request.value);
+  const auto listed = decode_value<std::vector<FingerprintView>>(request.value);
   if (!listed) {
     entry.result = {request.value.is_refused() ? Status::kFull : Status::kInvalid};
     return;
   }
-  std::vector<std::string> keys;
+  std::vector<std::string_view> keys;
   keys.reserve(listed->size());
-  for (Fingerprint& each : *listed) {
+  for (const FingerprintView& each : *listed) {
     if (each.version != 0 && state_of(each.key, request.op).version == each.version) {
-      keys.push_back(std::move(each.key));
+      keys.push_back(each.key);
     }
   }
   if (keys.empty()) {
@@ -188,8 +186,7 @@ void Writes::commit_next() {
     for (const Item& item : parcel_of(entry)) inherited_items_.erase(item.key);
   }
   if (entry.effect == Effect::kEraseAll) {
-    for (const std::string& key : erased_lists_.front()) unindex_key(key, sequence);
-    erased_lists_.pop_front();
+    for (const std::string_view key : erased_by(entry)) unindex_key(key, sequence);
   } else {
     unindex_key(entry.key, sequence);
   }

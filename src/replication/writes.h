@@ -47,10 +47,9 @@ class Writes {
   Pipeline& pipeline_;
   Generation generation_;
   size_t inline_bytes_ = 0;  // Of the tail.
-  // Indexes of the tail. The keys point into it, or into erased_lists_.
+  // Indexes of the tail. The keys point into it.
   absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;
   absl::flat_hash_map<WriteId, Sequence> by_id_;
-  std::deque<std::vector<std::string>> erased_lists_;  // One for each kEraseAll in the tail.
   // An earlier primary may have acknowledged a parcel in the tail, and the restore be over.
   absl::flat_hash_map<std::string, Item> inherited_items_;
   std::deque<std::optional<ReturnPath>> askers_;  // One for each entry; none if inherited.

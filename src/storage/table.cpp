@@ -201,7 +201,7 @@ bool Table::erase(std::string_view key) {
 }
 
 // From the last key back, so that few slots shift. Each leaf is compacted once.
-void Table::erase_all(std::span<const std::string> keys) {
+void Table::erase_all(std::span<const std::string_view> keys) {
   for (auto key = keys.rbegin(); state_ && key != keys.rend();) {
     Cursor at = Cursor::at(*key);
     const auto found = state_->leaf_of(at);

@@ -26,7 +26,7 @@ class Table {
   void store(std::string_view key, Version version, const Value& value);
   bool erase(std::string_view key);
   // Several times faster than one by one, if the keys are in the order of a walk.
-  void erase_all(std::span<const std::string> keys);
+  void erase_all(std::span<const std::string_view> keys);
 
   // Visits the rows from `from` on, in rising order, until `visit` returns false.
   using Visitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;

@@ -134,6 +134,29 @@ struct Page {
   HOLDFAST_FIELDS(items, next, last, next_key)
 };
 
+// These three have the encodings of the three above, and point to keys that are kept elsewhere.
+// For millions of keys, a string for each would be most of the work.
+struct ItemView {
+  std::string_view key;
+  Version version = 0;
+  Value value;
+  HOLDFAST_FIELDS(key, version, value)
+};
+
+struct FingerprintView {
+  std::string_view key;
+  Version version = 0;
+  HOLDFAST_FIELDS(key, version)
+};
+
+struct PageView {
+  std::vector<ItemView> items;
+  uint64_t next = 0;
+  bool last = false;
+  std::string_view next_key;
+  HOLDFAST_FIELDS(items, next, last, next_key)
+};
+
 struct Location {
   RangeId range;
   Generation generation;

@@ -77,11 +77,19 @@ class Decoder {
     return true;
   }
 
-  bool read(std::string& text) {
+  // The text stays in the input, so this is not for a message, which outlives its frame.
+  bool read(std::string_view& text) {
     size_t size = 0;
     if (!read_length(size)) return false;
-    text.assign(rest_.data(), size);
+    text = {rest_.data(), size};
     rest_.remove_prefix(size);
+    return true;
+  }
+
+  bool read(std::string& text) {
+    std::string_view bytes;
+    if (!read(bytes)) return false;
+    text = bytes;
     return true;
   }
 

@@ -63,7 +63,7 @@ void put(Sink& sink, const T& item) {
     sink.varint(item < 0 ? ~bits : bits);
   } else if constexpr (std::is_same_v<T, Duration>) {
     put(sink, item.count());
-  } else if constexpr (std::is_same_v<T, std::string>) {
+  } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
     sink.varint(item.size());
     sink.raw(item);
   } else if constexpr (std::is_same_v<T, Value>) {

@@ -32,7 +32,7 @@ class Twin {
   }
 
   void erase_all(const std::vector<std::string>& keys) {
-    table.erase_all(keys);
+    table.erase_all(std::vector<std::string_view>(keys.begin(), keys.end()));
     for (const std::string& key : keys) model_.erase({position_of(key), key});
   }
 
