@@ -84,7 +84,8 @@ class Eraser {
         erased_ += outcomes[index].number;
         last_progress_ = Clock::now();
       } else {
-        for (const ItemView& item : lists[index]) open.push_back({&item, status == Status::kUnknown});
+        for (const ItemView& item : lists[index])
+          open.push_back({&item, status == Status::kUnknown});
       }
     }
     return open;
@@ -107,8 +108,9 @@ class Eraser {
       std::vector<Call> calls;
       calls.reserve(targets.size());
       for (const Target& target : targets) {
-        calls.push_back(
-            {.op = Op::kEraseIf, .key = std::string(target.item->key), .argument = target.item->version});
+        calls.push_back({.op = Op::kEraseIf,
+                         .key = std::string(target.item->key),
+                         .argument = target.item->version});
       }
       std::vector<Outcome> outcomes(calls.size());
       endpoint_.run(calls, outcomes);

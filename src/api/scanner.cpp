@@ -78,7 +78,8 @@ void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
       unread_.push_back(position);
       continue;
     }
-    auto page = outcome.status == Status::kOk ? decode_value<PageView>(outcome.value) : std::nullopt;
+    auto page =
+        outcome.status == Status::kOk ? decode_value<PageView>(outcome.value) : std::nullopt;
     if (!page) {
       is_lost_ = outcome.is_lost;
       failure_ = outcome.status == Status::kClosed ? Status::kClosed : Status::kUnavailable;
