@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "api/failure.h"
 #include "cli/demo_rank.h"
@@ -98,24 +99,28 @@ class DemoJob {
   [[nodiscard]] bool is_dead(core::Rank rank) const { return !director_.living().contains(rank); }
 
   void follow() {
-    std::map<Event::Kind, std::vector<int>> members;
+    std::vector<int> taken;
+    std::vector<int> fenced;
     for (const Event& event : events_.read()) {
-      members[event.kind].push_back(event.task.member);
+      if (event.kind == Event::Kind::kClaimed && !claimed_.insert(event.task).second) {
+        taken.push_back(event.task.member);
+      }
+      if (event.kind == Event::Kind::kFenced) fenced.push_back(event.task.member);
       if (event.kind == Event::Kind::kFinished) finishers_[event.task].push_back(event.rank);
     }
-    if (const auto& taken = members[Event::Kind::kTookOver]; !taken.empty()) {
+    if (!taken.empty()) {
       result_.taken_over += static_cast<int>(taken.size());
       say("   members taken over from their last block: {}", fmt::join(taken, ", "));
     }
-    if (const auto& fenced = members[Event::Kind::kFenced]; !fenced.empty()) {
+    if (!fenced.empty()) {
       result_.fenced += static_cast<int>(fenced.size());
       say("   late work refused by the ledger, on members: {}", fmt::join(fenced, ", "));
     }
     // A rank can die between finishing a task and reporting it, so only the store knows the end.
     int step = finishers_.empty() ? 0 : finishers_.rbegin()->first.step;
     if (step + 1 == plan_.ensemble.steps) {
-      const core::Outcome item = guest_->run({.op = core::Op::kGet, .key = tidewater::kStepKey});
-      if (item.status == core::Status::kOk) step = std::stoi(std::string(item.value.bytes()));
+      const core::Outcome item = guest_->run({.op = core::Op::kGet, .key = kDemoDoneKey});
+      if (item.status == core::Status::kOk) step = plan_.ensemble.steps;
     }
     if (step > step_) {
       step_ = step;
@@ -136,23 +141,32 @@ class DemoJob {
 
   void audit() {
     follow();
-    Store store = Store::attach({.dir = job_.directory()}).value();
-    Recorder recorder(store, job_.directory(), true);
-    const tidewater::PatientStore calls(std::ref(recorder));
-    for (int member = 0; member < plan_.ensemble.members; ++member) {
-      for (int step = 0; step < plan_.ensemble.steps; ++step) {
-        const tidewater::Entry entry = tidewater::Ledger(calls).read({step, member});
+    Store store =
+        Store::attach({.dir = job_.directory(), .retry_for = tidewater::kRetryFor}).value();
+    for (int step = 0; step < plan_.ensemble.steps; ++step) {
+      Ledger ledger = tidewater::ledger_of(store, {plan_.ensemble}, step);
+      for (int member = 0; member < plan_.ensemble.members; ++member) {
+        const Result result = ledger.result(member);
+        if (result.status() == Status::kNotFound) continue;
+        result.check();
+        const int rank = std::stoi(std::string(result.value()));
         const std::vector<int>& reported = finishers_[{step, member}];
-        const bool once = reported.empty() ? is_dead({static_cast<uint32_t>(entry.rank)})
-                                           : reported == std::vector{entry.rank};
-        result_.finished_once += entry.done && once ? 1 : 0;
+        const bool once = reported.empty() ? is_dead({static_cast<uint32_t>(rank)})
+                                           : reported == std::vector{rank};
+        result_.finished_once += once ? 1 : 0;
       }
-      const auto state = tidewater::load_state(calls, member, plan_.ensemble.steps);
+    }
+    for (int member = 0; member < plan_.ensemble.members; ++member) {
+      const auto state = tidewater::load_state(store, member, plan_.ensemble.steps);
       if (!state) throw std::runtime_error(fmt::format("member {} has no final block", member));
       result_.final_states.emplace_back(state->block().begin(), state->block().end());
     }
     const harness::History before_audit = load_history();
-    for (const std::string& key : before_audit.keys()) (void)calls.run(Call::get(key));
+    Recorder recorder(store, job_.directory(), true);
+    last_progress_ = Clock::now();
+    for (const std::string& key : before_audit.keys()) {
+      while (recorder.run({core::Op::kGet, key}).status == core::Status::kUnavailable) supervise();
+    }
     result_.verdict = harness::check(load_history());
 
     // The job may close before the guest hears back, so the ranks' exits are the only answer.
@@ -183,6 +197,7 @@ class DemoJob {
   Clock::time_point last_progress_ = Clock::now();
   int step_ = 0;
   bool over_ = false;
+  std::set<tidewater::Task> claimed_;
   std::map<tidewater::Task, std::vector<int>> finishers_;
   DemoResult result_;
 };

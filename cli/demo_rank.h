@@ -6,27 +6,29 @@
 
 #include "examples/tidewater/worker.h"
 #include "harness/history/history_file.h"
+#include "runtime/endpoint.h"
 
-// The demo's ranks: Tidewater, with its calls and events recorded in the job's directory.
+// The demo's ranks: Tidewater, and plain calls beside it, recorded in the job's directory.
 namespace holdfast::cli {
 
+// Exists once the ensemble has ended.
+inline constexpr const char* kDemoDoneKey = "demo/done";
 // Ranks keep serving until this key exists, so that the demo can audit the store.
 inline constexpr std::string_view kDemoOverKey = "demo/over";
 
 int run_demo_rank(tidewater::Ensemble ensemble, Seconds step_time);
 
-// Writes one client's attempts to a history. It follows one call at a time.
+// Makes plain calls, whatever the store's retry_for, and writes them to a history.
 class Recorder {
  public:
   Recorder(Store& store, const std::filesystem::path& dir, bool audit);
-  Result operator()(const Call& call);
+  core::Outcome run(core::Call call);
 
  private:
-  Store& store_;
+  core::Endpoint& endpoint_;
   core::Member client_;
   bool audit_;
   harness::HistoryWriter history_;
-  std::string key_;  // A settle is recorded under the key of its write.
 };
 
 // Follows what the ranks report.

@@ -1,5 +1,5 @@
 # It sees only the public headers. `holdfast demo` runs the same objects.
-add_library(tidewater_objects OBJECT ensemble.cpp flood.cpp ledger.cpp patient_store.cpp worker.cpp)
+add_library(tidewater_objects OBJECT ensemble.cpp flood.cpp worker.cpp)
 target_include_directories(tidewater_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
 # Fused multiply-adds would make the result depend on the processor.
 target_compile_options(tidewater_objects PRIVATE -ffp-contract=off)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <numeric>
 #include <stdexcept>
 
@@ -43,13 +42,12 @@ Flood::Flood(std::size_t side) : side_(side), fields_(3 * side * side) {
   }
 }
 
-Flood::Flood(std::string_view block)
-    : side_(static_cast<std::size_t>(std::sqrt(block.size() / kBytesPerCell))),
-      fields_(3 * side_ * side_) {
-  if (block.empty() || block.size() != side_ * side_ * kBytesPerCell) {
+Flood::Flood(std::span<const double> block)
+    : side_(static_cast<std::size_t>(std::sqrt(block.size_bytes() / kBytesPerCell))),
+      fields_(block.begin(), block.end()) {
+  if (block.empty() || block.size_bytes() != side_ * side_ * kBytesPerCell) {
     throw std::invalid_argument("a state block does not hold a square grid");
   }
-  std::memcpy(fields_.data(), block.data(), block.size());
 }
 
 void Flood::advance(double inflow, double roughness) {

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <span>
-#include <string_view>
 #include <vector>
 
 namespace tidewater {
@@ -14,7 +13,7 @@ class Flood {
   // A lake at rest on a grid that is `side` cells wide.
   explicit Flood(std::size_t side);
   // From what block() returned. Throws std::invalid_argument if it has another shape.
-  explicit Flood(std::string_view block);
+  explicit Flood(std::span<const double> block);
 
   // Advances by half a second, in which the river brings `inflow` metres a second to its cells.
   void advance(double inflow, double roughness);

@@ -25,10 +25,9 @@ Number argument(std::span<char*> arguments, std::size_t index, Number usual, Num
 }
 
 void print(const tidewater::Event& event) {
-  using Kind = tidewater::Event::Kind;
-  if (event.kind == Kind::kFinished) return;
-  std::printf("step %d: rank %d %s member %d\n", event.task.step, event.rank,
-              event.kind == Kind::kTookOver ? "took over" : "has lost", event.task.member);
+  if (event.kind != tidewater::Event::Kind::kFenced) return;
+  std::printf("step %d: rank %d has lost member %d\n", event.task.step, event.rank,
+              event.task.member);
   std::fflush(stdout);
 }
 
@@ -40,14 +39,12 @@ int main(int argc, char** argv) try {
                                      .steps = argument(arguments, 2, 20, 1)};
   const holdfast::Seconds step_time(argument(arguments, 3, 0.5, 0.0));
 
-  holdfast::Store store = holdfast::Store::open().value();
-  const tidewater::PatientStore calls(store);
-  tidewater::Worker worker(store, calls, {ensemble, step_time, print});
-  worker.run();
-  if (worker.leads()) {
+  holdfast::Store store = holdfast::Store::open({.retry_for = tidewater::kRetryFor}).value();
+  tidewater::work(store, {ensemble, step_time, print});
+  if (store.barrier("end").value().front() == store.rank()) {
     double depth = 0;
     for (int member = 0; member < ensemble.members; ++member) {
-      depth += tidewater::load_state(calls, member, ensemble.steps).value().mean_depth();
+      depth += tidewater::load_state(store, member, ensemble.steps).value().mean_depth();
     }
     std::printf("forecast: a mean depth of %.17g m\n", depth / ensemble.members);
   }

@@ -28,8 +28,8 @@ TEST(Flood, KeepsAllItsWaterAndCarriesItDownTheValley) {
 }
 
 TEST(Flood, RefusesABlockOfAnotherShape) {
-  EXPECT_THROW(Flood(std::string(100, '\0')), std::invalid_argument);
-  EXPECT_THROW(Flood{std::string_view()}, std::invalid_argument);
+  EXPECT_THROW(Flood(std::vector<double>(100)), std::invalid_argument);
+  EXPECT_THROW(Flood{std::span<const double>()}, std::invalid_argument);
 }
 
 TEST(Ensemble, BlocksRunFrom64KBTo8MB) {

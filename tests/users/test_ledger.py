@@ -3,6 +3,7 @@
 import re
 import signal
 import sys
+import time
 
 import holdfast
 from jobs import BUILD, SERVE, SOURCE, JobTest, eventually, run_job
@@ -201,17 +202,24 @@ class Tidewater(Ranks):
         calm = run_job(self.program, members, steps, 0, nodes=3)
         self.assertEqual(self.forecast(output), self.forecast(calm))
 
-    def test_a_rank_that_wakes_after_a_step_was_erased_leaves_it_erased(self):
-        self.start({}, self.tidewater(12, 6, 1))
+    def await_step(self, guest, step, members):
+        """Returns while the ranks sleep on their first tasks of that step."""
+        before = guest.ledger(f"step/{step - 1}", members)
+        eventually(lambda: before.progress() == members)
+        time.sleep(0.5)
+
+    def test_a_rank_that_wakes_after_its_step_was_erased_loses_its_task_and_works_on(self):
+        self.start({}, self.tidewater(12, 7, 1.5))
         guest = self.attach()
-        eventually(lambda: guest.get("task/0/1"))  # Rank 1 has member 7 still to do.
+        self.await_step(guest, 2, 12)
         self.signal(signal.SIGSTOP, 1)
-        eventually(lambda: guest.get("task/3/0"))
-        guest.erase_prefix("task/0/").wait()
+        self.await_step(guest, 4, 12)
         self.signal(signal.SIGCONT, 1)
-        eventually(lambda: (item := guest.get("task/5/1")) and item.value.startswith(b"claimed 1"))
-        self.assertEqual(list(guest.scan("task/0/")), [])
-        self.assert_forecast(self.output(), 12, 6)
+        last = guest.ledger("step/6", 12)
+        eventually(lambda: b"1" in map(last.result, range(12)))
+        output = self.output()
+        self.assertIn("step 2: rank 1 has lost", output)
+        self.assert_forecast(output, 12, 7)
 
     def test_a_rank_that_has_closed(self):
         self.start({3: SERVE}, self.tidewater(6, 1, 0))
@@ -221,7 +229,7 @@ class Tidewater(Ranks):
         """A snapshot of six ranks that have each claimed a task of step 1."""
         self.start({}, self.tidewater(6, 2, 3))
         guest = self.attach()
-        eventually(lambda: len(list(guest.scan("task/1/"))) == 6)
+        self.await_step(guest, 1, 6)
         for prefix in missing:
             guest.erase_prefix(prefix).wait()
         guest.snapshot(self.scratch / "saved").wait()
@@ -233,6 +241,6 @@ class Tidewater(Ranks):
             self.assert_forecast(run_job(self.program, 6, 3, 0, nodes=nodes, env=env), 6, 3)
 
     def test_a_snapshot_that_lacks_a_block_is_an_error(self):
-        env = self.save_in_step_1("block/0/")
+        env = self.save_in_step_1("member/0")
         output = run_job(self.program, 6, 3, 0, nodes=1, env=env, code=1, timeout=60)
         self.assertIn("a block that step 1 needs is missing", output)
