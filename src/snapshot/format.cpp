@@ -18,7 +18,6 @@ struct Preamble {
   std::array<char, 8> magic{'H', 'O', 'L', 'D', 'F', 'A', 'S', 'T'};
   uint32_t format = kSnapshotFormat;
 };
-static_assert(sizeof(Preamble) == kFirstPageOffset);
 using PreambleBytes = std::array<char, sizeof(Preamble)>;
 
 // Leaves the restored job half of the generations that a version can hold.
@@ -145,29 +144,38 @@ void read_part(const fs::path& directory, const SnapshotPart& part,
   if (found.hash != part.hash) refuse(path, "its checksum is not the one in the manifest");
 }
 
-uint64_t saved_size(const std::vector<Item>& page) {
-  return 2 * sizeof(uint32_t) + encoded_size(page);
+// A small value ends its item. The large ones follow the frame's body, in order.
+void list_part(const fs::path& directory, const SnapshotPart& part,
+               absl::FunctionRef<void(Item&&, SavedValue)> visit) {
+  uint64_t frame_end = sizeof(Preamble);
+  read_part(directory, part, [&](std::vector<Item>&& page) {
+    const auto attached = [](const Item& item) { return item.value.size() - inline_size(item.value); };
+    uint64_t in_body = frame_end + sizeof(FrameHeader) + encoded_size(uint64_t{page.size()});
+    uint64_t in_attachments = frame_end += sizeof(FrameHeader) + encoded_size(page);
+    for (const Item& item : page) in_attachments -= attached(item);
+    for (Item& item : page) {
+      in_body += encoded_size(item) - attached(item);
+      in_attachments += attached(item);
+      const auto size = static_cast<uint32_t>(item.value.size());
+      const SavedValue place{(item.value.large() ? in_attachments : in_body) - size, size,
+                             item.value.checksum()};
+      visit(std::move(item), place);
+    }
+  });
 }
 
-std::vector<Item> read_page(const fs::path& directory, const SnapshotPart& part, uint64_t offset) {
+Value read_value(const fs::path& directory, const SnapshotPart& part, SavedValue place) {
+  if (place.size == 0) return {};
   const fs::path path = directory / part.name;
   File file(path, File::Mode::kRead);
-  file.seek(offset);
-  FrameReader<std::vector<Item>> reader;
-  std::string scratch(kCacheStepBytes, '\0');
-  std::optional<std::vector<Item>> page;
-  const auto keep_first = [&](std::vector<Item>&& items) {
-    if (!page) page = std::move(items);
-  };
-  while (!page) {
-    const std::span<char> buffer = reader.next_buffer(scratch);
-    const size_t count = file.read(buffer);
-    if (count == 0 || !reader.received(buffer.first(count), keep_first)) {
-      refuse(path, fmt::format("a check failed after its first {} bytes", offset));
-    }
+  file.seek(place.offset);
+  size_t count = 0;
+  Value value =
+      Value::written_by(place.size, [&](char* out) { count = file.read({out, place.size}); });
+  if (count != place.size || value.checksum() != place.checksum) {
+    refuse(path, fmt::format("a check failed after its first {} bytes", place.offset));
   }
-  if (std::ranges::any_of(*page, &Value::is_refused, &Item::value)) throw std::bad_alloc();
-  return std::move(*page);
+  return value;
 }
 
 }  // namespace holdfast::core

@@ -59,10 +59,16 @@ SnapshotManifest read_manifest(const std::filesystem::path& directory);
 void read_part(const std::filesystem::path& directory, const SnapshotPart& part,
                absl::FunctionRef<void(std::vector<Item>&&)> visit);
 
-// For reading single pages of a file that read_part has checked. They follow each other directly.
-inline constexpr uint64_t kFirstPageOffset = 12;
-uint64_t saved_size(const std::vector<Item>& page);
-std::vector<Item> read_page(const std::filesystem::path& directory, const SnapshotPart& part,
-                            uint64_t offset);
+// Where a value lies in a file.
+struct SavedValue {
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+// Like read_part, but hands over each item with the place of its value.
+void list_part(const std::filesystem::path& directory, const SnapshotPart& part,
+               absl::FunctionRef<void(Item&&, SavedValue)> visit);
+Value read_value(const std::filesystem::path& directory, const SnapshotPart& part, SavedValue place);
 
 }  // namespace holdfast::core

@@ -49,7 +49,7 @@ class SavedStore final : public Endpoint {
   struct Place {
     std::string key;
     Version version = 0;
-    uint64_t page = 0;  // Its offset in the file.
+    SavedValue value;
   };
   using Index = std::vector<Place>;  // By key.
 
@@ -72,15 +72,7 @@ class SavedStore final : public Endpoint {
       const Index& index = index_of(file);
       const auto place = std::ranges::lower_bound(index, key, {}, &Place::key);
       if (place == index.end() || place->key != key) continue;
-      if (last_read_ != std::pair(file, place->page)) {
-        last_page_ = read_page(directory_, parts_[file], place->page);
-        last_read_ = {file, place->page};
-      }
-      const auto item = std::ranges::find(last_page_, key, &Item::key);
-      if (item == last_page_.end()) {
-        throw SnapshotError(quoted_path(directory_) + " has changed since it was opened");
-      }
-      return {.version = item->version, .value = item->value};
+      return {.version = place->version, .value = read_value(directory_, parts_[file], place->value)};
     }
     return {Status::kNotFound};
   }
@@ -101,10 +93,8 @@ class SavedStore final : public Endpoint {
   const Index& index_of(size_t file) {
     if (indexes_[file]) return *indexes_[file];
     Index index;
-    uint64_t offset = kFirstPageOffset;
-    read_part(directory_, parts_[file], [&](std::vector<Item>&& page) {
-      const uint64_t begin = std::exchange(offset, offset + saved_size(page));
-      for (Item& item : page) index.push_back({std::move(item.key), item.version, begin});
+    list_part(directory_, parts_[file], [&](Item&& item, SavedValue value) {
+      index.push_back({std::move(item.key), item.version, value});
     });
     std::ranges::sort(index, {}, &Place::key);
     return indexes_[file].emplace(std::move(index));
@@ -114,8 +104,6 @@ class SavedStore final : public Endpoint {
   const std::vector<SnapshotPart> parts_;
   std::mutex mutex_;
   std::vector<std::optional<Index>> indexes_;
-  std::pair<size_t, uint64_t> last_read_;
-  std::vector<Item> last_page_;
 };
 
 }  // namespace
