@@ -25,6 +25,11 @@ set(dependency_files
 add_library(holdfast_dependencies INTERFACE)
 target_include_directories(holdfast_dependencies SYSTEM INTERFACE
   ${HOLDFAST_XXHASH_INCLUDE} ${HOLDFAST_SODIUM_INCLUDE} ${HOLDFAST_YAML_INCLUDE})
+# Under -march=native and the like, Abseil 20260526 includes a header that GCC allows only after this.
+if(absl_VERSION VERSION_GREATER_EQUAL 20260526 AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_compile_options(holdfast_dependencies INTERFACE
+    "$<$<COMPILE_LANG_AND_ID:CXX,GNU>:SHELL:-include x86gprintrin.h>")
+endif()
 target_link_libraries(holdfast_dependencies INTERFACE
   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
   absl::function_ref absl::strings fmt::fmt nlohmann_json::nlohmann_json
