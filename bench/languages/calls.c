@@ -1,9 +1,19 @@
-/* Rank 0 prints the seconds that COUNT puts, get_intos and gets of SIZE bytes take. */
-#include <holdfast/holdfast.h>
+/* Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them. */
+#include <holdfast/ensemble.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+
+enum { kKeys = 6 };
+enum { kBarrier, kPut, kGetInto, kGet, kPutArray, kGetArray, kSave, kLoad, kLatest };
+enum { kPutIf = kLatest + 1, kAdd, kClaim, kClaimAndFinish, kKinds };
+
+static holdfast_store* store;
+static holdfast_checkpoints* saved;
+static holdfast_ledger* ledger;
+static holdfast_array array = {.type = "i1", .dimensions = 1};
+static int64_t step;
 
 static double now(void) {
   struct timespec time;
@@ -16,23 +26,47 @@ static void check(holdfast_result result) {
   holdfast_release(&result);
 }
 
+static holdfast_result call(int kind, long number) {
+  const char key[] = {'k', (char)('0' + number % kKeys)};
+  const size_t size = (size_t)array.shape[0];
+  char name[24];
+  const int is_named = kind == kBarrier || kind == kPutIf;
+  const size_t length = is_named ? (size_t)snprintf(name, sizeof name, "%ld", number) : 0;
+  holdfast_claim claim;
+  if (kind == kBarrier) return holdfast_barrier(store, name, length, HOLDFAST_FOREVER, NULL, 0);
+  if (kind == kPut) return holdfast_put(store, key, 2, array.data, size);
+  if (kind == kGetInto) return holdfast_get_into(store, key, 2, array.data, size);
+  if (kind == kGet) return holdfast_get(store, key, 2);
+  if (kind == kPutArray) return holdfast_put_array(store, key, 2, &array);
+  if (kind == kGetArray) return holdfast_get_array(store, key, 2, NULL, 0, &array);
+  if (kind == kSave) return holdfast_checkpoints_put(saved, ++step, 0, &array);
+  if (kind == kLoad) return holdfast_checkpoints_get(saved, step, 0, NULL, 0, &array);
+  if (kind == kLatest) return holdfast_checkpoints_latest(saved);
+  if (kind == kPutIf) return holdfast_put_if(store, name, length, "mine", 4, 0);
+  if (kind == kAdd) return holdfast_add(store, "count", 5, 1);
+  if (kind == kClaim) return holdfast_ledger_claim(ledger, &claim);
+  check(holdfast_ledger_claim(ledger, &claim));
+  return holdfast_ledger_finish(ledger, &claim, "done", 4);
+}
+
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
   const size_t size = strtoul(argv[1], NULL, 10);
-  const size_t count = strtoul(argv[2], NULL, 10);
-  char* block = memset(malloc(size), 'x', size);
-  holdfast_store* store;
+  const long count = strtol(argv[2], NULL, 10);
+  array.shape[0] = (int64_t)size;
+  array.data = memset(malloc(size), 'x', size);
   check(holdfast_open(NULL, &store));
-  for (int op = 0; op < 3 && holdfast_rank(store) == 0; ++op) {
+  check(holdfast_checkpoints_open(store, "saved", 5, 1, 2, &saved));
+  check(holdfast_ledger_open(store, "tasks", 5, 40000000, 600, &ledger));
+  for (int kind = 0; kind < (holdfast_rank(store) == 0 ? kKinds : 1); ++kind) {
+    for (long number = 0; number < kKeys; ++number) check(call(kind, number));
     const double start = now();
-    for (size_t i = 0; i < count; ++i) {
-      if (op == 0) check(holdfast_put(store, "block", 5, block, size));
-      if (op == 1) check(holdfast_get_into(store, "block", 5, block, size));
-      if (op == 2) check(holdfast_get(store, "block", 5));
-    }
-    printf("%f\n", now() - start);
+    for (long number = kKeys; number < kKeys + count; ++number) check(call(kind, number));
+    if (holdfast_rank(store) == 0) printf("%f\n", now() - start);
   }
+  holdfast_checkpoints_free(saved);
+  holdfast_ledger_free(ledger);
   check(holdfast_close(store, HOLDFAST_FOREVER));
   holdfast_free(store);
-  free(block);
+  free(array.data);
 }

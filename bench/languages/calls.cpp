@@ -1,21 +1,42 @@
-// Rank 0 prints the seconds that COUNT puts, get_intos and gets of SIZE bytes take.
+// Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them.
 #include <holdfast/store.h>
 
 #include <cstdio>
 #include <string>
+#include <vector>
 
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
-  std::string block(std::stoul(argv[1]), 'x');
+  constexpr size_t kKeys = 6;
+  std::vector<int8_t> block(std::stoul(argv[1]), 'x');
+  const holdfast::ArrayView array(block);
   const size_t count = std::stoul(argv[2]);
   holdfast::Store store = holdfast::Store::open().value();
-  if (store.rank() != 0) return 0;
+  holdfast::Checkpoints saved = store.checkpoints("saved", 1).value();
+  holdfast::Ledger ledger = store.ledger("tasks", 40'000'000, holdfast::Seconds(600)).value();
+
+  size_t number = 0;
+  int64_t step = 0;
+  const auto key = [&] { return std::string{'k', static_cast<char>('0' + number % kKeys)}; };
   const auto measure = [&](const auto& call) {
+    for (number = 0; number < kKeys; ++number) call();
     const auto start = std::chrono::steady_clock::now();
-    for (size_t i = 0; i < count; ++i) call().check();
-    std::printf("%f\n", holdfast::Seconds(std::chrono::steady_clock::now() - start).count());
+    for (; number < kKeys + count; ++number) call();
+    const holdfast::Seconds taken = std::chrono::steady_clock::now() - start;
+    if (store.rank() == 0) std::printf("%f\n", taken.count());
   };
-  measure([&] { return store.put("block", block); });
-  measure([&] { return store.get_into("block", block); });
-  measure([&] { return store.get("block"); });
+  measure([&] { store.barrier(std::to_string(number)).value(); });
+  if (store.rank() != 0) return 0;
+  measure([&] { store.put(key(), block).check(); });
+  measure([&] { store.get_into(key(), block).check(); });
+  measure([&] { store.get(key()).check(); });
+  measure([&] { store.put_array(key(), array).check(); });
+  measure([&] { store.get_array(key(), array).check(); });
+  measure([&] { saved.put(++step, 0, array).check(); });
+  measure([&] { saved.get(step, 0, array).check(); });
+  measure([&] { saved.latest().check(); });
+  measure([&] { store.put_if(std::to_string(number), "mine", 0).check(); });
+  measure([&] { store.add("count").check(); });
+  measure([&] { ledger.claim().value(); });
+  measure([&] { ledger.claim().value().finish("done").value(); });
 }

@@ -1,30 +1,55 @@
-! Rank 0 prints the seconds that COUNT puts, get_intos and gets of SIZE bytes take.
+! Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them.
 program calls
   use, intrinsic :: iso_fortran_env, only: int8, int64
   use holdfast
   implicit none
+  integer, parameter :: keys = 6, kinds = 13
   type(holdfast_store) :: store
-  type(holdfast_result) :: result
+  type(holdfast_checkpoints) :: saved
+  type(holdfast_ledger) :: ledger
   integer(int8), allocatable :: block(:)
   integer(int64) :: start, finish, rate
-  integer :: op, i
+  integer :: kind, number, step = 0
 
   allocate (block(argument(1)), source=1_int8)
   call holdfast_check(store%open())
-  do op = 1, merge(3, 0, store%rank == 0)
-    call system_clock(start, rate)
-    do i = 1, argument(2)
-      if (op == 1) result = store%put("block", block)
-      if (op == 2) result = store%get_into("block", block)
-      if (op == 3) result = store%get("block")
-      call result%check()
+  call holdfast_check(store%checkpoints("saved", 1, saved))
+  call holdfast_check(store%ledger("tasks", 40000000, ledger, lease=600))
+  do kind = 1, merge(kinds, 1, store%rank == 0)
+    do number = 0, keys + argument(2) - 1
+      if (number == keys) call system_clock(start, rate)
+      call make_call()
     end do
     call system_clock(finish)
-    print *, dble(finish - start)/rate
+    if (store%rank == 0) print *, dble(finish - start)/rate
   end do
+  call saved%free()
+  call ledger%free()
   call holdfast_check(store%close())
 
 contains
+
+  subroutine make_call()
+    type(holdfast_claim) :: task
+    character(2) :: key
+    character(12) :: name
+    key = "k"//achar(iachar("0") + mod(number, keys))
+    if (kind == 1 .or. kind == 10) write (name, '(i0)') number
+    if (kind == 7) step = step + 1
+    if (kind == 1) call holdfast_check(store%barrier(name))
+    if (kind == 2) call holdfast_check(store%put(key, block))
+    if (kind == 3) call holdfast_check(store%get_into(key, block))
+    if (kind == 4) call holdfast_check(store%get(key))
+    if (kind == 5) call holdfast_check(store%put_array(key, block))
+    if (kind == 6) call holdfast_check(store%get_array(key, block))
+    if (kind == 7) call holdfast_check(saved%put(step, 0, block))
+    if (kind == 8) call holdfast_check(saved%get(step, 0, block))
+    if (kind == 9) call holdfast_check(saved%latest())
+    if (kind == 10) call holdfast_check(store%put_if(name, "mine", 0_int64))
+    if (kind == 11) call holdfast_check(store%add("count", 1_int64))
+    if (kind >= 12) call holdfast_check(ledger%claim(task))
+    if (kind == 13) call holdfast_check(task%finish("done"))
+  end subroutine
 
   integer function argument(position)
     integer, intent(in) :: position

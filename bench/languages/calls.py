@@ -1,13 +1,42 @@
-"""Rank 0 prints the seconds that COUNT puts, get_intos and gets of SIZE bytes take."""
+"""Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes, for costs.py."""
+
+from __future__ import annotations
 
 import sys
-from timeit import timeit
+import time
+from collections.abc import Callable
+
+import numpy
 
 import holdfast
 
+KEYS = [f"k{number}" for number in range(6)]
 size, count = map(int, sys.argv[1:])
+block = numpy.full(size, ord("x"), "i1")
+
 with holdfast.open() as store:
-    names = {"store": store, "block": bytearray(b"x" * size)}
-    if store.rank == 0:
-        for call in ("put('block', block)", "get_into('block', block)", "get('block').view"):
-            print(timeit(f"store.{call}", number=count, globals=names))
+    saved = store.checkpoints("saved")
+    ledger = store.ledger("tasks", 40_000_000, lease=600)
+    calls: list[Callable[[int], object]] = [
+        lambda number: store.barrier(str(number)),
+        lambda number: store.put(KEYS[number % 6], block),
+        lambda number: store.get_into(KEYS[number % 6], block),
+        lambda number: store.get(KEYS[number % 6]),
+        lambda number: store.put_array(KEYS[number % 6], block),
+        lambda number: store.get_array(KEYS[number % 6], out=block),
+        lambda number: saved.put(number, 0, block),
+        lambda number: saved.get(len(KEYS) + count - 1, 0, out=block),
+        lambda number: saved.latest(),
+        lambda number: store.put_if(str(number), b"mine", 0),
+        lambda number: store.add("count", 1),
+        lambda number: next(ledger),
+        lambda number: next(ledger).finish(b"done"),
+    ]
+    for call in calls if store.rank == 0 else calls[:1]:
+        for number in range(len(KEYS)):
+            call(number)
+        start = time.perf_counter()
+        for number in range(len(KEYS), len(KEYS) + count):
+            call(number)
+        if store.rank == 0:
+            print(time.perf_counter() - start)

@@ -1,6 +1,7 @@
 """Times the same calls from each language, in turn, and prints the median microseconds a call.
 
-A job of one rank has no network, so it shows what a binding itself costs.
+A job of one rank has no network, so it shows what a binding itself costs. Plain values and
+arrays take turns on the same six keys, so they have the same holders. It needs NumPy.
 """
 
 import argparse
@@ -11,9 +12,10 @@ import sys
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-CALLS = ("put", "get_into", "get")
+SIZED = ("put", "get_into", "get", "put_array", "get_array", "checkpoint put", "checkpoint get")
+CALLS = ("barrier", *SIZED, "latest", "put_if", "add", "claim", "claim and finish")
 # Ranks, bytes in a value, and calls.
-CASES = ((1, 128, 200_000), (6, 64 << 10, 1500), (6, 1 << 20, 300), (6, 8 << 20, 50))
+CASES = ((1, 200, 12_000), (6, 200, 600), (6, 100_000, 300), (6, 3_000_000, 48), (6, 40_000_000, 6))
 
 
 def microseconds(build: Path, program: list[str], ranks: int, size: int, count: int) -> list[float]:
@@ -31,7 +33,7 @@ def main() -> None:
     programs = {name: [f"{arguments.build}/bin/calls_{name}"] for name in ("cpp", "c", "fortran")}
     programs["python"] = [sys.executable, f"{HERE}/calls.py"]
 
-    print("ranks    bytes call     " + "".join(f"{name:>10}" for name in programs))
+    print("ranks    bytes call             " + "".join(f"{name:>10}" for name in programs))
     for ranks, size, count in CASES:
         rounds = [
             [
@@ -41,8 +43,11 @@ def main() -> None:
             for _ in range(arguments.rounds)
         ]
         for index, call in enumerate(CALLS):
+            if size > CASES[0][1] and call not in SIZED:
+                continue
             medians = [statistics.median(run[index] for run in runs) for runs in zip(*rounds)]
-            print(f"{ranks:5} {size:8} {call:9}" + "".join(f"{median:10.2f}" for median in medians))
+            figures = "".join(f"{median:10.1f}" for median in medians)
+            print(f"{ranks:5} {size:8} {call:17}{figures}", flush=True)
 
 
 if __name__ == "__main__":
