@@ -2,11 +2,14 @@
  *
  * Sections with gaps are packed here, on the heap. A `contiguous` argument would leave that to the
  * caller's compiler, which under -Ofast packs on the stack, and overflows it. */
+#define _DEFAULT_SOURCE /* NOLINT(bugprone-reserved-identifier): for madvise. */
 #include <ISO_Fortran_binding.h>
 #include <stddef.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #include "holdfast/ensemble.h"
 
@@ -17,6 +20,19 @@ typedef struct {
 
 /* Every call refuses this. */
 static const holdfast_fortran_span kRefused = {NULL, 1};
+
+/* Small pages of new memory would fault at a fraction of the speed at which values arrive. */
+static void prefer_huge_pages(char* memory, size_t bytes) {
+  const size_t huge_page = (size_t)2 << 20;
+  const size_t skipped = -(uintptr_t)memory % huge_page;
+  if (bytes < 2 * huge_page) return;
+  madvise(memory + skipped, (bytes - skipped) / huge_page * huge_page, MADV_HUGEPAGE);
+}
+
+void holdfast_fortran_fill_new(char* to, const char* from, size_t bytes) {
+  prefer_huge_pages(to, bytes);
+  memcpy(to, from, bytes);
+}
 
 /* The leading axes along which an array has no gaps, and the bytes that they span. */
 typedef struct {
@@ -78,6 +94,7 @@ holdfast_fortran_span holdfast_fortran_pack(const CFI_cdesc_t* object, int fill)
   if (span.size == 0 || first_run(object).axes == object->rank) return span;
   span.data = malloc(span.size);
   if (span.data == NULL) return kRefused;
+  prefer_huge_pages(span.data, span.size);
   if (fill) move(object, span.data, span.size, 0);
   return span;
 }

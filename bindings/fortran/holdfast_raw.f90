@@ -77,7 +77,7 @@ module holdfast_raw
       type(c_ptr), value :: text
     end function
 
-    subroutine memcpy(to, from, size) bind(c)
+    subroutine fill_new(to, from, size) bind(c, name="holdfast_fortran_fill_new")
       import
       character(kind=c_char), intent(out) :: to(*)
       type(c_ptr), value :: from
@@ -232,7 +232,7 @@ contains
     type(raw_bytes), intent(in) :: bytes
     character(:), allocatable, intent(out) :: text
     allocate (character(bytes%size) :: text)
-    if (bytes%size > 0) call memcpy(text, bytes%data, bytes%size)
+    if (bytes%size > 0) call fill_new(text, bytes%data, bytes%size)
   end subroutine
 
   ! The bytes of a string without its trailing blanks, which Fortran pads with.

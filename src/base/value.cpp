@@ -131,17 +131,21 @@ Value::~Value() {
   ::operator delete(block_);
 }
 
-Value Value::copy_of(std::string_view bytes) {
+Value Value::copy_of(std::string_view bytes, std::string_view tail) {
   if (bytes.size() <= kCacheStepBytes) {
-    return written_by(bytes.size(), [&](char* out) { bytes.copy(out, bytes.size()); });
+    return written_by(bytes.size() + tail.size(), [&](char* out) {
+      tail.copy(out + bytes.copy(out, bytes.size()), tail.size());
+    });
   }
-  Value value = uninitialized(bytes.size(), 0);
+  Value value = uninitialized(bytes.size() + tail.size(), 0);
   RunningHash hash;
   for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
     const std::string_view step = bytes.substr(done, kCacheStepBytes);
     step.copy(value.block_->data + done, step.size());
     hash.add(step);
   }
+  tail.copy(value.block_->data + bytes.size(), tail.size());
+  hash.add(tail);
   value.block_->checksum = static_cast<uint32_t>(hash.result());
   return value;
 }

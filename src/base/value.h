@@ -23,8 +23,8 @@ class Value {
   Value& operator=(Value other) noexcept;
   ~Value();
 
-  // Copies the bytes and computes their checksum.
-  static Value copy_of(std::string_view bytes);
+  // Copies the bytes, and `tail` after them, and computes their checksum.
+  static Value copy_of(std::string_view bytes, std::string_view tail = "");
   // Has `write` fill `size` bytes in place, and computes their checksum.
   static Value written_by(size_t size, absl::FunctionRef<void(char*)> write);
   // Room for bytes whose checksum is known. Fill writable() before sharing the value.

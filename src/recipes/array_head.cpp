@@ -21,9 +21,7 @@ Value ArrayHead::with(std::string_view elements) const {
   std::string tail = encode(*this);
   const auto length = static_cast<HeadLength>(tail.size());
   tail.append(reinterpret_cast<const char*>(&length), sizeof length).append(kArrayMark);
-  return Value::written_by(elements.size() + tail.size(), [&](char* out) {
-    std::ranges::copy(tail, std::ranges::copy(elements, out).out);
-  });
+  return Value::copy_of(elements, tail);
 }
 
 std::optional<ArrayHead> ArrayHead::of(const Value& value) {

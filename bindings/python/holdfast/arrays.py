@@ -81,7 +81,7 @@ def _dtype_of(name: str) -> Any:
         name = f"U{int(text[1]) // 4}"
     elif re.fullmatch(r"b[248]", name):  # Fortran's wider logicals.
         name = f"i{name[1]}"
-    if not re.fullmatch(r"[biufcSU]\d+|[mM]8(\[\w+\])?", name):
+    if not re.fullmatch(r"[biufcSUV]\d+|[mM]8(\[\w+\])?", name):
         raise InvalidArgument(f"the array's type is {name!r}, which NumPy does not have")
     return numpy.dtype(name)
 
