@@ -77,8 +77,8 @@ int demo(const Arguments& given) {
   fmt::print("\n{}  the result is bit for bit that of the run with no faults\n", mark(same));
   fmt::print("{}  {} of {} tasks finished exactly once ({} taken over, {} late ones refused)\n",
              mark(once), stormy.finished_once, tasks, stormy.taken_over, stormy.fenced);
-  fmt::print("{}  all five promises hold in the history of {} plain calls beside them\n", mark(kept),
-             stormy.verdict.calls);
+  fmt::print("{}  all five promises hold in the history of {} plain calls beside them\n",
+             mark(kept), stormy.verdict.calls);
   if (!kept) fmt::print("\n{}", to_text(calm.verdict.ok() ? stormy.verdict : calm.verdict));
   fmt::print("\n{} The longest stall was {:.0f} ms. Errors on healthy ranks: {}.\n",
              passed ? "Passed." : "FAILED.", stall_ms, stormy.verdict.healthy_errors);

@@ -1,4 +1,5 @@
-/* Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them. */
+/* Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them.
+ */
 #include <holdfast/ensemble.h>
 #include <stdio.h>
 #include <stdlib.h>

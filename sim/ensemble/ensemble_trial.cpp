@@ -9,6 +9,7 @@
 #include "recipes/checkpoints.h"
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger.h"
+#include "recipes/upload_notes.h"
 #include "sim/ensemble/program.h"
 #include "sim/injector.h"
 
@@ -194,13 +195,24 @@ class Ensemble : Observer {
     }
   }
 
+  // With no patience it also gives up the uploads of writers that are alive.
+  void collect_uploads(Program& self, Duration patience) {
+    UploadCollector collector(self, patience);
+    for (Rank slot; slot.value < cluster_.layout().size(); slot = slot.next()) {
+      counts_["upload_collected"] += surely([&] { return collector.look_at(slot); });
+    }
+  }
+
   void use_array(Program& self) {
+    if (self.dice().chance(0.2)) collect_uploads(self, patience_);
     if (self.dice().chance(0.6)) {
       const bool is_large = self.dice().chance(0.6);
       const std::vector<uint64_t> elements(is_large ? ArrayHead::kMostInlineBytes / 8 + 1 : 10,
                                            self.random());
       array_stamps_.insert(elements[0]);
+      if (is_large && self.dice().chance(0.1)) die_in_upload(self);
       const Version version = surely([&] { return put(self, elements); });
+      self.on_call = {};
       array_version_ = std::max(array_version_, version);
       ++counts_[is_large ? "array_in_chunks" : "array_in_one"];
     }
@@ -210,6 +222,19 @@ class Ensemble : Observer {
     require(read.version >= at_least, "array", "an old one was read");
     require(read.version == 0 || array_stamps_.contains(read.stamp), "array", "nobody wrote it");
     array_version_ = std::max(array_version_, read.version);
+  }
+
+  // The node is killed when the program sends its last chunk.
+  void die_in_upload(Program& self) {
+    self.on_call = [this, rank = self.process().rank(), chunks = 0](const Call& call) mutable {
+      if (call.op != Op::kPut || ++chunks != 3 || deaths_ == 2) return;
+      ++deaths_;
+      ++deaths_in_uploads_;
+      ++counts_["death_in_upload"];
+      cluster_.agenda().after({}, [this, node = cluster_.layout().node_of(rank)] {
+        faults_.apply(FaultKind::kKill, faults_.ranks_of({&node, 1}), 2s);
+      });
+    };
   }
 
   static Version put(Program& self, const std::vector<uint64_t>& elements) {
@@ -273,9 +298,19 @@ class Ensemble : Observer {
       }
     }
     check_checkpoint(*open_checkpoints(self));
+    collect_uploads(self, 0s);
+    const Stamped last =
+        read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
+    require(last.version >= array_version_, "array", "it was collected");
+    const auto count_keys = [&] {
+      return surely([&] { return self.keys_with(hidden_key("a", "")); }).size();
+    };
+    // The array's own are three chunks and their list. Other deaths may come just before a commit.
+    require(count_keys() <= 4 || deaths_ > deaths_in_uploads_ || patience_ == 0s, "array",
+            "a dead writer's chunks were not collected");
     surely([&] { return put(self, {1}); });
-    // A writer that dies after another has freed its upload may have put more chunks since.
-    const size_t left = surely([&] { return self.keys_with(hidden_key("a", "")); }).size();
+    // A writer whose note was collected while it lived may have put more chunks, and then died.
+    const size_t left = count_keys();
     require(left == 0 || deaths_ > 0, "array", fmt::format("{} of its keys were not freed", left));
     counts_["array_keys_left"] += left;
   }
@@ -284,10 +319,12 @@ class Ensemble : Observer {
   std::map<std::string_view, uint64_t>& counts_;
   const int64_t tasks_ = dice_.between(0, dice_.chance(0.3) ? 1500 : 60);
   const Duration lease_ = std::chrono::ceil<Duration>(dice_.magnitude(5ms, 3s));
+  const Duration patience_ = dice_.chance(0.3) ? 0s : 60s;
   harness::History history_;
   Cluster cluster_;
   Injector faults_;
   uint32_t deaths_ = 0;
+  uint32_t deaths_in_uploads_ = 0;
   std::set<Rank> ever_down_;
   std::array<Cycle, kCycles> cycles_;
   std::set<uint64_t> array_stamps_;

@@ -129,6 +129,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
   writer->start(session->endpoint());
+  session->start_tidying();
   if (!options.series.directory.empty()) session->start_saving(options.series, config.log);
   return session;
 }

@@ -165,6 +165,7 @@ bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
   endpoint_->shutdown();
   if (writer_) writer_->stop();
   if (autosaver_) autosaver_->stop();
+  caretaker_.reset();
   for (const Job& job : jobs_) job.result.wait();
   jobs_.clear();
   return true;

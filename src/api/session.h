@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "api/autosaver.h"
+#include "api/caretaker.h"
 #include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
@@ -60,6 +61,7 @@ class Session {
   void start_saving(const SeriesOptions& series, Autosaver::Log log) {
     autosaver_ = std::make_unique<Autosaver>(*local_, series, std::move(log));
   }
+  void start_tidying() { caretaker_ = std::make_unique<Caretaker>(*this); }
 
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] LocalRank* local() const { return local_; }
@@ -121,6 +123,7 @@ class Session {
   std::list<Job> jobs_;
   BackgroundTasks without_threads_;
   std::unique_ptr<Autosaver> autosaver_;
+  std::unique_ptr<Caretaker> caretaker_;
 };
 
 }  // namespace holdfast::core

@@ -15,7 +15,9 @@ constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
 class SessionFlight final : public Client::Flight {
  public:
-  explicit SessionFlight(Session& session) : session_(session) { session.check_not_forked(); }
+  SessionFlight(Session& session, bool is_users) : session_(session), is_users_(is_users) {
+    session.check_not_forked();
+  }
   ~SessionFlight() override {
     if (has_waits_) session_.endpoint().cancel_waits(arrived_.get());
   }
@@ -27,7 +29,7 @@ class SessionFlight final : public Client::Flight {
       has_waits_ = true;
       work.reset();
     }
-    const Duration retry_for = session_.call_options().retry_for;
+    const Duration retry_for = is_users_ ? session_.call_options().retry_for : Duration{};
     for (Call& call : calls) {
       call.retry_for = retry_for;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
@@ -56,7 +58,7 @@ class SessionFlight final : public Client::Flight {
       return taken;
     }
     if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
-    if (!session_.is_interrupted()) return {};
+    if (!is_users_ || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);
   }
@@ -75,6 +77,7 @@ class SessionFlight final : public Client::Flight {
 
  private:
   Session& session_;
+  bool is_users_;
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
   size_t uncollected_ = 0;
@@ -85,7 +88,7 @@ class SessionFlight final : public Client::Flight {
 }  // namespace
 
 std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
-  return std::make_unique<SessionFlight>(session_);
+  return std::make_unique<SessionFlight>(session_, caller_ == Caller::kUser);
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {

@@ -11,7 +11,11 @@ class Session;
 // Gives the recipes a store's calls, with its retry_for and the user's interruptions.
 class SessionClient final : public Client {
  public:
-  explicit SessionClient(Session& session) : session_(session) {}
+  // The library's own calls are neither repeated nor interrupted.
+  enum class Caller : uint8_t { kUser, kLibrary };
+
+  explicit SessionClient(Session& session, Caller caller = Caller::kUser)
+      : session_(session), caller_(caller) {}
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
@@ -23,6 +27,7 @@ class SessionClient final : public Client {
 
  private:
   Session& session_;
+  Caller caller_;
   std::mutex mutex_;
   CrewPtr crew_;
   Time fetched_;  // By a guest.

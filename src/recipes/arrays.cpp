@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "recipes/upload_notes.h"
 #include "recipes/uploads.h"
 
 namespace holdfast::core {
@@ -9,7 +10,8 @@ namespace {
 
 constexpr size_t kChunkWindow = 4;
 
-// For work after the outcome is decided. What it leaves is freed by the key's next write.
+// For work after the outcome is decided. What it leaves is freed by an UploadCollector, or by the
+// key's next write.
 void tidy(absl::FunctionRef<void()> work) {
   try {
     work();
@@ -43,25 +45,32 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
 }
 
 // Returns false if the upload was given up by a process that took this one for dead.
-bool upload(Client& client, Uploads& uploads, const std::string& key, const ArrayHead& head,
-            std::string_view elements, Version replaces) {
+bool upload(Client& client, Uploads& uploads, NoteKeeper& note, const std::string& key,
+            const ArrayHead& head, std::string_view elements, Version replaces) {
+  const auto give_up = [&] {
+    tidy([&] {
+      uploads.give_up(head.upload, head.chunks());
+      note.remove();
+    });
+  };
   try {
     uploads.begin(head.upload, head.chunks(), replaces);
     client.run_all(
         head.chunks(), kChunkWindow,
         [&](size_t index) {
+          note.keep(head.upload, head.chunks());
           return Call{Op::kPut, chunk_key(key, head.upload, index),
                       Value::copy_of(elements.substr(index * head.chunk_bytes, head.chunk_bytes))};
         },
         [](size_t, Outcome&&) {});
     if (uploads.seal(head.upload)) return true;
   } catch (CallFailed& failed) {
-    tidy([&] { uploads.give_up(head.upload, head.chunks()); });
+    give_up();
     // Whatever became of that write, the array has not changed.
     if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
     throw;
   }
-  tidy([&] { uploads.give_up(head.upload, head.chunks()); });
+  give_up();
   return false;
 }
 
@@ -74,16 +83,21 @@ Version put_in_chunks(Client& client, const std::string& key, const ArrayShape& 
   const Version replaces = client.get(key).version;
   ArrayHead head{shape, client.random(),
                  ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()};
-  while (!upload(client, uploads, key, head, elements, replaces)) {
+  NoteKeeper note(client, key);
+  while (!upload(client, uploads, note, key, head, elements, replaces)) {
     if (const Version now = client.get(key).version; now != replaces) return now;
     head.upload = client.random();
   }
   const Outcome outcome = client.run({Op::kPutIf, key, head.with({}), replaces});
   tidy([&] {
-    if (outcome.status != Status::kOk) return uploads.give_up(head.upload, head.chunks());
-    uploads.sweep();
-    // The key was absent, written and erased again meanwhile, and these chunks went with it.
-    if (!uploads.keeps(head.upload)) client.run({Op::kEraseIf, key, {}, outcome.version});
+    if (outcome.status != Status::kOk) {
+      uploads.give_up(head.upload, head.chunks());
+    } else {
+      uploads.sweep();
+      // The key was absent, written and erased again meanwhile, and these chunks went with it.
+      if (!uploads.keeps(head.upload)) client.run({Op::kEraseIf, key, {}, outcome.version});
+    }
+    note.remove();
   });
   return outcome.version;
 }

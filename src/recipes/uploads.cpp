@@ -36,6 +36,19 @@ void Uploads::give_up(uint64_t upload, uint64_t chunks) {
   free(upload, chunks);
 }
 
+void Uploads::abandon(uint64_t upload, uint64_t chunks) {
+  record_.read();
+  record_.update([&](List& list) {
+    const auto own = std::ranges::find(list, upload, &Upload::id);
+    if (own == list.end() || own->stage != Stage::kWriting) return false;
+    own->stage = Stage::kGivenUp;
+    return true;
+  });
+  // Its writer may have put more chunks after another process freed it.
+  if (!keeps(upload)) free(upload, chunks);
+  sweep();
+}
+
 void Uploads::sweep() {
   record_.read();
   record_.update([&](List& list) { return judge(list); });

@@ -19,6 +19,9 @@ class Uploads {
   // they have been given up already.
   [[nodiscard]] bool seal(uint64_t upload);
   void give_up(uint64_t upload, uint64_t chunks);
+  // For a writer that seems to have died: gives its upload up unless that is sealed, and sweeps.
+  // The upload must have begun, so that one which is not listed can never be sealed.
+  void abandon(uint64_t upload, uint64_t chunks);
   // Frees all chunks that are not the array's, and never will be.
   void sweep();
   [[nodiscard]] bool keeps(uint64_t upload) const;  // As of the last sweep.

@@ -149,7 +149,9 @@ void list_part(const fs::path& directory, const SnapshotPart& part,
                absl::FunctionRef<void(Item&&, SavedValue)> visit) {
   uint64_t frame_end = sizeof(Preamble);
   read_part(directory, part, [&](std::vector<Item>&& page) {
-    const auto attached = [](const Item& item) { return item.value.size() - inline_size(item.value); };
+    const auto attached = [](const Item& item) {
+      return item.value.size() - inline_size(item.value);
+    };
     uint64_t in_body = frame_end + sizeof(FrameHeader) + encoded_size(uint64_t{page.size()});
     uint64_t in_attachments = frame_end += sizeof(FrameHeader) + encoded_size(page);
     for (const Item& item : page) in_attachments -= attached(item);
@@ -170,8 +172,9 @@ Value read_value(const fs::path& directory, const SnapshotPart& part, SavedValue
   File file(path, File::Mode::kRead);
   file.seek(place.offset);
   size_t count = 0;
-  Value value =
-      Value::written_by(place.size, [&](char* out) { count = file.read({out, place.size}); });
+  Value value = Value::written_by(place.size, [&](char* out) {
+    count = file.read({out, place.size});
+  });
   if (count != place.size || value.checksum() != place.checksum) {
     refuse(path, fmt::format("a check failed after its first {} bytes", place.offset));
   }

@@ -69,6 +69,7 @@ struct SavedValue {
 // Like read_part, but hands over each item with the place of its value.
 void list_part(const std::filesystem::path& directory, const SnapshotPart& part,
                absl::FunctionRef<void(Item&&, SavedValue)> visit);
-Value read_value(const std::filesystem::path& directory, const SnapshotPart& part, SavedValue place);
+Value read_value(const std::filesystem::path& directory, const SnapshotPart& part,
+                 SavedValue place);
 
 }  // namespace holdfast::core

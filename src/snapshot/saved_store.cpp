@@ -72,7 +72,8 @@ class SavedStore final : public Endpoint {
       const Index& index = index_of(file);
       const auto place = std::ranges::lower_bound(index, key, {}, &Place::key);
       if (place == index.end() || place->key != key) continue;
-      return {.version = place->version, .value = read_value(directory_, parts_[file], place->value)};
+      return {.version = place->version,
+              .value = read_value(directory_, parts_[file], place->value)};
     }
     return {Status::kNotFound};
   }

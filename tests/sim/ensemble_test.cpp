@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include "sim/cluster.h"
 #include "sim/ensemble/ensemble_costs.h"
@@ -7,18 +8,34 @@
 namespace holdfast::sim {
 namespace {
 
-TEST(Ensemble, ItsCallsKeepTheirPromisesThroughFaults) {
+// The programs' threads take turns, which is many times quicker on one core than across idle ones.
+class Ensemble : public testing::Test {
+ protected:
+  Ensemble() {
+    sched_getaffinity(0, sizeof allowed_, &allowed_);
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    sched_setaffinity(0, sizeof one, &one);
+  }
+  ~Ensemble() override { sched_setaffinity(0, sizeof allowed_, &allowed_); }
+
+ private:
+  cpu_set_t allowed_{};
+};
+
+TEST_F(Ensemble, ItsCallsKeepTheirPromisesThroughFaults) {
   std::map<std::string_view, uint64_t> counts;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     EXPECT_NO_THROW(try_ensemble(seed, counts)) << "seed " << seed;
   }
-  for (const char* path : {"finish_lost", "ledger_retired", "barrier_without_a_rank",
-                           "array_in_chunks", "checkpoint_refused", "checkpoint_read"}) {
+  for (const char* path :
+       {"finish_lost", "ledger_retired", "barrier_without_a_rank", "array_in_chunks",
+        "death_in_upload", "checkpoint_refused", "checkpoint_read"}) {
     EXPECT_GT(counts[path], 0) << path;
   }
 }
 
-TEST(Ensemble, ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey) {
+TEST_F(Ensemble, ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey) {
   const EnsembleCosts costs = measure_ensemble(8, 40'000'000, 200);
   EXPECT_EQ(costs.finished, 64 * 200);
   EXPECT_LT(costs.calls, costs.finished * 5 / 2);

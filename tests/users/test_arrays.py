@@ -128,6 +128,16 @@ class Arrays(ArrayTest):
         # Chunks that were on their way when it died have landed or been given up by now.
         eventually(lambda: self.stored_bytes() < 17 * MIB)
 
+    def test_a_dead_writers_chunks_are_freed_though_nobody_writes_its_key_again(self):
+        store = self.open({1: DIES_IN_A_PUT}, retry_for=60)
+        store.put_array("big", numpy.arange(2.0 * MIB))
+        store["go"] = b""
+        eventually(lambda: store.status(0)["data"]["bytes"] > 48 * MIB)
+        self.signal(signal.SIGKILL, 1)
+        eventually(store.down_ranks)
+        eventually(lambda: self.stored_bytes() < 17 * MIB)
+        self.assert_same(store.get_array("big"), numpy.arange(2.0 * MIB))
+
     def test_fortran_sees_the_same_elements_at_the_same_indices(self):
         store, grid = self.open(), numpy.arange(12.0).reshape(3, 4)
         store.put_array("rows", grid)

@@ -1,0 +1,45 @@
+#include "api/caretaker.h"
+
+#include <system_error>
+
+#include "recipes/upload_notes.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr std::chrono::seconds kCaretakerRest{10};
+// Far longer than a chunk takes on the slowest link, as a writer that is given up begins again.
+constexpr std::chrono::seconds kPatienceWithWriters{60};
+
+}  // namespace
+
+Caretaker::Caretaker(Session& session) : client_(session, SessionClient::Caller::kLibrary) {
+  try {
+    thread_ = Thread("holdfast-tidy", [this] { work(); });
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // The rank works without it, and an array's next write frees its chunks too.
+  }
+}
+
+Caretaker::~Caretaker() {
+  const std::scoped_lock lock(mutex_);
+  is_stopped_ = true;
+  stopping_.notify_all();
+}
+
+void Caretaker::work() {
+  UploadCollector collector(client_, kPatienceWithWriters);
+  while (rest()) {
+    try {
+      collector.look();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
+    }
+  }
+}
+
+bool Caretaker::rest() {
+  std::unique_lock lock(mutex_);
+  return !stopping_.wait_for(lock, kCaretakerRest, [&] { return is_stopped_; });
+}
+
+}  // namespace holdfast::core

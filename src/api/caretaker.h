@@ -1,0 +1,28 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "api/session_client.h"
+#include "runtime/thread.h"
+
+namespace holdfast::core {
+
+// Frees the chunks that dead writers of arrays have left, every few seconds. Each rank has one.
+class Caretaker {
+ public:
+  explicit Caretaker(Session& session);
+  ~Caretaker();
+
+ private:
+  void work();
+  bool rest();  // False once stopped.
+
+  SessionClient client_;
+  std::mutex mutex_;
+  std::condition_variable stopping_;
+  bool is_stopped_ = false;
+  Thread thread_;
+};
+
+}  // namespace holdfast::core
