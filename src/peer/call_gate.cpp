@@ -18,7 +18,8 @@ constexpr uint64_t kAnswerTolerance = 4;
 
 const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::Demand* other) {
   if (other == nullptr) return &one;
-  return std::pair(one.began, one.number) < std::pair(other->began, other->number) ? &one : other;
+  const bool is_older = std::pair(one.seniority, one.number) < std::pair(other->seniority, other->number);
+  return is_older ? &one : other;
 }
 
 }  // namespace
@@ -86,7 +87,7 @@ bool CallGate::is_held(const Demand& demand) {
          window_.has_its_share(destination_of(demand)) ||
          !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now)) ||
          (kind_of(demand) != kBlock &&
-          !is_ready(node_windows_.room_at(demand.range, cost_of(demand))));
+          !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 
 // Once calls are turned away, each that is served has waited for as long as it may, so that must
@@ -121,7 +122,7 @@ std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
 
 void CallGate::enqueue(const Demand& demand) {
   const LineId id = line_of(demand);
-  const Place place(demand.began, demand.number);
+  const Place place(demand.seniority, demand.number);
   Line& line = lines_[id];
   if (line.empty() || place < line.begin()->first) {
     auto& heads = heads_[class_of(demand)];
@@ -134,7 +135,7 @@ void CallGate::enqueue(const Demand& demand) {
 
 void CallGate::withdraw(const Demand& demand) {
   const LineId id = line_of(demand);
-  const Place place(demand.began, demand.number);
+  const Place place(demand.seniority, demand.number);
   const auto found = lines_.find(id);
   if (found == lines_.end() || found->second.erase(place) == 0) return;
   Line& line = found->second;

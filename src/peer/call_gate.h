@@ -24,6 +24,7 @@ class CallGate {
   struct Demand {
     uint64_t number = 0;
     Time began;
+    Time seniority;  // The earlier, the sooner it is served.
     Time deadline;  // It is handed back then, if it still waits.
     RangeId range;
     uint32_t key_bytes = 0;
@@ -98,7 +99,7 @@ class CallGate {
   // The calls of one kind that go ahead, or those that do not.
   static constexpr size_t kClasses = size_t{2} * kKinds;
 
-  using Place = std::pair<Time, uint64_t>;  // When the call began, and its number.
+  using Place = std::pair<Time, uint64_t>;  // The call's seniority and number.
   using LineId = uint64_t;                  // A range and a class.
   using Line = absl::btree_map<Place, Demand>;
   using Head = std::pair<Place, LineId>;

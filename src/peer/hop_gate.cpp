@@ -31,7 +31,7 @@ bool HopGate::admit(const Request& request) {
           ? cost_of_call(request.key.size(), request.value.size(), context_.layout().copies())
           : cost_of_read(request.key.size(), answer_sizes_.last(AnswerSizes::kind_of(request.key)));
   const LineId id(request.range, cost.lane());
-  if (!lines_.contains(id) && windows_.room_at(request.range, cost) <= context_.now) {
+  if (!lines_.contains(id) && windows_.room_at(request.range, cost, request.began) <= context_.now) {
     note_flight(request, windows_.take(request.range, cost, request.target), {});
     return true;
   }
@@ -101,7 +101,7 @@ Time HopGate::serve(Line& line, Send send) {
     const RangeId range = first.request.range;
     // Its origin sends it again, to the range's new holders.
     const bool is_stale = context_.view->range(range).generation > first.request.generation;
-    if (const Time room_at = windows_.room_at(range, first.cost);
+    if (const Time room_at = windows_.room_at(range, first.cost, first.request.began);
         !is_stale && room_at > context_.now) {
       return std::min(room_at, line.late_at);
     }
@@ -126,6 +126,7 @@ void HopGate::forget_unanswered() {
 }
 
 Time HopGate::tick(Send send, Send give_back) {
+  windows_.next_turn();
   if (context_.now >= sweep_at_) forget_unanswered();
   Time due = flights_.empty() ? kNever : sweep_at_;
   for (auto line = lines_.begin(); line != lines_.end();) {

@@ -5,6 +5,8 @@ namespace {
 
 // By then a window has faded most of the way back to its first size.
 constexpr Duration kIdleLife = 4 * kHalfLife;
+// The oldest request may take its room, or go away, without a word to the others.
+constexpr Duration kNextTurn = milliseconds(2);
 
 }  // namespace
 
@@ -24,19 +26,29 @@ Window::Destination NodeWindows::destination_of(RangeId range, Window::Cost cost
   return uint64_t{range.value} * 2 + (cost.lane() == Lane::kBulk ? 1 : 0);
 }
 
-Window* NodeWindows::find(RangeId range) const {
+NodeWindows::Entry* NodeWindows::find(RangeId range) {
   const std::optional<Member> primary = context_.view->primary(range);
   const auto found =
       primary ? entries_.find(context_.layout().node_of(primary->rank)) : entries_.end();
-  return found != entries_.end() ? found->second.window.get() : nullptr;
+  return found != entries_.end() ? &found->second : nullptr;
 }
 
-Time NodeWindows::room_at(RangeId range, Window::Cost cost) {
-  Window* window = find(range);
-  if (window == nullptr) return Time::min();
-  const Time overdue_at = window->review(context_.now);
-  if (window->is_stuck(destination_of(range, cost))) return kNever;
-  return std::min(window->room_at(cost.lane(), cost.small + cost.bulk), overdue_at);
+Time NodeWindows::room_at(RangeId range, Window::Cost cost, Time began) {
+  Entry* entry = find(range);
+  if (entry == nullptr) return Time::min();
+  Window& window = *entry->window;
+  const Time overdue_at = window.review(context_.now);
+  if (window.is_stuck(destination_of(range, cost))) return kNever;
+  const Lane lane = cost.lane();
+  const uint64_t bytes = cost.small + cost.bulk;
+  const Time room_at = std::min(window.room_at(lane, bytes), overdue_at);
+  Claim& claim = entry->claims[static_cast<size_t>(lane)];
+  if (turn_ >= claim.lapses || began <= claim.began) {
+    claim = {began, bytes, turn_ + 2};
+    return room_at;
+  }
+  const bool fit_both = window.room_at(lane, claim.bytes + bytes) == Time::min();
+  return fit_both ? room_at : std::max(room_at, context_.now + kNextTurn);
 }
 
 NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank primary) {
@@ -47,6 +59,7 @@ NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank prim
                                             context_.lateness, context_.now, bases_);
   }
   entry.used = context_.now;
+  entry.claims[static_cast<size_t>(cost.lane())] = {};
   Share share;
   share.window_ = entry.window;
   share.ticket_ = entry.window->take(cost, destination_of(range, cost), context_.now,
@@ -54,9 +67,9 @@ NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank prim
   return share;
 }
 
-Duration NodeWindows::delay(RangeId range) const {
-  const Window* window = find(range);
-  return window != nullptr ? window->delay() : Duration{};
+Duration NodeWindows::delay(RangeId range) {
+  const Entry* entry = find(range);
+  return entry != nullptr ? entry->window->delay() : Duration{};
 }
 
 void NodeWindows::forget_idle() {

@@ -56,8 +56,9 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     pending.key_kind = AnswerSizes::kind_of(pending.call.key);
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
   }
-  pending.goes_ahead =
-      pending.call.is_alone || (!unsent_.empty() && refusals_.take(pending.call.key));
+  const std::optional<Time> first_try = refusals_.take(pending.call.key, context_.now);
+  pending.first_try = first_try.value_or(began);
+  pending.goes_ahead = pending.call.is_alone || first_try.has_value();
   if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
   waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
@@ -146,6 +147,7 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
   const bool writes = is_write(call.op);
   return {.number = number,
           .began = pending.began,
+          .seniority = pending.seniority(),
           .deadline = pending.deadline,
           .range = pending.range,
           .key_bytes = static_cast<uint32_t>(call.key.size()),
@@ -214,7 +216,7 @@ void Origin::send(uint64_t number, Pending& pending) {
       .argument = call.argument,
       .hold = pending.is_held_wait(),
       // Hops serve the oldest first too.
-      .began = pending.began - (pending.goes_ahead ? kCallDeadline : Duration{})};
+      .began = pending.seniority()};
   if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
@@ -357,7 +359,7 @@ void Origin::add_to(Stats& stats) const {
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   Stats& stats = context_.stats;
   if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
-    refusals_.note(pending.call.key);
+    refusals_.note(pending.call.key, pending.first_try, context_.now);
   }
   if (is_user_call(pending.call.op)) {
     if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)
