@@ -56,9 +56,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     pending.key_kind = AnswerSizes::kind_of(pending.call.key);
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
   }
-  const std::optional<Time> first_try = refusals_.take(pending.call.key, context_.now);
-  pending.first_try = first_try.value_or(began);
-  pending.goes_ahead = pending.call.is_alone || first_try.has_value();
+  pending.waited_before = refusals_.take(pending.call.key, context_.now);
+  pending.goes_ahead = pending.call.is_alone || pending.waited_before > Duration{};
   if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
   waits_ += op == Op::kWait ? 1 : 0;
   const uint64_t number = draw_number();
@@ -156,6 +155,7 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .key_kind = pending.key_kind,
           .is_light_read = pending.is_light_read,
           .goes_ahead = pending.goes_ahead,
+          .is_repeated = pending.waited_before > Duration{},
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
 
@@ -359,7 +359,7 @@ void Origin::add_to(Stats& stats) const {
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   Stats& stats = context_.stats;
   if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
-    refusals_.note(pending.call.key, pending.first_try, context_.now);
+    refusals_.note(pending.call.key, pending.waited_before + (context_.now - pending.began), context_.now);
   }
   if (is_user_call(pending.call.op)) {
     if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "flow/timing.h"
@@ -9,35 +9,36 @@
 
 namespace holdfast::core {
 
-// The keys of the calls that last ran out of time, and since when each has been tried. A repeated
-// call keeps that age. Otherwise each try under a lasting overload would have the same odds, and a
-// caller could lose for half a minute.
+// The keys of the calls that last ran out of time, and how long each has waited in all its tries.
+// A repeated call keeps that age. Otherwise each try under a lasting overload would have the same
+// odds, and a caller could lose for half a minute. The time between tries does not count, as any
+// later call on a key looks like a repeat.
 class Refusals {
  public:
-  void note(std::string_view key, Time first_try, Time now) {
+  void note(std::string_view key, Duration waited, Time now) {
     places_.resize(kPlaces);
     const uint64_t hash = position_of(key);
-    places_[hash % kPlaces] = {hash, first_try};
+    places_[hash % kPlaces] = {hash, waited};
     forget_at_ = now + kExpectedBack;
   }
 
-  // The first try, if the key is among them, which it then no longer is.
-  std::optional<Time> take(std::string_view key, Time now) {
-    if (places_.empty()) return std::nullopt;
+  // Zero unless the key is among them, which it then no longer is.
+  Duration take(std::string_view key, Time now) {
+    if (places_.empty()) return {};
     if (now >= forget_at_) {
       places_ = std::vector<Place>();
-      return std::nullopt;
+      return {};
     }
     const uint64_t hash = position_of(key);
     Place& place = places_[hash % kPlaces];
-    if (place.hash != hash) return std::nullopt;
-    return std::exchange(place, {}).first_try;
+    if (place.hash != hash) return {};
+    return std::exchange(place, {}).waited;
   }
 
  private:
   struct Place {
-    std::optional<uint64_t> hash;
-    Time first_try;
+    uint64_t hash = 0;
+    Duration waited{};
   };
   static constexpr size_t kPlaces = 4096;
 
