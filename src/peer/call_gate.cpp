@@ -18,7 +18,8 @@ constexpr uint64_t kAnswerTolerance = 4;
 
 const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::Demand* other) {
   if (other == nullptr) return &one;
-  const bool is_older = std::pair(one.seniority, one.number) < std::pair(other->seniority, other->number);
+  const bool is_older =
+      std::pair(one.seniority, one.number) < std::pair(other->seniority, other->number);
   return is_older ? &one : other;
 }
 

@@ -25,7 +25,7 @@ class CallGate {
     uint64_t number = 0;
     Time began;
     Time seniority;  // The earlier, the sooner it is served.
-    Time deadline;  // It is handed back then, if it still waits.
+    Time deadline;   // It is handed back then, if it still waits.
     RangeId range;
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
@@ -33,7 +33,7 @@ class CallGate {
     AnswerSizes::Kind key_kind = 0;  // Of a read.
     bool is_light_read = false;      // As far as was known when it was made.
     bool goes_ahead = false;         // Such calls take turns with all the others together.
-    bool is_repeated = false;  // By its caller, after it ran out of time.
+    bool is_repeated = false;        // By its caller, after it ran out of time.
     bool must_try = false;           // However little time is left.
   };
 

@@ -359,7 +359,8 @@ void Origin::add_to(Stats& stats) const {
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   Stats& stats = context_.stats;
   if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
-    refusals_.note(pending.call.key, pending.waited_before + (context_.now - pending.began), context_.now);
+    refusals_.note(pending.call.key, pending.waited_before + (context_.now - pending.began),
+                   context_.now);
   }
   if (is_user_call(pending.call.op)) {
     if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)

@@ -67,7 +67,7 @@ class Origin : private CallGate::Caller {
     Time began;
     Time deadline;
     Duration waited_before{};  // In earlier tries, if its caller repeats it.
-    Time sent;  // The last attempt.
+    Time sent;                 // The last attempt.
     Time retry_at = kNever;
     Time heard_not_yet = Time::min();  // For a wait.
     State state = State::kQueued;
@@ -83,7 +83,9 @@ class Origin : private CallGate::Caller {
     Rank target;
     Rank first_hop;
 
-    [[nodiscard]] Time seniority() const { return began - waited_before - (goes_ahead ? kCallDeadline : Duration{}); }
+    [[nodiscard]] Time seniority() const {
+      return began - waited_before - (goes_ahead ? kCallDeadline : Duration{});
+    }
     [[nodiscard]] bool is_held_wait() const { return heard_not_yet != Time::min(); }
     [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
   };

@@ -54,5 +54,43 @@ TEST(Admission, RefusalsAreSpreadEvenlyAndARepeatedCallIsServed) {
   EXPECT_EQ(report["probes"]["over_2_s"], 0) << report;
 }
 
+TEST(Admission, ASlowNodeThatCarriesItsLoadIsNotRationed) {
+  const Report report = run_overload({.nodes = 32,
+                                      .ranks_per_node = 16,
+                                      .domains = 8,
+                                      .link = {.gigabits = 0.1, .packets = 8000, .queue_ms = 400},
+                                      .value_bytes = 128,
+                                      .get_share = 0.8,
+                                      .skew = 1,
+                                      .light_calls = 1,
+                                      .probes = 1,
+                                      .warm_up = 4,
+                                      .rate = 15000,
+                                      .seconds = 5,
+                                      .link_slowdown = 4,
+                                      .slow_links = 1,
+                                      .slow_from = 0,
+                                      .slow_seconds = 5});
+  ASSERT_TRUE(report["ok"]) << report;
+  EXPECT_EQ(report["flood"]["done"], report["flood"]["offered"]) << report;
+  EXPECT_EQ(report["probes"]["over_2_s"], 0) << report;
+}
+
+TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
+  const Report report = run_overload({.nodes = 16,
+                                      .ranks_per_node = 8,
+                                      .link = {.gigabits = 0.1, .packets = 1000, .queue_ms = 200},
+                                      .value_bytes = 128,
+                                      .get_share = 0.8,
+                                      .skew = 1,
+                                      .light_calls = 1,
+                                      .probes = 1,
+                                      .warm_up = 5,
+                                      .rate = 8000,
+                                      .seconds = 20});
+  ASSERT_GT(report["flood"]["unavailable"], report["flood"]["done"]) << report;
+  EXPECT_LT(report["probes"]["longest_s"], 8) << report;
+}
+
 }  // namespace
 }  // namespace holdfast::sim
