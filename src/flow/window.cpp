@@ -17,6 +17,9 @@ constexpr int kMostRoundTrips = 3;
 constexpr uint64_t kLeastBytes = 32;
 // A window of this size or more aims for the least delay.
 constexpr double kAmpleBytes = 2 << 20;
+// Ranks with small windows keep a queue at kMostQueueDelay. One that is behind that queue with all
+// its calls, as on a hot or starved node, must aim for more, or its window would close.
+constexpr Duration kDelayOfTinyWindow = 2 * kMostQueueDelay;
 // A window that is not filled proves nothing, so it stays within this multiple of what is asked.
 constexpr uint64_t kHeadroom = 4;
 
@@ -48,7 +51,7 @@ Duration Window::target_for(uint64_t size) const {
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
   const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
   const Duration all =
-      crossings_ * (std::clamp(queued, least, kMostQueueDelay) + lateness_.usual());
+      crossings_ * (std::clamp(queued, least, kDelayOfTinyWindow) + lateness_.usual());
   // A base that was learnt under load includes a queue, so it must not simply add to the target.
   return std::max({all - distance_, distance_ / 2,
                    std::min(kRampRoundTrips * round_trip_, crossings_ * kMostQueueDelay)});

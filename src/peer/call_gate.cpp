@@ -163,10 +163,7 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
 std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) {
   const Window::Cost cost = cost_of(demand);
   const bool scouts = is_scout(demand);
-  // The delay that has closed the window may be others' doing, as on a starved machine. So a light
-  // call that has been turned away once does not sit out the pause between calls again.
-  const bool is_next = demand.is_repeated && cost.lane() == Lane::kSmall && window_.flights() == 0;
-  if (!scouts && !is_next && !has_room(cost.lane(), cost.small + cost.bulk)) return std::nullopt;
+  if (!scouts && !has_room(cost.lane(), cost.small + cost.bulk)) return std::nullopt;
   last_admitted_ = context_.now;
   Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
                 .is_scout = scouts};

@@ -33,7 +33,6 @@ class CallGate {
     AnswerSizes::Kind key_kind = 0;  // Of a read.
     bool is_light_read = false;      // As far as was known when it was made.
     bool goes_ahead = false;         // Such calls take turns with all the others together.
-    bool is_repeated = false;        // By its caller, after it ran out of time.
     bool must_try = false;           // However little time is left.
   };
 

@@ -5,10 +5,6 @@ namespace {
 
 // By then a window has faded most of the way back to its first size.
 constexpr Duration kIdleLife = 4 * kHalfLife;
-// A few calls of under a packet are not what makes a node slow, and holding them spares it little:
-// they share its rounds, and a write's cancellation costs as much as the write.
-constexpr uint64_t kPacketBytes = 1448;
-constexpr size_t kFreeFlights = 4;
 // The oldest request may take its room, or go away, without a word to the others.
 constexpr Duration kNextTurn = milliseconds(2);
 
@@ -44,7 +40,6 @@ Time NodeWindows::room_at(RangeId range, Window::Cost cost, Time began) {
   const Time overdue_at = window.review(context_.now);
   const Lane lane = cost.lane();
   const uint64_t bytes = cost.small + cost.bulk;
-  if (bytes <= kPacketBytes && window.flights() < kFreeFlights) return Time::min();
   if (window.is_stuck(destination_of(range, cost))) return kNever;
   const Time room_at = std::min(window.room_at(lane, bytes), overdue_at);
   Claim& claim = entry->claims[static_cast<size_t>(lane)];

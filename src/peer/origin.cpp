@@ -155,7 +155,6 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .key_kind = pending.key_kind,
           .is_light_read = pending.is_light_read,
           .goes_ahead = pending.goes_ahead,
-          .is_repeated = pending.waited_before > Duration{},
           .must_try = call.op == Op::kWait || call.op == Op::kSettle};
 }
 

@@ -89,7 +89,7 @@ TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
                                       .rate = 8000,
                                       .seconds = 20});
   ASSERT_GT(report["flood"]["unavailable"], report["flood"]["done"]) << report;
-  EXPECT_LT(report["probes"]["longest_s"], 8) << report;
+  EXPECT_LT(report["probes"]["longest_s"], 4) << report;
 }
 
 }  // namespace
