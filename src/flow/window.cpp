@@ -135,7 +135,6 @@ Window::Ticket Window::take(Cost cost, Destination destination, Time now, BaseDe
 
 void Window::on_answer(Ticket& ticket, Time now) {
   now_ = now;
-  if (ticket != kNoTicket) heard_at_ = now;
   if (is_open(ticket)) {
     const Flight& flight = flights_[ticket - first_ticket_];
     const Duration base = bases_->note(flight.path, now - flight.sent, now);

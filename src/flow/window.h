@@ -68,10 +68,6 @@ class Window {
   [[nodiscard]] bool is_cut_off(Time now) const {
     return is_silent_ && now - answered_at_ >= kResendBackstop;
   }
-  // Answers take most of a backstop or more, but they do come.
-  [[nodiscard]] bool is_slow(Time now) const {
-    return 2 * delay() >= kResendBackstop && now < heard_at_ + kResendBackstop;
-  }
   [[nodiscard]] size_t flights() const { return flights_.size(); }
   [[nodiscard]] Duration delay() const { return distance_ + queueing_; }  // The last round's mean.
   [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * (distance_ + target_); }
@@ -129,7 +125,6 @@ class Window {
   Time needed_at_;          // When the size was last put to use.
   Time now_;
   Time answered_at_;                // Before being overdue.
-  Time heard_at_;  // The last answer, however late.
   std::array<uint64_t, 2> used_{};  // By lane, like the next two.
   std::array<Time, 2> last_sent_{};
   std::array<uint64_t, 2> last_bytes_{};

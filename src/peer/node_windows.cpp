@@ -72,11 +72,6 @@ Duration NodeWindows::delay(RangeId range) {
   return entry != nullptr ? entry->window->delay() : Duration{};
 }
 
-bool NodeWindows::is_slow(RangeId range) {
-  const Entry* entry = find(range);
-  return entry != nullptr && entry->window->is_slow(context_.now);
-}
-
 void NodeWindows::forget_idle() {
   sweep_at_ = context_.now + kHalfLife;
   absl::erase_if(entries_,

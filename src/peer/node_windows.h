@@ -39,7 +39,6 @@ class NodeWindows {
   Share take(RangeId range, Window::Cost cost, Rank primary);
   void start_afresh() { entries_.clear(); }
   [[nodiscard]] Duration delay(RangeId range);
-  [[nodiscard]] bool is_slow(RangeId range);
 
  private:
   struct Claim {

@@ -48,7 +48,7 @@ bool Origin::defers_repeat(Pending& pending) {
   const Time at_last = pending.sent + kSilentBackstops * kResendBackstop;
   if (pending.had_setback || context_.now >= at_last) return false;
   // While nothing is answered, the window lets only a trickle through.
-  if (!node_windows().is_slow(pending.range) && (gate_.is_cut_off() || repeats_.take())) return false;
+  if (gate_.is_cut_off() || repeats_.take()) return false;
   context_.count("repeat_deferred");
   pending.retry_at = kNever;
   retry_by(pending, at_last);

@@ -93,7 +93,6 @@ void Relay::send_upstream(Group& group) {
   group.next_hop = next_hop_of(group.upstream);
   if (!gate_.admit(group.upstream)) return on_held(group);
   send_on(group.upstream);
-  if (origin_.node_windows().is_slow(group.upstream.range)) on_held(group);
 }
 
 // The origins must not take the wait for a queue on their other paths, nor send again by another.
