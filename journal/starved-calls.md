@@ -37,6 +37,8 @@ Both are tests in `tests/sim/admission_test.cpp`. Cells are the longest wait of 
 
 The window already had the right rule, that a smaller one aims for a longer delay, so that ranks behind one queue get like shares. Its ceiling was the fault: all
 small windows aimed for the same 200 ms, and the ranks that saw the most delay got nothing. We built two exceptions before we saw that, and both went.
+At first it held for calls of any size, and two older tests objected: 256 senders of 16 KB kept a queue of 333 ms, and a cut was noticed late. So it is only for
+calls of under a packet, and does not change when a flight is overdue.
 The price is a longer queue where every window is under 5 KB. In 300 seeds of `--overload-alone` no rank was suspended for it, and 6 left writes unknown against 7.
 
 **Age is time waited, not time since the first try.** The library cannot tell a repeat from a later call on the same key. With the time since the first try, a key that had been

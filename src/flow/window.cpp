@@ -18,8 +18,10 @@ constexpr uint64_t kLeastBytes = 32;
 // A window of this size or more aims for the least delay.
 constexpr double kAmpleBytes = 2 << 20;
 // Ranks with small windows keep a queue at kMostQueueDelay. One that is behind that queue with all
-// its calls, as on a hot or starved node, must aim for more, or its window would close.
-constexpr Duration kDelayOfTinyWindow = 2 * kMostQueueDelay;
+// its calls, as on a hot or starved node, must aim for more, or its window would close. That is for
+// calls of up to a packet, of which a few add little to any queue.
+constexpr Duration kMostDelayOfTinyCalls = 2 * kMostQueueDelay;
+constexpr uint64_t kPacketBytes = 1448;
 // A window that is not filled proves nothing, so it stays within this multiple of what is asked.
 constexpr uint64_t kHeadroom = 4;
 
@@ -46,12 +48,11 @@ uint64_t Window::initial() const {
       static_cast<double>(share_of_port_) * lengths * lengths * lengths, kMostInitialBytes));
 }
 
-Duration Window::target_for(uint64_t size) const {
+Duration Window::target_for(uint64_t size, Duration most) const {
   const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
   const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
-  const Duration all =
-      crossings_ * (std::clamp(queued, least, kDelayOfTinyWindow) + lateness_.usual());
+  const Duration all = crossings_ * (std::clamp(queued, least, most) + lateness_.usual());
   // A base that was learnt under load includes a queue, so it must not simply add to the target.
   return std::max({all - distance_, distance_ / 2,
                    std::min(kRampRoundTrips * round_trip_, crossings_ * kMostQueueDelay)});
@@ -190,6 +191,7 @@ void Window::sample(const Flight& flight, Duration queueing) {
   ++round_.samples;
   round_.queueing += queueing;
   round_.windows += flight.window;
+  round_.bytes += total(flight.cost);
 }
 
 void Window::land(Flight& flight) {
@@ -208,7 +210,9 @@ void Window::retire(Time now) {
   if (!is_silent_) distance_ = round.bases / round.answers;
   queueing_ = std::max<Duration>(round.queueing / round.samples, Duration(1));
   const uint64_t seen = round.windows / round.samples;
-  const std::chrono::duration<double> target = target_for(seen);
+  const bool are_tiny = round.bytes <= round.samples * kPacketBytes;
+  const std::chrono::duration<double> target =
+      target_for(seen, are_tiny ? kMostDelayOfTinyCalls : kMostQueueDelay);
   // Only doubling rests on the part of a base that the round trip does not explain.
   const Duration unexplained = std::max(delay() - kMostRoundTrips * round_trip_, Duration(1));
   const double ratio =

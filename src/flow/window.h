@@ -91,6 +91,7 @@ class Window {
     Duration queueing{};   // Of all samples.
     Duration bases{};      // Of the answers.
     uint64_t windows = 0;
+    uint64_t bytes = 0;
     uint64_t demand = 0;  // The most that a lane had in flight, or was asked for.
   };
 
@@ -100,7 +101,7 @@ class Window {
   };
 
   [[nodiscard]] uint64_t initial() const;
-  [[nodiscard]] Duration target_for(uint64_t size) const;
+  [[nodiscard]] Duration target_for(uint64_t size, Duration most = kMostQueueDelay) const;
   [[nodiscard]] bool is_open(Ticket ticket) const {
     return ticket >= first_ticket_ && flights_[ticket - first_ticket_].open;
   }
