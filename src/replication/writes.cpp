@@ -62,6 +62,9 @@ bool Writes::admit(Request& request) {
   } else if (const auto ordered = by_id_.find(id); ordered != by_id_.end()) {
     context.count("write_repeated_in_tail");
     askers_[ordered->second - replica_.committed() - 1] = std::move(request.path);
+  } else if (predates_reset(request)) {
+    context.count("write_from_before_reset");
+    services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else if (request.guest && request.op == Op::kSettle && replica_.records.is_stale(id)) {
     // Another guest has written under this name since, and the result may be gone.
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
@@ -78,7 +81,13 @@ bool Writes::admit(Request& request) {
 bool Writes::is_new(const Request& request) const {
   const WriteId id = request.write_id();
   return replica_.records.find(id) == nullptr && !by_id_.contains(id) &&
-         !replica_.records.is_stale(id);
+         !replica_.records.is_stale(id) && !predates_reset(request);
+}
+
+// The records were lost with the range, so this may be a late copy of a write that has been
+// answered. An origin that still waits sends it again in the new generation.
+bool Writes::predates_reset(const Request& request) const {
+  return request.generation < services_.context.view->range(request.range).born;
 }
 
 KeyState Writes::state_of(std::string_view key, Op op) const {

@@ -33,6 +33,7 @@ class Writes {
   void commit_next();
 
  private:
+  [[nodiscard]] bool predates_reset(const Request& request) const;
   [[nodiscard]] KeyState state_of(std::string_view key, Op op) const;
   [[nodiscard]] KeyState state_of(const Request& request) const {
     return state_of(request.key, request.op);

@@ -150,6 +150,7 @@ TEST_F(OneRank, AGuestsWriteIsSettledThroughAnyRankUntilItsNameIsUsedAgain) {
   Writes writes(services, replica, pipeline, kTerm.generation);
   const auto answer_to = [&](Member gateway, Op op, uint64_t number) {
     Request request{.path = {gateway, 1}, .op = op, .key = "key", .released = number};
+    request.generation = kTerm.generation;
     request.guest = {{Rank{kMaxRanks}}, number};
     if (writes.admit(request) && writes.order(request, /*room_is_fresh=*/true))
       writes.commit_next();

@@ -60,5 +60,26 @@ TEST(Lost, IsSaidAtOnceOnTheKernelsWord) {
   EXPECT_TRUE(is_told_lost(job));
 }
 
+// The records that make a write happen once are lost with the range.
+TEST(Lost, ALateCopyOfAWriteDoesNotHappenAgainAfterAReset) {
+  Job plan = Script::job(32, 3);
+  plan.settings.link_budget = 1;  // A hop passes the copy on to its target's next process.
+  plan.model.double_chance = 0.5;
+  plan.model.lateness = 10s;
+  Script job(plan);
+  for (const Rank rank : job.faults.all_but(all_holders(job))) {
+    job.finish(job.start(rank, Op::kAdd, "", 1));
+  }
+  job.check();
+  job.faults.apply(FaultKind::kKill, all_holders(job), 100ms);
+  job.until([&] {
+    return std::ranges::none_of(all_holders(job), [&](Rank rank) { return job.view().is_current({rank}); });
+  });
+  declare(job, {.reset_lost = true});
+  job.pass(12s);
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kNotFound);
+  EXPECT_GT(job.count("write_from_before_reset"), 0U);
+}
+
 }  // namespace
 }  // namespace holdfast::sim

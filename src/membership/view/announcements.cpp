@@ -206,7 +206,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   add("now gone", ranks_in(left));
   for (const Recovery& recovery : change.recoveries) {
     add("declared dead by the user", recovery.dead);
-    if (recovery.reset_lost) parts.emplace_back("lost ranges were reset and are empty");
+    if (recovery.reset_lost) parts.emplace_back("any lost ranges were reset and are empty");
   }
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
