@@ -253,6 +253,17 @@ void Aftermath::demand_rest() {
   cluster_.agenda().run_for(1s);  // Followers learn of the last commits.
 }
 
+void Aftermath::demand_settled() {
+  demand("settled", kPromisedRecovery, [&]() -> std::string {
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      const Process* process = cluster_.find(cluster_.view().member(rank));
+      if (process == nullptr || !process->peer().has_open_writes()) continue;
+      return fmt::format("rank {} has a write that is not settled", rank.value);
+    }
+    return "";
+  });
+}
+
 void Aftermath::audit(const std::vector<std::string>& keys) {
   cluster_.announce("audit");
   auto left = std::make_shared<size_t>(keys.size());

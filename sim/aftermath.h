@@ -23,7 +23,8 @@ class Aftermath {
   void demand_usable();
   void demand_everyone_back();
   void demand_full_copies();
-  void demand_rest();  // Calls and copying have ended.
+  void demand_rest();     // Calls and copying have ended.
+  void demand_settled();  // No write can land any more. Lost ranges must have been reset.
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
   void reset_lost_ranges();

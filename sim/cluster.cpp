@@ -97,6 +97,13 @@ void Cluster::give_up(Process& joiner) {
     latest_[joiner.rank().value] = member;
 }
 
+void Cluster::forget_dead_joiners() {
+  for (Rank rank; rank.value < layout_->size(); rank = rank.next()) {
+    Process* const member = find(view_->member(rank));
+    if (member != nullptr && process(rank).dead()) latest_[rank.value] = member;
+  }
+}
+
 void Cluster::join(Process& joiner, bool presumes_death) {
   agenda_.after(dice_.up_to(kJoinRetryDelay), [=, this, &joiner] {
     if (joiner.dead()) return;

@@ -88,6 +88,8 @@ class Cluster {
   void on_view(const Process& process);
 
   void give_up(Process& joiner);  // Ends a restart that has yet to join.
+  // Faults strike a rank's latest process. If that died while joining, they now strike its member.
+  void forget_dead_joiners();
 
  private:
   Process& spawn(Rank rank, Site site);

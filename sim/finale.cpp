@@ -59,6 +59,7 @@ void strike_one(Cluster& cluster, Injector& injector, Dice& dice) {
 }  // namespace
 
 void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice) {
+  cluster.forget_dead_joiners();
   const ViewPtr view = cluster.shared_view();
   const Layout& layout = view->layout();
   const bool whole_domain = dice.chance(0.5);
@@ -107,6 +108,7 @@ void check_lookup(Cluster& cluster, Clients& clients, Dice& dice) {
 
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice) {
   cluster.announce("close");
+  cluster.forget_dead_joiners();
   const Rank worker{dice.below(cluster.layout().size())};
   Span worker_is_late{};
   if (dice.chance(0.5)) {

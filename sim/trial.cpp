@@ -119,12 +119,20 @@ class Trial final : Observer {
   void end() {
     aftermath_.reset_lost_ranges();
     if (!plan_.short_of_memory) aftermath_.demand_full_copies();
-    cluster_.agenda().run_for(1s);  // Writes that waited for a lost range settle first.
+    cluster_.agenda().run_for(1s);
+    aftermath_.demand_settled();
+    const Epoch at_rest = cluster_.view().epoch();
     const std::string hot_key = clients_.workload_of(cluster_.process({})).key(0);
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       clients_.call(*cluster_.find(cluster_.view().member(rank)), {.op = Op::kPut, .key = hot_key});
     }
     aftermath_.demand_rest();
+    // An accusation from the storm can arrive seconds late, and suspend a rank for a moment.
+    if (cluster_.view().epoch() != at_rest) {
+      aftermath_.demand_everyone_back();
+      if (!plan_.short_of_memory) aftermath_.demand_full_copies();
+      aftermath_.demand_rest();
+    }
     check_copies_agree(cluster_);
     if (!plan_.short_of_memory)
       check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));

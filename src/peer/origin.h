@@ -43,6 +43,7 @@ class Origin : private CallGate::Caller {
   Time tick();
 
   void add_to(Stats& stats) const;
+  [[nodiscard]] bool has_open_writes() const { return !open_writes_.empty(); }
   [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
 
   [[nodiscard]] NodeWindows& node_windows() { return gate_.node_windows(); }

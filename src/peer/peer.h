@@ -44,6 +44,8 @@ class Peer {
   [[nodiscard]] Stats stats() const;
   // What this rank's copies leave of its memory budget.
   [[nodiscard]] uint64_t free_budget() const;
+  // Whether a write that was sent has yet to be answered or settled.
+  [[nodiscard]] bool has_open_writes() const;
   // Whether callers that can wait should, before they copy more small calls.
   [[nodiscard]] bool is_backed_up() const;
   // The lasting links, which a driver may open ahead of use.

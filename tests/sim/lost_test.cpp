@@ -73,7 +73,8 @@ TEST(Lost, ALateCopyOfAWriteDoesNotHappenAgainAfterAReset) {
   job.check();
   job.faults.apply(FaultKind::kKill, all_holders(job), 100ms);
   job.until([&] {
-    return std::ranges::none_of(all_holders(job), [&](Rank rank) { return job.view().is_current({rank}); });
+    return std::ranges::none_of(all_holders(job),
+                                [&](Rank rank) { return job.view().is_current({rank}); });
   });
   declare(job, {.reset_lost = true});
   job.pass(12s);
