@@ -67,6 +67,7 @@ Report::Report(const History& history, Timeline merged)
   list_phases();
   measure_load();
   measure_absences(history);
+  measure_failures(history);
   measure_views();
   judge(history);
 }
@@ -132,6 +133,25 @@ void Report::measure_absences(const History& history) {
     missed_bytes += plan.sample == 1 ? count_missed(history, absence, *script.view)
                                      : estimate_missed(absence, *this);
   }
+}
+
+void Report::measure_failures(const History& history) {
+  const auto failed_share = [&](bool of_writes) {
+    double calls = 0;
+    double failed = 0;
+    for (const Record& record : history.records) {
+      const Request& request = record.request;
+      if (!record.returned() || request.audit || request.op == core::Op::kSettle ||
+          request.begin < Time(timeline.start) || core::is_write(request.op) != of_writes) {
+        continue;
+      }
+      ++calls;
+      failed += is_error(record.response.status) ? 1 : 0;
+    }
+    return failed / std::max(calls, 1.0);
+  };
+  failed_reads_share = failed_share(false);
+  failed_writes_share = failed_share(true);
 }
 
 void Report::measure_views() {

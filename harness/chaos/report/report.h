@@ -44,6 +44,9 @@ struct Report {
   std::optional<Duration> full_copies;  // From the last fault's start, if they came to be.
   uint32_t fewest_copies = 0;           // At any time.
   uint64_t healthy_suspensions = 0;
+  // Of the load's recorded calls, on any rank.
+  double failed_reads_share = 0;
+  double failed_writes_share = 0;
 
   [[nodiscard]] bool ok() const { return verdict.ok() && timeline.troubles.empty(); }
 
@@ -55,6 +58,7 @@ struct Report {
   Phase& phase_at(Duration time);
   void measure_load();
   void measure_absences(const History& history);
+  void measure_failures(const History& history);
   void measure_views();
   void judge(const History& history);
 };

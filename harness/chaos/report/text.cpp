@@ -149,6 +149,10 @@ std::string to_text(const Report& report) {
                     report.calm_requests_per_second,
                     times(report.peak_requests_per_second, report.calm_requests_per_second)));
   }
+  if (report.whole.errors > 0) {
+    row("Failed", fmt::format("{:.2f}% of reads, {:.2f}% of writes",
+                              100 * report.failed_reads_share, 100 * report.failed_writes_share));
+  }
   row("p99", p99_line(report));
   row("Repair", repair_line(report));
   row("Copies", copies_line(report));
@@ -198,6 +202,8 @@ void to_json(Json& json, const Report& report) {
   json["missed_bytes"] = report.missed_bytes;
   json["full_copies_ms"] = report.full_copies ? Json(milliseconds(*report.full_copies)) : Json();
   json["fewest_copies"] = report.fewest_copies;
+  json["failed_reads_share"] = report.failed_reads_share;
+  json["failed_writes_share"] = report.failed_writes_share;
   json["healthy_suspensions"] = report.healthy_suspensions;
   json["closing_ms"] = report.closing() ? Json(milliseconds(*report.closing())) : Json();
   for (const Phase& phase : report.phases) {
