@@ -68,9 +68,10 @@ The last column names the entries that supersede a part of one. Read those first
 | [network-choice](network-choice.md) | Choosing the job's network | |
 | [one-job](one-job.md) | One job in a directory | |
 | [restarts-and-eras](restarts-and-eras.md) | Restarts, eras and old values | [restarts-in-numbers](restarts-in-numbers.md): a council of two |
-| [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | |
+| [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | [proof-of-loss](proof-of-loss.md): a rendezvous |
 | [closing-and-recovery](closing-and-recovery.md) | Ending a job, and rescuing one | [one-way-out](one-way-out.md): the roll call, and refusals |
-| [one-way-out](one-way-out.md) | One gate for every ending of a process | |
+| [one-way-out](one-way-out.md) | One gate for every ending of a process | [proof-of-loss](proof-of-loss.md): exits on other machines |
+| [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | |
 | [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
 | [launch](launch.md) | One step, spares and requeues | |
 
@@ -81,6 +82,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [bindings](bindings.md) | One API for four languages | |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | |
+| [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | |

@@ -31,8 +31,7 @@ Sixteen earlier reproductions of faults in endings, restarts and recovery pass a
 The copy that joins the log late, `start_over`, the cuts of snapshots, the way out, recoveries and `src/recipes` were read for
 schedules that the simulator cannot reach. That found F17, and one doubt that stands. A small `put_array` is a plain put, and the manual lets
 it be repeated after `Unknown`. If the first try is delayed in the network and its settle is lost, it could land after the repeat and a later array.
-`arrays_repeated` pauses hops to provoke that, and has not shown it. The manual and the error now say to settle first, as for a plain put.
-A `put_if` on the version just read would make the repeat safe by itself, for one more round trip; that is not built.
+`arrays_repeated` pauses hops to provoke that, and has not shown it. It is [now closed](late-writes.md).
 
 ## Earlier runs
 
@@ -140,7 +139,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 32 | If ranks were only paused or cut off, however many, everything comes back when they do | `recovers`, `audited` | `partitions`, `short_pauses`, `starved_halves` |
 | 33 | `leave` hands over, and a rank can be restarted on a spare node | `saved`, `explicit` | `leaving_blocks`, `shaped_blocks` |
 | 34 | With `retry_for` a write happens once, from a rank or a guest, and no call fails before its time is up | `linearizable`, `patient` | `patient_calls`, `patient_on_thin_links` |
-| 35 | `Lost` means that every copy is gone | `explicit` | `reset_lost`, `absent_holders`. **Not behind a firewall that rejects connections** (F19) |
+| 35 | `Lost` means that every copy is gone | `explicit` | `reset_lost`, `absent_holders`. Also behind a firewall that rejects connections, since F19 was fixed |
 | 36 | A snapshot is one instant of the whole store, also through failovers | `one_instant` | `snapshot_instants` |
 | 37 | Readers see all of an array, and never an older one | `whole_arrays` | `arrays_under_fire`, `arrays_repeated` |
 | 38 | A checkpoint's parts are of one run, and `latest` is never below a whole step | `unmixed` | `checkpoints_under_fire` |
@@ -192,11 +191,11 @@ None was a wrong value or a lost write; F19 is an error that says too much. F1 t
 | F16 | 4 | The slowest call of `starved_queues` was 2.05, 2.15, 1.98 and 2.00 s at a load of about 25, against 1.85, 1.67 and 1.64 s for ebc0968 on the next core. With F15 mended it was 1.88 and 2.22 s, at a load of up to 55. The share of the interpreter's lock was not measured | Fixed by its author: a rank with a crowd of unsent calls gives up sooner |
 | F17 | 39 | If the lowest rank arrived at a barrier, timed out and went on, nobody gathered, and the others waited for ever | Fixed in 1242084. Found by reading; `barrier_timeouts` showed it |
 | F18 | 5, 28 | In about one run of six, a program that had set its own `new` handler and used up its memory lost the rank that logged a view, without a word, and a sixth of the keys stayed unavailable. The log copied a `std::filesystem::path`, which allocates inside the C++ library and so runs the program's handler | Fixed in 7b9a439; 24 of 24 runs pass at e434cff |
-| F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | **Open.** The message and the manual now say so. `absent_holders` allows `Lost` for that cut alone |
+| F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | Fixed: [proof-of-loss](proof-of-loss.md). `absent_holders` no longer allows it |
 | F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | **Open**, within promises 4 and 5. With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
 | F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
 | F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
-| F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | **Open**, and not traced. A call's start is set back by the time spent on it before it is submitted, which may be why |
+| F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
 
 ### F9: full queues on a crowded core
 

@@ -144,7 +144,7 @@ It judged by reading, and removed no rule to see a test fail.
 | `Detector.LearnsPatienceFromFalseAlarms…` | Became two tests: one rank that is slow again and again, and a series of whole nodes | The sixteen lone ranks that each lose two packets had gone, and are back as `PacketsLostAllOverTheJob…`. **Its last victim is another**, since a node that came back is now missed later for two minutes |
 | `Detector.ANodeThatWasSoonBack…` | Its pauses went from 2.5 s to 1 s | The brake was made weaker in small jobs, on purpose, and a new test limits what it costs there. **No test has the 3 s and 4 s of a large job** |
 | `Loop.ASlowSubmit…` | Calls may start for the whole deadline, not half, and are not given shorter timeouts | The rule moved to the origin. Two new tests check the margin there, but none that a slow submit as a whole ends within 2 s |
-| `Recover.DoesNotTrustAnOldViewAboutWhoIsDead` | `recover` is given a record of the restart | **Eased.** With a rendezvous there is no record, and `--accept-old-values` now shuts out a restarted rank that it used to wait for. The manual says so |
+| `Recover.DoesNotTrustAnOldViewAboutWhoIsDead` | `recover` is given a record of the restart | **Eased.** With a rendezvous there is no record, and `--accept-old-values` now shuts out a restarted rank that it used to wait for. The manual said so. **Since restored**, with no record: [proof-of-loss](proof-of-loss.md#recover-without-a-record) |
 | `Detector.ACutLinkCostsOneEnd…` | A whole node is suspended, where one rank was | The product's cost is higher. The test is stricter otherwise: the node stays out, and returns within 1 s of the mend |
 | The MPICH example of `launchers.md`, which `test_docs.py` runs | `mpiexec` may exit with 1 as well as 137 | The page was wrong. It exited with 1 in 4 of 70 runs, and in 6 of 70 at b7aa303, and each time all five survivors had every block, which the test still counts. The reader made this change, so nobody else has checked it |
 | `Pace.ALargeJobThatKeepsChanging…` | At most 3 views, not 16 to 27; all promotions within 1.1 s | Ordinary promotions wait longer, by design. The limit on a suspension is unchanged |

@@ -1,5 +1,7 @@
 # The seeds that failed, and what they showed
 
+The last section corrects two of the verdicts before it.
+
 Seeds 91,000,001 to 91,200,000 ran at 9bedcdb, in blocks of 500. One block hung, so about 199,500 ended. None lost a write or gave a
 wrong answer. Six failed, and we traced each.
 
@@ -31,3 +33,16 @@ Real jobs make such copies whenever a write that was sent again is overtaken. So
 Seeds 91,000,001 to 91,003,000 ran again at 802e249, which covers the block that hung. One failed, 91000810: a rank was
 dropped from a list 160 ms before the check for spare copies, and was being given its copy back. That is the check's.
 Of 50,000 fresh seeds there (from 92,000,001 and 93,000,001), one failed. 93015118 keeps released results, with settles still open at its last writes, as in 91136281.
+
+## A second look at those that were blamed on the checks
+
+Each was replayed at its own commit, and then again with the change that its verdict implies. A verdict counts only if the seed then passes.
+
+| Seed | Verdict | Change |
+|---|---|---|
+| 91055350 | **Wrong: the product's.** An acknowledged write happened again after its range was reset | See [late-writes.md](late-writes.md) |
+| 91124936 | The simulator's, but not as we said. The whole job was to be frozen, and three ranks ran on: faults strike a rank's latest process, and theirs had died while joining | The last faults strike the member. That also held for the strike that tests P1 |
+| 91136281, 93015118 | The check's. After a lost answer, the budget for repeats held a settle back for 3.2 s | The run first demands that every write is settled, which it never did before |
+| 91000810 | The check's. An accusation from the storm arrived 4.7 s after healing, and suspended a rank for 132 ms | If the view changed during the last rest, the run demands full copies and rest once more |
+
+Our mistake had been to stop at a story that fitted the trace's last lines.
