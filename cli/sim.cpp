@@ -178,6 +178,7 @@ CLI::App* declare_overload(CLI::App& parent, Options& options) {
   add("--slow-from", run.slow_from, "from this second on,", 0, 3000);
   add("--slow-seconds", run.slow_seconds, "for so long", 0.001, 3000);
   add("--slow-links", run.slow_links, "Only so many links are; 0 means all", 0, 100'000);
+  add("--slow-loss", run.slow_loss, "Slow links also lose this share of packets", 0, 1);
   add("--patience", run.patience, "Seconds to wait for calm", 0, 3000);
   app.add_option("--seed", options.seed, "Decides every random choice");
   app.add_flag("--json", options.json, "Report as JSON");

@@ -166,8 +166,13 @@ class OverloadRun {
     const uint32_t size = cluster_.layout().size();
     if (options_.slow_links == 0) return first_ranks(size);
     Ranks ranks;
+    const uint32_t per_link = options_.ranks_per_node * cluster_.network().model().nodes_per_link;
     for (uint64_t left = options_.slow_links; left > 0; --left) {
-      ranks.push_back({static_cast<uint32_t>((left * size - 1) / options_.slow_links)});
+      const auto one = static_cast<uint32_t>((left * size - 1) / options_.slow_links);
+      const uint32_t first = one - one % per_link;
+      for (uint32_t rank = first; rank < std::min(first + per_link, size); ++rank) {
+        ranks.push_back({rank});
+      }
     }
     return ranks;
   }
@@ -190,6 +195,8 @@ class OverloadRun {
     if (options_.link_slowdown == 1) return length;
     cluster_.agenda().after(span_of(options_.slow_from), [this] {
       injector_.slow_links(slowed_ranks(), options_.link_slowdown, span_of(options_.slow_seconds));
+      if (options_.slow_loss == 0) return;
+      injector_.lose_packets(slowed_ranks(), options_.slow_loss, span_of(options_.slow_seconds));
     });
     return std::max(length, span_of(options_.slow_from + options_.slow_seconds));
   }

@@ -40,6 +40,7 @@ struct OverloadOptions {
   std::vector<harness::Fault> faults;
   double link_slowdown = 1;
   uint32_t slow_links = 0;  // So many, evenly spread; 0 means all.
+  double slow_loss = 0;     // They also lose this share of their packets.
   double slow_from = 2;
   double slow_seconds = 10;
 

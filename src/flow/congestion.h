@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "flow/timing.h"
 
 namespace holdfast::core {
@@ -15,7 +17,12 @@ class FadingPeak {
     peak_ = std::min({round_trip, 2 * before + kLargestStep, kHighest});
     noted_at_ = now;
   }
-  [[nodiscard]] Duration at(Time now) const { return faded(peak_, now - noted_at_, kHalfLife); }
+  // It holds for a second beyond the next such round trip, and falls to zero in as long again.
+  [[nodiscard]] Duration at(Time now) const {
+    const Duration hold = kHalfLife + peak_;
+    const Duration left = std::clamp(noted_at_ + 2 * hold - now, Duration::zero(), hold);
+    return peak_ * left.count() / hold.count();
+  }
 
  private:
   static constexpr Duration kLargestStep = milliseconds(150);
@@ -35,22 +42,27 @@ class Congestion {
   // this rank's own node, and not one slow partner.
   void note_quickest(Duration round_trip, Time now) {
     own_.note(round_trip, now);
-    if (round_trip < kSlow || now > quickest_at_ + kHalfLife) {
-      slow_since_ = now;
-      least_since_ = Duration::max();
+    if (round_trip < kSlow || now - round_trip > quickest_at_ + kHalfLife) {
+      slow_since_ = period_began_ = now;
+      least_ = least_before_ = Duration::max();
     } else {
-      least_since_ = std::min(least_since_, round_trip);
+      if (now >= period_began_ + kStandsAfter) {
+        period_began_ = now;
+        least_before_ = std::exchange(least_, Duration::max());
+      }
+      least_ = std::min(least_, round_trip);
     }
     quickest_at_ = now;
   }
 
   [[nodiscard]] Duration peak(Time now) const { return any_.at(now); }
   [[nodiscard]] Duration own_peak(Time now) const { return own_.at(now); }
-  // The least that any round trip has taken, if none has been prompt for a while. Otherwise zero.
+  // The least that a round trip has lately taken, if none has been prompt for a while. Otherwise
+  // zero.
   [[nodiscard]] Duration standing_queue(Time now) const {
-    const bool stands =
-        quickest_at_ >= slow_since_ + kStandsAfter && now < quickest_at_ + kHalfLife;
-    return stands ? least_since_ : Duration::zero();
+    if (quickest_at_ < slow_since_ + kStandsAfter) return {};
+    const Duration least = std::min(least_, least_before_);
+    return now < quickest_at_ + kHalfLife + least ? least : Duration::zero();
   }
   // What to add to a timeout that covers one round trip. Nothing, while answers are prompt.
   [[nodiscard]] Duration slack(Time now) const {
@@ -66,7 +78,10 @@ class Congestion {
   FadingPeak own_;
   Time quickest_at_;
   Time slow_since_;
-  Duration least_since_ = Duration::max();
+  Time period_began_;
+  // In this period of kStandsAfter and the one before, so that the least follows a growing queue.
+  Duration least_ = Duration::max();
+  Duration least_before_ = Duration::max();
 };
 
 }  // namespace holdfast::core

@@ -18,8 +18,13 @@ class Lateness {
 
   // What a wake-up costs as a rule. One bad moment hardly moves it.
   [[nodiscard]] Duration usual() const { return usual_; }
-  // The worst, fading.
-  [[nodiscard]] Duration at(Time now) const { return halved(worst_, now - noted_at_, kHalfLife); }
+  // The worst. It holds for a second, is half as much then, and halves in each further one.
+  [[nodiscard]] Duration at(Time now) const {
+    const Duration age = now - noted_at_;
+    if (age < kHalfLife) return worst_;
+    const Duration left = halved(worst_, age, kHalfLife);
+    return left - left * (age % kHalfLife).count() / (2 * kHalfLife.count());
+  }
 
  private:
   Duration usual_{};

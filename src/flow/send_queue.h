@@ -54,6 +54,7 @@ class SendQueue {
     return control != nullptr && (std::holds_alternative<Heartbeat>(*control) ||
                                   std::holds_alternative<Probe>(*control) ||
                                   std::holds_alternative<AskWitness>(*control) ||
+                                  std::holds_alternative<AskCoWatcher>(*control) ||
                                   std::holds_alternative<Petition>(*control) ||
                                   std::holds_alternative<FetchView>(*control));
   }

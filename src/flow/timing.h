@@ -73,11 +73,4 @@ constexpr Duration halved(Duration first, Duration age, Duration half_life) {
   return first / (int64_t{1} << std::clamp<int64_t>(age / half_life, 0, 32));
 }
 
-// The same without steps, after one `half_life` in which nothing fades.
-constexpr Duration faded(Duration first, Duration age, Duration half_life) {
-  if (age <= half_life) return first;
-  const Duration left = halved(first, age - half_life, half_life);
-  return left - left * (age % half_life).count() / (2 * half_life.count());
-}
-
 }  // namespace holdfast::core

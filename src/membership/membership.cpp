@@ -4,8 +4,10 @@
 #include "membership/council/council.h"
 #include "membership/council/council_client.h"
 #include "membership/council/view_broadcast.h"
+#include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/lasting_links.h"
+#include "membership/detector/overloaded_nodes.h"
 #include "membership/detector/path_tests.h"
 #include "membership/detector/slow_hops.h"
 #include "membership/detector/suspicions.h"
@@ -53,7 +55,6 @@ class Membership::Roles {
     changed_ = true;
     acceptor_.on_view();
     proposer_.on_view();
-    timeouts_.on_view(news);
     canvasser_.on_view();
     if (!replaced()) {
       if (standings_changed) heartbeats_.on_view();
@@ -105,6 +106,7 @@ class Membership::Roles {
     if (!context_.view->is_current(from))
       return broadcast_.fetch_from_stranger(from, heartbeat.address);
     heartbeats_.on_heartbeat(from, heartbeat);
+    overloaded_nodes_.on_heartbeat(from, heartbeat);
     broadcast_.inform(from, epoch);
   }
 
@@ -135,6 +137,12 @@ class Membership::Roles {
     suspicions_.on_testimony(from, testimony);
     if (testimony.finding == Finding::kAnswers) path_tests_.on_vouched(from, testimony.suspect);
     if (Proof* proof = readmission_.proof()) proof->on_testimony(testimony);
+  }
+
+  void handle(Member from, Epoch /*epoch*/, AskCoWatcher&& ask) { co_watcher_.on_ask(from, ask); }
+
+  void handle(Member /*from*/, Epoch /*epoch*/, NodeHeard&& heard) {
+    suspicions_.on_node_heard(heard);
   }
 
   void handle(Member from, Epoch /*epoch*/, FullProbe&& probe) {
@@ -284,6 +292,7 @@ class Membership::Roles {
 
   Time tick_detector() {
     slow_hops_.tick();
+    overloaded_nodes_.tick();
     const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
                                 suspicions_.tick(), witness_.tick()});
     return isolation_.is_cut_off() ? next : std::min(next, lasting_links_.tick());
@@ -324,10 +333,12 @@ class Membership::Roles {
   Heartbeats heartbeats_{context_, timeouts_, suspicions_};
   Isolation isolation_{context_, router_};
   SlowHops slow_hops_{context_, router_};
+  OverloadedNodes overloaded_nodes_{context_, council_client_};
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
-  PathTests path_tests_{context_, timeouts_, router_, council_client_};
+  CoWatcher co_watcher_{context_, timeouts_};
+  PathTests path_tests_{context_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, proposer_};
   ExitReports exit_reports_{context_, council_client_};
@@ -355,6 +366,7 @@ void Membership::on_heard(Member from, Epoch epoch) {
   roles.note_reachable(from);
   roles.heartbeats_.on_heard(from);
   roles.suspicions_.on_heard(from);
+  roles.co_watcher_.on_heard(from);
   roles.closer_.on_heard(from);
   if (epoch > roles.context_.view->epoch()) {
     roles.broadcast_.want(from, epoch);

@@ -18,7 +18,8 @@ struct Heartbeat {
   bool fast = false;    // The next one follows after half the usual period.
   bool hears_nobody = false;
   uint16_t slack_ms = 0;  // The sender is slow, and asks for so much patience.
-  HOLDFAST_FIELDS(address, started, fast, hears_nobody, slack_ms)
+  uint16_t queue_ms = 0;  // Its node's standing queue.
+  HOLDFAST_FIELDS(address, started, fast, hears_nobody, slack_ms, queue_ms)
 };
 
 struct Probe {
@@ -48,6 +49,20 @@ struct Testimony {
   Finding finding = Finding::kAnswers;
   bool node_heard = false;  // Bytes came from its node all the same, or that node is starved.
   HOLDFAST_FIELDS(suspect, stamp, finding, node_heard)
+};
+
+// Asks another watcher of the suspect's node for a NodeHeard, if it hears from that node in time.
+struct AskCoWatcher {
+  Member suspect;
+  uint64_t stamp = 0;
+  uint16_t for_ms = 0;
+  HOLDFAST_FIELDS(suspect, stamp, for_ms)
+};
+
+struct NodeHeard {
+  Member suspect;
+  uint64_t stamp = 0;
+  HOLDFAST_FIELDS(suspect, stamp)
 };
 
 // A probe that fills whole packets, and travels with large values. Its answer is as large.
@@ -264,9 +279,9 @@ struct Roll {
 };
 
 using MembershipMessage =
-    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, FullProbe, AskPathTest,
-                 PathReport, Petition, Referral, Receipt, Prepare, Promise, Accept, Accepted,
-                 Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Farewell,
-                 Roll, Congested>;
+    std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, AskCoWatcher, NodeHeard,
+                 FullProbe, AskPathTest, PathReport, Petition, Referral, Receipt, Prepare, Promise,
+                 Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage,
+                 ViewUpdate, Farewell, Roll, Congested>;
 
 }  // namespace holdfast::core

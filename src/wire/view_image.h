@@ -58,9 +58,10 @@ enum class Departure : uint8_t {
 
 // What is wrong with the path between two nodes that both run.
 enum class PathFault : uint8_t {
-  kCut,   // Nothing passes.
-  kSlow,  // Small messages pass. Large ones are lost, or take far longer than on other paths.
-  kLast = kSlow,
+  kCut,    // Nothing passes.
+  kSlow,   // Small messages pass. Large ones are lost, or take far longer than on other paths.
+  kQueue,  // All messages of one end wait in its own queue, for longer than calls can.
+  kLast = kQueue,
 };
 
 // Why a rank was suspended though it was not silent.

@@ -15,8 +15,8 @@ TEST(Congestion, LearnsFromAFewSlowAnswersButLittleFromOnePausedRank) {
   for (int answer = 0; answer < 2; ++answer) congestion.note(600ms, start);
   for (int answer = 0; answer < 100; ++answer) congestion.note(1ms, start + 1ms);
   EXPECT_EQ(congestion.peak(start + 1s), 600ms);
-  EXPECT_EQ(congestion.peak(start + 2s), 300ms);
-  EXPECT_EQ(congestion.slack(start + 7s), 0ms);
+  EXPECT_EQ(congestion.peak(start + 2400ms), 300ms);
+  EXPECT_EQ(congestion.slack(start + 3200ms), 0ms);
 }
 
 TEST(Congestion, AQueueStandsAtThisNodeOnlyIfNoPartnerAnswersPromptly) {
@@ -37,6 +37,16 @@ TEST(Congestion, AQueueStandsAtThisNodeOnlyIfNoPartnerAnswersPromptly) {
   EXPECT_EQ(congestion.standing_queue(now + 2s), 0ms);
   rounds(2ms, 25ms);
   EXPECT_EQ(congestion.standing_queue(now), 0ms);
+}
+
+TEST(Congestion, AStandingQueueIsFollowedAsItGrowsBeyondASecond) {
+  Congestion congestion;
+  Time now{1h};
+  for (Duration round = 50ms; round < 3s; round += round / 4) {
+    now += round;
+    congestion.note_quickest(round, now);
+  }
+  EXPECT_GT(congestion.standing_queue(now + 2s), 2s);
 }
 
 }  // namespace

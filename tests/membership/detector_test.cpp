@@ -94,7 +94,7 @@ TEST_F(Detector, MissesABusyRankSoonerAndForgivesItAsMuch) {
     job.set({{6}}, State::kRunning);
   }
   EXPECT_THAT(job.ever_suspended, IsEmpty());
-  work(4s);  // For so long it asks for patience, having just stalled.
+  work(2s);
   job.set({{6}}, State::kSilent);
   EXPECT_LT(settle({{6}}), 285ms);
 }
@@ -337,61 +337,73 @@ TEST(NodeEvidence, ASilentNodeGoesInOneViewAndAPausedRankAlone) {
   EXPECT_EQ(job.log.size(), 1U) << testing::PrintToString(job.log);
 }
 
-TEST_F(Detector, PacketsLostAllOverTheJobSoonSuspendNobody) {
+TEST_F(Detector, PacketsLostAllOverTheJobSuspendNobody) {
   for (uint32_t turn = 0; turn < 16; ++turn) {
     const Rank victim{turn * 10 % 32};
-    job.hold([=](const Letter& letter) { return letter.from.rank == victim; });
+    job.hold([&](const Letter& letter) {
+      return letter.from.rank == victim &&
+             job.layout().node_of(letter.to.rank) != job.layout().node_of(victim);
+    });
     job.run(620ms);  // Two lost packets in a row, for TCP.
     job.fate = nullptr;
     job.release_held();
     job.run(400ms);
   }
-  EXPECT_LE(job.ever_suspended.size(), 4U);
-  job.run(31s);
-  job.set({{3}}, State::kSilent);  // Its node was not among those that came back.
-  EXPECT_LT(settle({{3}}), 350ms);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.run(2s);
+  job.set({{1}}, State::kSilent);
+  EXPECT_LT(settle({{1}}), 350ms);
 }
 
-TEST_F(Detector, ASeriesOfSuspensionsBrakesItselfButNotTheNewsOfAKill) {
+// Each node in turn answers no probe for 900 ms, and just one of its heartbeats' links works.
+TEST(NodeEvidence, ANodeThatAnyWatcherHearsIsNotSilent) {
+  WarmTroupe job(16, 4, 4);
   for (uint32_t turn = 0; turn < 16; ++turn) {
-    const std::vector<Rank> node = job.node_of({turn * 10 % 32});
-    job.hold([&](const Letter& letter) { return std::ranges::count(node, letter.from.rank) > 0; });
-    job.run(900ms);  // A queue that no answer has told of.
+    const std::vector<Rank> node = job.node_of({turn * 20 % 64});
+    const auto is_on_node = [&](Member who) { return std::ranges::count(node, who.rank) > 0; };
+    job.hold([&](const Letter& letter) {
+      const bool passes = letter.from.rank == node[turn % 4] && letter.is<Heartbeat>();
+      return is_on_node(letter.from) && !is_on_node(letter.to) && !passes;
+    });
+    job.run(900ms);
     job.fate = nullptr;
     job.release_held();
     job.run(400ms);
   }
-  EXPECT_LE(job.ever_suspended.size(), 4U);
-  job.set({{31}}, State::kKilled);
-  EXPECT_LT(settle({{31}}), 40ms);
-  job.run(31s);
-  job.set({{13}}, State::kSilent);
-  EXPECT_LT(settle({{13}, {31}}), 350ms);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.run(2s);
+  job.set(job.node_of({20}), State::kSilent);
+  EXPECT_LT(job.settle(job.node_of({20}), 2s), 350ms);
 }
 
-TEST_F(Detector, ANodeThatWasSoonBackNeedsASecondOfSilenceForAWhile) {
+TEST_F(Detector, ANodeThatKeepsPausingStaysOutUntilItStops) {
   const std::vector<Rank> node = job.node_of({6});
   for (int turn = 0; turn < 5; ++turn) {
     job.set(node, State::kPaused);
-    job.run(1s);
+    job.run(350ms);
+    EXPECT_TRUE(job.all_agree_on(node)) << turn;
+    job.run(2150ms);
     job.set(node, State::kRunning);
     job.run(10s);
   }
-  EXPECT_EQ(job.count("self_suspended"), node.size());
-  job.run(70s);
+  EXPECT_EQ(job.count("self_suspended"), 2 * node.size());
+  EXPECT_LT(job.settle({}), 11s);
+  job.run(1s);
   job.set(node, State::kSilent);
   EXPECT_LT(settle(node), 350ms);
 }
 
-TEST_F(Detector, ASmallJobFindsEachOfASeriesOfFailuresWithinACallsDeadline) {
+TEST_F(Detector, EachOfASeriesOfFailuresIsFoundAsSoonAsTheFirst) {
   for (uint32_t turn = 0; turn < 10; ++turn) {
-    const std::vector<Rank> node = job.node_of({turn * 4 % 32});
+    const std::vector<Rank> node = job.node_of({turn * 6 % 32});
     job.set(node, State::kPaused);
-    EXPECT_LT(settle(node), 1300ms) << turn;
+    EXPECT_LT(settle(node), 350ms) << turn;
     job.set(node, State::kRunning);
     settle({});
     job.run(500ms);
   }
+  job.set({{31}}, State::kKilled);
+  EXPECT_LT(settle({{31}}), 40ms);
 }
 
 TEST_F(Detector, OneDomainThatPausesBrieflyTeachesNoPatience) {

@@ -14,6 +14,7 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 // A job under a steady load of small calls.
 class BusyJob : Observer {
@@ -235,7 +236,8 @@ TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   EXPECT_LT(job.last_change_within(25s), 15s);
   EXPECT_EQ(job.cluster.view().suspended(), victims);
   EXPECT_LT(job.last_failed_put, 16s);
-  EXPECT_THAT(job.log, Contains(HasSubstr("large packets are lost or slow")));
+  EXPECT_THAT(job.log, Contains(testing::AnyOf(HasSubstr("large packets are lost or slow"),
+                                               HasSubstr("messages queue for too long"))));
   expect_all_to_return(job);
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
@@ -254,6 +256,51 @@ TEST_P(BadLinks, ANodeWhosePortIsOnlyFullIsNotSuspended) {
   EXPECT_EQ(job.views(), 0U);
 }
 
+// Four nodes share each port, which their calls fill to 80%.
+constexpr BusyJob::Shape kMachines{
+    .nodes = 32,
+    .ranks_per_node = 4,
+    .nodes_per_domain = 8,
+    .link = {.packets = 6000, .queue_ms = 100, .packet_bytes = 60'000, .nodes = 4}};
+
+Ranks machine(const BusyJob& job, uint32_t number) {
+  const uint32_t first = 4 * number;
+  return job.faults.ranks_of(std::vector<NodeId>{{first}, {first + 1}, {first + 2}, {first + 3}});
+}
+
+TEST_P(BadLinks, AMachineThatCannotCarryItsLoadLeavesOnce) {
+  BusyJob::Shape shape = kMachines;
+  shape.link.queue_ms = 400;
+  BusyJob job(shape, GetParam());
+  const Ranks weak = machine(job, GetParam());
+  job.pass(1s);
+  job.excuse(weak);
+  job.faults.slow_links(weak, 4, 13s);
+  job.pass(6s);
+  job.load.take_experience();
+  EXPECT_EQ(job.last_change_within(6s), 0s);
+  EXPECT_EQ(job.load.take_experience().errors, 0U);
+  EXPECT_THAT(job.cluster.view().suspended(), testing::IsSubsetOf(weak));
+  EXPECT_THAT(job.log, Contains(HasSubstr("messages queue for too long")));
+  job.load.set_rate(0);
+  job.pass(15s);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
+TEST_P(BadLinks, AMachineThatQueuesAndDropsStaysAndDelaysNoVerdictOnASilentChassis) {
+  BusyJob job(kMachines, GetParam());
+  const Ranks weak = machine(job, 2 * GetParam());
+  job.pass(1s);
+  job.faults.slow_links(weak, 2, 8s);
+  job.faults.lose_packets(weak, 0.15, 8s);
+  job.pass(5s);
+  EXPECT_EQ(job.views(), 0U);
+  job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
+  job.pass(350ms);
+  EXPECT_EQ(job.cluster.view().suspended(), job.domain(0));
+}
+
 TEST_P(BadLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
   BusyJob job({.nodes = 32, .ranks_per_node = 4, .nodes_per_domain = 8}, GetParam());
   const std::vector<NodeId> nodes{{8}, {9}, {10}, {11}};
@@ -262,7 +309,8 @@ TEST_P(BadLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
   job.faults.lose_packets(job.faults.ranks_of(nodes), 0.35, 20s);
   job.pass(20s);
   EXPECT_GT(job.cluster.count("path_tested"), 0U);
-  EXPECT_EQ(job.cluster.count("dispute_settled"), 0U);
+  EXPECT_THAT(job.log, Not(Contains(HasSubstr("as messages do not get through"))));
+  EXPECT_THAT(job.log, Not(Contains(HasSubstr("as large packets"))));
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 

@@ -10,15 +10,20 @@ constexpr Duration kReceiptWait = milliseconds(80);
 
 }  // namespace
 
-Member Chair::find(const std::vector<Accusation>& accusations) const {
+Member Chair::find(const Requests& agenda) const {
   const Layout& layout = context_.layout();
   for (const Member seat : context_.view->council()) {
     if (seat == context_.self) break;
-    const bool accused = std::ranges::any_of(accusations, [&](const Accusation& each) {
+    const bool accused = std::ranges::any_of(agenda.accusations, [&](const Accusation& each) {
       return each.suspect == seat ||
              (each.whole_node && layout.node_of(each.suspect.rank) == layout.node_of(seat.rank));
     });
-    if (context_.view->is_up(seat) && !accused && context_.now < overdue_at(seat)) return seat;
+    const bool overloaded = std::ranges::any_of(agenda.complaints, [&](const Complaint& each) {
+      return each.fault == PathFault::kQueue &&
+             layout.node_of(each.suspect.rank) == layout.node_of(seat.rank);
+    });
+    if (context_.view->is_up(seat) && !accused && !overloaded && context_.now < overdue_at(seat))
+      return seat;
   }
   return context_.self;
 }

@@ -9,14 +9,15 @@ namespace holdfast::core {
 // Finds the chair: the one seat that proposes. Every other seat refers its requests to it, as rival
 // proposers outbid each other for as long as a round takes longer than their back-off.
 //
-// The chair is the first seat that is up, is not accused, and answers. Seats may disagree about
-// that, which costs time but not safety. A seat only refers to earlier ones, so nothing loops.
+// The chair is the first seat that is up, is not accused or overloaded, and answers. Seats may
+// disagree about that, which costs time but not safety. A seat only refers to earlier ones, so
+// nothing loops.
 class Chair {
  public:
   explicit Chair(const Context& context) : context_(context) {}
 
   // This rank itself, if no earlier seat qualifies.
-  [[nodiscard]] Member find(const std::vector<Accusation>& accusations) const;
+  [[nodiscard]] Member find(const Requests& agenda) const;
   void refer(Member seat, Epoch epoch, Requests requests);
   // When `seat` loses the chair, unless it answers first. kNever if it owes no answer.
   [[nodiscard]] Time overdue_at(Member seat) const;

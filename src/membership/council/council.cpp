@@ -137,7 +137,7 @@ Time Council::tick() {
   if (greeted_ != view.council()) greet_other_seats();
   if (!is_empty(agenda_) && view.is_seated(context_.self) && !upkeep_.has_changes()) {
     drop_withdrawn();
-    const Member chair = chair_.find(agenda_.accusations);
+    const Member chair = chair_.find(agenda_);
     if (chair != context_.self) return refer_to(chair);
   }
   unreferred_ = {};

@@ -193,7 +193,7 @@ class Disputes {
       if (accusers.size() < kNodesToCallSlow) continue;
       const Complaint& first = accusers.begin()->second;
       if (harm_of({node}) == Harm::kNone) {
-        suspend(node, {first.accuser.rank, PathFault::kSlow});
+        suspend(node, {first.accuser.rank, first.fault});
       } else {
         borne_.push_back(first);
       }

@@ -50,6 +50,13 @@ bool is_stale(const Accusation& accusation, const View& view) {
   return !up_since_before(accusation.suspect);
 }
 
+// One about a queue is repeated for as long as the job cannot spare the node, which may be for
+// good.
+bool has_urgent_complaints(const Requests& requests) {
+  return std::ranges::any_of(requests.complaints,
+                             [](const Complaint& each) { return each.fault != PathFault::kQueue; });
+}
+
 void add_suspensions(Change& change, const std::vector<Accusation>& accusations, const View& view) {
   // Both ends of a cut link accuse each other, and only one has to go.
   std::set<Member> suspended;
@@ -144,7 +151,7 @@ bool is_urgent(const Promotion& promotion, const View& view) {
 }
 
 bool is_urgent(const Requests& requests, const View& view) {
-  return !requests.accusations.empty() || !requests.complaints.empty() ||
+  return !requests.accusations.empty() || has_urgent_complaints(requests) ||
          !requests.resumes.empty() || !requests.joins.empty() ||
          std::ranges::any_of(requests.promotions,
                              [&](const Promotion& each) { return is_urgent(each, view); });
@@ -154,7 +161,7 @@ bool suspends_anyone(const Requests& requests, const View& view) {
   const auto suspends = [&](const Accusation& each) {
     return each.whole_node || view.is_up(each.suspect);
   };
-  return !requests.complaints.empty() || std::ranges::any_of(requests.accusations, suspends);
+  return has_urgent_complaints(requests) || std::ranges::any_of(requests.accusations, suspends);
 }
 
 Duration view_spacing(const Requests& requests, const View& view) {

@@ -2,19 +2,15 @@
 
 #include "flow/timing.h"
 #include "membership/context.h"
-#include "membership/detector/wariness.h"
 
 namespace holdfast::core {
 
 // Lengthens the detector's timeouts while silence is more likely to mean slowness than failure.
 // The two ranks concerned have a say, each by its own round trips and its own late timers, so
-// trouble in one place does not slow detection in another. Only a series of suspensions does.
+// trouble in one place does not slow detection in another.
 class DetectorTimeouts {
  public:
   explicit DetectorTimeouts(const Context& context) : context_(context) {}
-
-  void on_view(const ViewNews& news) { wariness_.on_view(news); }
-  [[nodiscard]] Duration wariness(Rank suspect) const { return wariness_.about(suspect); }
 
   // Whether a timer ran so `late` that what this rank has not heard proves nothing.
   [[nodiscard]] bool was_absent(Duration late) const { return late > kOverdue + slack(); }
@@ -29,11 +25,9 @@ class DetectorTimeouts {
     return std::max({asked, beyond_allowance(own_peak()), lateness() - kOrdinaryLateness});
   }
 
-  // The same for the verdict, which also allows for slow answers from anywhere. Where few probes
-  // vouch for the silence, they may all be waiting for TCP to resend a packet.
-  [[nodiscard]] Duration slack_for_verdict(Duration asked, bool many_probes) const {
-    const Duration anywhere = beyond_allowance(context_.congestion.peak(context_.now));
-    return (many_probes ? 1 : 3) * slack(std::max(asked, anywhere));
+  // The same for a step that needs an answer, which may be as slow as any has lately been.
+  [[nodiscard]] Duration slack_for_answer(Duration asked) const {
+    return slack(std::max(asked, beyond_allowance(context_.congestion.peak(context_.now))));
   }
 
  private:
@@ -50,7 +44,6 @@ class DetectorTimeouts {
   }
 
   const Context& context_;
-  Wariness wariness_{context_};
 };
 
 }  // namespace holdfast::core

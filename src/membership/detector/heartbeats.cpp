@@ -112,9 +112,12 @@ void Heartbeats::beat() {
 }
 
 void Heartbeats::send_heartbeat(Member to) {
+  const auto in_ms = [](Duration delay) {
+    return static_cast<uint16_t>(std::min<int64_t>(delay / milliseconds(1), UINT16_MAX));
+  };
   context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_,
-                              hears_nobody(),
-                              static_cast<uint16_t>(timeouts_.own_slack() / milliseconds(1))});
+                              hears_nobody(), in_ms(timeouts_.own_slack()),
+                              in_ms(context_.congestion.standing_queue(context_.now))});
 }
 
 Time Heartbeats::tick() {
@@ -126,8 +129,7 @@ Time Heartbeats::tick() {
   }
   Time next = next_beat_;
   for (Watch& watch : watches_) {
-    const Duration overdue =
-        kOverdue + timeouts_.slack(watch.slack) + timeouts_.wariness(watch.who.rank);
+    const Duration overdue = kOverdue + timeouts_.slack(watch.slack);
     if (now >= watch.expected + overdue) {
       watch.expected = now + kHeartbeatPeriod;
       if (!may_be_starting(watch.who)) suspicions_.open(watch.who, Doubt::kOverdue);

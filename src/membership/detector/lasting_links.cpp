@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "flow/transport.h"
+#include "membership/detector/co_watcher.h"
 #include "membership/detector/node_check.h"
 #include "membership/detector/witness.h"
 #include "membership/view/spokesmen.h"
@@ -80,6 +81,7 @@ std::vector<Rank> LastingLinks::wanted() const {
   for (const Member who : watched_by(view, self)) {
     add(first_witnesses(view, self, who.rank));
     add(siblings_of(view, who.rank, self));
+    add(co_watchers_of(view, self, who.rank));
   }
   for (const Member who : watchers_of(view, self)) add(first_witnesses(view, who.rank, self));
   sort_from(0);

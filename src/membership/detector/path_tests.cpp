@@ -181,7 +181,7 @@ Time PathTests::advance(Test& test) {
   const Time now = context_.now;
   if (test.bytes == 0) {
     if (!test.vouched && !test.suspect.answered_small()) {
-      const Time end = test.opened + kFailureHolds + patience_with(test);
+      const Time end = test.opened + kFailureHolds;
       return now < end ? end : kNever;
     }
     if (test.purpose == Purpose::kSilence) {
@@ -287,16 +287,13 @@ Time PathTests::on_late(Test& test) {
       context_.send(test.control.who, AskPathTest{suspect, test.bytes > kFullProbeBytes});
     }
   }
-  if (const Time due = verdict_at(test) +
-                       (test.bytes == kFullProbeBytes ? patience_with(test) : Duration::zero());
-      now < due)
-    return std::min(due, probe_again(test));
+  if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
   if (lost_nothing_small(test.suspect) && test.suspect.answers < kAnswersToComplain) {
     return probe_again(test);
   }
   const std::optional<PathFault> fault = verdict(test);
   if (!fault) {
-    const Time end = test.opened + kLongestTest + patience_with(test);
+    const Time end = test.opened + kLongestTest;
     if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end)
       return std::min(end, probe_again(test));
     context_.count("path_test_unclear");
@@ -321,13 +318,13 @@ void PathTests::complain(Member suspect, PathFault fault) {
 }
 
 Time PathTests::give_up(const Test& test) {
-  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds + patience_with(test)};
+  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
   return kNever;
 }
 
 Time PathTests::pass(const Test& test, Duration holds) {
   for (const Member who : test.returning) context_.send(who, PathReport{who, true});
-  results_[node_of(test.suspect.who)] = {context_.now + holds + patience_with(test), test.epoch};
+  results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
   return kNever;
 }
 

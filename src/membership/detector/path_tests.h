@@ -6,7 +6,6 @@
 
 #include "kademlia/router.h"
 #include "membership/context.h"
-#include "membership/detector/detector_timeouts.h"
 
 namespace holdfast::core {
 
@@ -34,9 +33,8 @@ class CouncilClient;
 // If the control answers only small probes, it is asked to test this rank.
 class PathTests {
  public:
-  PathTests(const Context& context, const DetectorTimeouts& timeouts, const Router& router,
-            CouncilClient& council_client)
-      : context_(context), timeouts_(timeouts), router_(router), council_client_(council_client) {}
+  PathTests(const Context& context, const Router& router, CouncilClient& council_client)
+      : context_(context), router_(router), council_client_(council_client) {}
 
   // `follower` is holding up a write that the others have finished.
   void doubt(Member follower, bool of_rate);
@@ -108,15 +106,9 @@ class PathTests {
   Time abstain(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);
-  // While suspensions keep coming, tests are rarer and their verdicts later.
-  [[nodiscard]] Duration patience_with(const Test& test) const {
-    return test.purpose == Purpose::kReturn ? Duration::zero()
-                                            : 2 * timeouts_.wariness(test.suspect.who.rank);
-  }
   [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
 
   const Context& context_;
-  const DetectorTimeouts& timeouts_;
   const Router& router_;
   CouncilClient& council_client_;
   std::vector<Test> tests_;

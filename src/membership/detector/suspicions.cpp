@@ -1,6 +1,7 @@
 #include "membership/detector/suspicions.h"
 
 #include "membership/council/council_client.h"
+#include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/witness.h"
 
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
+constexpr int kAnswersAllowed = 3;
 // A rank that runs, on a node that answers, has only bad connections. By then TCP has resent what
 // they held, or they have been replaced.
 constexpr Duration kRunningRankWait = seconds(2);
@@ -31,12 +33,13 @@ Suspicions::Suspicion* Suspicions::start(Member suspect, uint32_t depth) {
       isolation_.is_cut_off() || suspicions_.size() == kMaxSuspicions) {
     return nullptr;
   }
-  suspicions_.push_back({.suspect = suspect,
-                         .epoch = view.epoch(),
-                         .opened = context_.now,
-                         .ask_at = context_.now + kOverdue + slack_for(suspect, false),
-                         .probe_at = context_.now,
-                         .depth = depth});
+  suspicions_.push_back(
+      {.suspect = suspect,
+       .epoch = view.epoch(),
+       .opened = context_.now,
+       .ask_at = context_.now + kOverdue + kAnswersAllowed * slack_for_answer(suspect),
+       .probe_at = context_.now,
+       .depth = depth});
   return &suspicions_.back();
 }
 
@@ -102,6 +105,13 @@ void Suspicions::on_testimony(Member from, const Testimony& testimony) {
   }
 }
 
+void Suspicions::on_node_heard(const NodeHeard& heard) {
+  Suspicion* suspicion = find(heard.suspect);
+  if (suspicion == nullptr || time_of(heard.stamp) < suspicion->first_asked) return;
+  context_.count("suspect_heard_elsewhere");
+  suspicion->witness_heard_node = context_.now;
+}
+
 void Suspicions::on_broken(Member peer) {
   for (Suspicion& each : suspicions_) {
     if (each.node) each.node->on_link_lost(peer);
@@ -111,7 +121,7 @@ void Suspicions::on_broken(Member peer) {
     suspicion = start(peer, 0);
   }
   if (suspicion == nullptr) return;
-  // A dying process closes its sockets one by one, so the first probe may still find a listener.
+  // A dying process closes its sockets one by one, so the first probe may still find a other.
   const Duration pause = doubled(milliseconds(1), suspicion->breaks++, kHeartbeatPeriod);
   suspicion->probe_at = std::min(suspicion->probe_at, context_.now + pause);
 }
@@ -177,9 +187,20 @@ bool Suspicions::same_node(Member one, Member other) const {
 }
 
 void Suspicions::ask(Member witness, Member suspect) {
-  const Duration slack = heartbeats_.slack_asked_by(suspect) + timeouts_.wariness(suspect.rank);
+  const Duration slack = heartbeats_.slack_asked_by(suspect);
   const auto slack_ms = static_cast<uint16_t>(slack / milliseconds(1));
   context_.send(witness, AskWitness{suspect, stamp_of(context_.now), slack_ms});
+}
+
+// They listen until the next round. None is dialed, as that would be too late.
+void Suspicions::ask_co_watchers(const Suspicion& suspicion) {
+  if (!suspicion.node || suspicion.node->first_heard() || suspicion.refused) return;
+  const Member suspect = suspicion.suspect;
+  const auto for_ms = static_cast<uint16_t>((suspicion.ask_at - context_.now) / milliseconds(1));
+  for (const Member other : co_watchers_of(*context_.view, context_.self.rank, suspect.rank)) {
+    if (!context_.is_linked(other.rank)) continue;
+    context_.send(other, AskCoWatcher{suspect, stamp_of(context_.now), for_ms});
+  }
 }
 
 void Suspicions::ask_witnesses(Suspicion& suspicion) {
@@ -199,13 +220,13 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   if (witnesses.empty() || last_alive) {
     suspicion.finding = suspicion.refused ? Finding::kRefuses : Finding::kSilent;
   }
-  const Duration round = kWitnessWait + slack_for(suspect, true) + kRoundMargin;
+  const Duration round = kWitnessWait + slack_for_answer(suspect) + kRoundMargin;
   suspicion.ask_at =
       now + (suspicion.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
+  ask_co_watchers(suspicion);
   suspicion.first_asked = std::min(suspicion.first_asked, now);
   if (suspicion.rounds++ > 0) return;
   context_.count("witnesses_asked");
-  if (timeouts_.wariness(suspect.rank) > Duration::zero()) context_.count("witnesses_asked_warily");
 
   // If the suspect has failed, nobody is watching the ranks that it watched.
   const uint32_t depth = suspicion.depth + 1;
@@ -243,9 +264,8 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
   return best_witnesses(view, self, suspect, linked);
 }
 
-Duration Suspicions::slack_for(Member suspect, bool many_probes) const {
-  return timeouts_.slack_for_verdict(heartbeats_.slack_asked_by(suspect), many_probes) +
-         timeouts_.wariness(suspect.rank);
+Duration Suspicions::slack_for_answer(Member suspect) const {
+  return timeouts_.slack_for_answer(heartbeats_.slack_asked_by(suspect));
 }
 
 // Linux frees a process's memory before it closes its sockets, so ranks that were killed together
@@ -269,6 +289,11 @@ Time Suspicions::judge(Suspicion& suspicion) {
   if (suspicion.accused) return kNever;
   const std::optional<NodeCheck>& node = suspicion.node;
   Duration wait = kWitnessWait;
+  // A verdict that rests on a few probes allows for all of them waiting for TCP to resend a packet.
+  // Where several ranks listen for a node's heartbeats, it waits for no answer.
+  Duration slack = node && node->is_silent() && node->is_broad()
+                       ? timeouts_.slack(heartbeats_.slack_asked_by(suspicion.suspect))
+                       : kAnswersAllowed * slack_for_answer(suspicion.suspect);
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
   if (suspicion.only_blocks() || suspicion.may_run) wait = kRunningRankWait;
   // Once a sibling has answered, it has the last word. And a deaf node is heard too.
@@ -278,11 +303,11 @@ Time Suspicions::judge(Suspicion& suspicion) {
     // The witnesses' next reports say whether it is still sending.
     if (heard > node->began()) {
       wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);
+      slack = std::max(slack, slack_for_answer(suspicion.suspect));
     }
   }
-  wait += slack_for(suspicion.suspect, node && node->is_silent() && node->is_broad());
   const Time began = node ? node->began() : suspicion.first_asked;
-  const Time due = began + wait;
+  const Time due = began + wait + slack;
   if (context_.now < due) return due;
   accuse(suspicion, suspicion.suspect, false, node && node->is_silent());
   return kNever;

@@ -37,6 +37,7 @@ class Suspicions {
   void on_heard(Member from);
   void on_probe_answer(Member from, Time sent);
   void on_testimony(Member from, const Testimony& testimony);
+  void on_node_heard(const NodeHeard& heard);
   void on_broken(Member peer);
   void on_refused(Member peer);
   void on_view();
@@ -79,9 +80,10 @@ class Suspicions {
   void close_if(absl::FunctionRef<bool(const Suspicion&)> ends);
   [[nodiscard]] bool same_node(Member one, Member other) const;
   void ask(Member witness, Member suspect);
+  void ask_co_watchers(const Suspicion& suspicion);
   void ask_witnesses(Suspicion& suspicion);
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
-  [[nodiscard]] Duration slack_for(Member suspect, bool many_probes) const;
+  [[nodiscard]] Duration slack_for_answer(Member suspect) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
   void accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node);

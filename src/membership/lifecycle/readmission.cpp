@@ -8,9 +8,11 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kRelapseWithin = seconds(20);
 constexpr Duration kFirstProbation = milliseconds(500);
-constexpr Duration kLongestProbation = seconds(8);
+// Below kExpectedBack, so that a rank which passes keeps its places. A rank that has lasted as long
+// starts afresh.
+constexpr Duration kLongProbation = seconds(20);
+constexpr Duration kLongestProbation = 4 * kLongProbation;
 
 }  // namespace
 
@@ -29,12 +31,25 @@ void Readmission::on_view() {
     waiting_ = true;
     reported_.clear();
     proof_.reset();
-    probation_ = now < relapse_until_
-                     ? std::clamp(2 * probation_, kFirstProbation, kLongestProbation)
-                     : Duration::zero();
+    probation_ = next_probation();
     probation_ends_ = now + probation_;
   }
   if (waiting_) need_ = need();
+}
+
+Duration Readmission::next_probation() const {
+  const Time now = context_.now;
+  const Duration doubled = now < returned_at_ + kLongProbation
+                               ? 2 * std::max(probation_, now - returned_at_)
+                               : Duration::zero();
+  // Its queue drains once it has no work, which says nothing of whether it could carry any.
+  const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
+  if ((path && path->fault == PathFault::kQueue) ||
+      context_.congestion.standing_queue(now) > Duration::zero()) {
+    return std::clamp(doubled, kLongProbation, kLongestProbation);
+  }
+  return doubled == Duration::zero() ? doubled
+                                     : std::clamp(doubled, kFirstProbation, kLongProbation);
 }
 
 void Readmission::on_wake(Duration late) {
@@ -77,7 +92,7 @@ Time Readmission::tick() {
 void Readmission::ask() {
   waiting_ = false;
   proof_.reset();
-  relapse_until_ = context_.now + kRelapseWithin;
+  returned_at_ = context_.now;
   council_client_.request(
       {.resumes = {{context_.self, context_.view->epoch(), need_ != Need::kNone}}});
 }

@@ -12,7 +12,8 @@ class CouncilClient;
 // Asks for a suspended rank to be taken back, once it has proof that it can do its work.
 //
 // No probe shows a fault that comes and goes. So a rank that is suspended again soon after its
-// return first has to run for a while without a stall, and twice as long each time.
+// return first has to run without a stall for twice as long as it lasted, and longer each time. One
+// that was suspended under a load that it could not carry waits 20 s the first time.
 //
 // A silent rank that a range needs only has to reach its partners. One that nothing could replace
 // returns at once.
@@ -33,6 +34,7 @@ class Readmission {
   enum class Need : uint8_t { kNone, kListed, kIrreplaceable };
 
   [[nodiscard]] Need need() const;
+  [[nodiscard]] Duration next_probation() const;
   void ask();
   void report_obstacle();
 
@@ -44,7 +46,7 @@ class Readmission {
   Need need_ = Need::kNone;
   Duration probation_{};
   Time probation_ends_;
-  Time relapse_until_ = Time::min();
+  Time returned_at_ = Time::min();
   std::optional<Proof> proof_;
 };
 

@@ -51,8 +51,14 @@ std::vector<Rank> with_earlier_part(std::span<const Member> members, const View&
 }
 
 std::string_view describe_fault(PathFault fault) {
+  if (fault == PathFault::kQueue) return "messages queue for too long on the way to or from";
   return fault == PathFault::kCut ? "messages do not get through to or from"
                                   : "large packets are lost or slow to or from";
+}
+
+std::string_view remedy_for(PathFault fault) {
+  return fault == PathFault::kQueue ? "check its processor time and its link"
+                                    : "check its link and MTU";
 }
 
 std::string describe_node(const Layout& layout, Rank rank) {
@@ -179,7 +185,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow}) {
+  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kQueue}) {
     if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
       parts.push_back(std::move(part));
     }
@@ -220,10 +226,9 @@ std::string describe_change(const Change& change, Outage before, const View& vie
 
 std::string describe_kept(const View& view, Rank rank, BadPath path) {
   return fmt::format(
-      "view {}: {} is not suspended, as ranges could not serve without it, though {} {}; check its "
-      "link and MTU",
+      "view {}: {} is not suspended, as ranges could not serve without it, though {} {}; {}",
       view.epoch().value, describe_node(view.layout(), rank), describe_fault(path.fault),
-      describe_node(view.layout(), path.peer));
+      describe_node(view.layout(), path.peer), remedy_for(path.fault));
 }
 
 std::string describe_failed_proof(const View& view, Rank rank, BadPath path) {
