@@ -12,6 +12,7 @@ namespace {
 
 // Such a seed costs five others.
 constexpr uint64_t kOneSeedWithFullNodesIn = 16;
+constexpr uint64_t kOneSeedWithOverloadAloneIn = 25;
 
 std::vector<Site> draw_sites(Dice& dice, bool full_nodes) {
   const uint32_t size_class = dice.below(100);
@@ -178,6 +179,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice endings(seed ^ hash_of("endings"));
   plan.programs_fail = endings.chance(0.5);
   plan.job.model.one_machine = endings.chance(0.5);
+  overload_alone = overload_alone || seed % kOneSeedWithOverloadAloneIn == 7;
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   Dice retrying(seed ^ hash_of("retry_for"));
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});

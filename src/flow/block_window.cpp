@@ -37,16 +37,16 @@ BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now) {
 
 void BlockWindow::on_done(Flight& flight, Time now) {
   if (flight.charge == 0) return;
-  delay_ = std::max(now - flight.began, Duration(1));
-  const double ratio = std::min(std::chrono::duration<double>(kBlockTarget) / delay_, kMostGrowth);
+  const Duration delay = std::max(now - flight.began, Duration(1));
+  const double ratio = std::min(std::chrono::duration<double>(kBlockTarget) / delay, kMostGrowth);
   // A window that is not filled proves nothing.
   if (ratio < 1 || kMostGrowth * most_used_ >= size_) {
     const double size = static_cast<double>(size_) + flight.charge * (ratio - 1);
     size_ = static_cast<uint64_t>(std::clamp<double>(size, kLeastBlockBytes, kMostBlockBytes));
   }
   // A block that is in time shortens the pause, and a quick one ends it.
-  pause_ = pause_ * std::min(3 * delay_, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
-  if (pause_ < delay_ / 2) pause_ = {};
+  pause_ = pause_ * std::min(3 * delay, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
+  if (pause_ < delay / 2) pause_ = {};
   if (pause_ == Duration{}) shrunk_at_ = Time::min();
   abandon(flight);
 }
@@ -55,10 +55,10 @@ void BlockWindow::on_done(Flight& flight, Time now) {
 // as with many ranks on a port. The pause is random, to keep those ranks apart.
 void BlockWindow::on_late(Flight& flight, Time now) {
   if (flight.charge == 0) return;
-  delay_ = now - flight.began;
+  const Duration delay = now - flight.began;
   if (flight.began >= shrunk_at_) {
     if (shrunk_at_ != Time::min()) {
-      const Duration least = std::min(std::max(pause_, delay_), 2 * kCallDeadline);
+      const Duration least = std::min(std::max(pause_, delay), 2 * kCallDeadline);
       pause_ = least + least * (random_() % 1024) / 512;
     }
     size_ = std::max(std::min(size_, used_) / 2, kLeastBlockBytes);

@@ -30,16 +30,12 @@ class BlockWindow {
   void on_late(Flight& flight, Time now);
   void abandon(Flight& flight);
 
-  // How long the last block took.
-  [[nodiscard]] Duration delay() const { return delay_; }
-
  private:
   std::minstd_rand random_;
   uint64_t size_;
   uint64_t used_ = 0;
   uint64_t most_used_ = 0;  // Since it was last empty.
   uint32_t flights_ = 0;
-  Duration delay_{};
   Time last_began_;
   Time shrunk_at_ = Time::min();  // For a late block, if none has been in time since.
   Duration pause_{};              // Between the starts of blocks that are larger than the window.

@@ -11,6 +11,9 @@ inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
 
 // A rank gives up on a call this soon, which leaves a busy machine time to wake the caller.
 inline constexpr Duration kCallDeadline = kPromisedBound * 80 / 100;
+// A write that has been sent by then is awaited for so much longer, unless the rank is short of
+// processor time. So one that starts late need not end unknown.
+inline constexpr Duration kWriteGrace = kPromisedBound * 10 / 100;
 // A guest gives up later than its gateway, whose answer is more exact.
 inline constexpr Duration kGuestDeadline = kPromisedBound * 95 / 100;
 // Only a wait that asks for more than the bound may be kept past it.

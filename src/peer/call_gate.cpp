@@ -11,7 +11,7 @@ constexpr size_t kShortQueueCalls = 2048;
 // A queue that is gone for less than this still stands.
 constexpr Duration kLongestBreak = kCallDeadline / 8;
 // On a full link a few calls take so many times as long as the mean.
-constexpr uint64_t kSlowestPerMean = 8;
+constexpr int kSlowestPerMean = 3;
 constexpr Duration kScoutInterval = milliseconds(100);
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
@@ -91,20 +91,16 @@ bool CallGate::is_held(const Demand& demand) {
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 
-// Once calls are turned away, each that is served has waited for as long as it may, so that must
-// leave time for a slow one. Until then, a queue that can drain in time is left to do so.
+// Until a call has been turned away, each is tried for as long as it has time to be answered. From
+// then on each that is served has waited for as long as it may, so that must leave time for a slow
+// one. A block can be cancelled for certain however little time it has.
 bool CallGate::has_time(const Demand& demand) const {
-  Duration needs;
-  if (kind_of(demand) == kBlock) {
-    needs =
-        is_overloaded() ? std::max(kCallDeadline / 2, kWayBack + 2 * blocks_.delay()) : kWayBack;
-  } else if (is_overloaded()) {
+  Duration needs = kMostQueueDelay;
+  if (is_overloaded()) {
     needs = (kCallDeadline - margin_) / 2;
-  } else {
-    const Window::Cost cost = cost_of(demand);
-    const uint64_t windows = deadlines_.size() * (cost.small + cost.bulk) / window_.size();
-    const auto rounds = static_cast<int64_t>(std::min(windows + 1, kSlowestPerMean));
-    needs = std::clamp(rounds * window_.delay(), kMostQueueDelay, 2 * kWayBack);
+  } else if (kind_of(demand) != kBlock) {
+    const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
+    needs = std::clamp(kSlowestPerMean * window_.delay() - grace, needs, 2 * kWayBack);
   }
   return demand.must_try ||
          can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
@@ -167,8 +163,13 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
   last_admitted_ = context_.now;
   Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
                 .is_scout = scouts};
+  // Nothing shows yet that the links could carry such a value in time, and once it is in the log it
+  // cannot be cancelled.
+  const bool is_pulled = demand.is_write && demand.value_bytes >= kLargeValueBytes &&
+                         demand.value_bytes > window_.size() / 2;
+  if (is_pulled) permit.credit = 0;
   const Rank primary = context_.view->primary(demand.range).value_or(context_.self).rank;
-  const bool is_direct = router_.next_hop(primary) == primary;
+  const bool is_direct = is_pulled || router_.next_hop(primary) == primary;
   // A way through a hop is longer than a direct one to the same domain.
   const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
   permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
@@ -225,7 +226,8 @@ bool CallGate::is_backed_up() const {
 
 Time CallGate::tick(Duration margin, Caller& caller) {
   const Time now = context_.now;
-  margin_ = margin;
+  grace_ = std::max(-margin, Duration{});
+  margin_ = margin += grace_;
   due_at_ = kNever;
   held_calls_ = 0;
   while (!deadlines_.empty() && (deadlines_.begin()->first <= now + margin || context_.closed())) {

@@ -88,7 +88,8 @@ class CallGate {
   [[nodiscard]] bool expects_light_answer(AnswerSizes::Kind key_kind) const;
   [[nodiscard]] NodeWindows& node_windows() { return node_windows_; }
 
-  // Hands back the calls that are within `margin` of their deadlines, and admits what it can.
+  // Hands back the calls that are within `margin` of their deadlines, and admits what it can. A
+  // negative margin is the grace that writes have once they are sent.
   Time tick(Duration margin, Caller& caller);
 
  private:
@@ -145,6 +146,7 @@ class CallGate {
   BlockWindow blocks_;
   NodeWindows node_windows_{context_};
   Duration margin_{};
+  Duration grace_ = kWriteGrace;
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
   absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.

@@ -19,7 +19,7 @@ uint64_t memory_for(const Request& request) {
 
 // A wait may be held by its primary, a settle is tiny, and a block is pulled.
 bool is_admitted_by_hops(const Request& request) {
-  return request.expires != kNever && request.op <= Op::kAdd && !request.value.is_block();
+  return request.expires != kNever && request.op <= Op::kAdd && !request.is_block();
 }
 
 }  // namespace

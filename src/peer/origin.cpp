@@ -64,7 +64,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   std::optional<CallGate::Permit> permit;
   if (goes_to_rank(op) || is_of_cut(op)) {
     permit.emplace();  // These must work while the job is overloaded.
-  } else if (context_.now < give_up_at(pending)) {
+  } else if (context_.now < std::min(deadline, give_up_at(pending))) {
     permit = gate_.request(demand_of(number, pending));
   } else {
     gate_.enqueue(demand_of(number, pending));
@@ -204,6 +204,7 @@ void Origin::send(uint64_t number, Pending& pending) {
     pending.target = primary->rank;
   }
 
+  if (is_write(call.op)) note_attempt(pending);
   Request request{
       .path = {.origin = context_.self, .number = number, .credit = pending.permit.credit},
       .target = pending.target,
@@ -221,7 +222,8 @@ void Origin::send(uint64_t number, Pending& pending) {
   if (is_write(call.op)) {
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
     if (request.expires != kNever) {
-      request.expires -= std::min(kWayBack, (request.expires - context_.now) / 2);
+      request.expires -= std::min(pending.has_grace() ? kWriteGrace : kWayBack,
+                                  (request.expires - context_.now) / 2);
     }
   }
   request.note_departure(context_.now);
@@ -233,18 +235,29 @@ void Origin::send(uint64_t number, Pending& pending) {
   retry_by(pending, context_.now + backstop(pending));
 
   const bool is_own = pending.target == context_.self.rank;
-  pending.first_hop = is_own || (call.value.is_block() && pending.detours == 0)
+  pending.first_hop = is_own || (pending.is_block() && pending.detours == 0)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
   if (is_own) {
+    if (pending.is_block()) *pending.has_left = true;
     own.push_back(std::move(request));
   } else if (call.value.large()) {
     const Time expires = request.expires;
     blocks_.send(view.member(pending.first_hop), std::move(request), pending.permit.credit,
                  expires);
+    if (pending.is_block()) blocks_.watch(call.value, pending.has_left);
   } else {
     context_.send(pending.first_hop, std::move(request));
   }
+}
+
+// A write goes as a block in all of its attempts, or in none.
+void Origin::note_attempt(Pending& pending) {
+  const bool is_first = ++pending.attempts == 1;
+  if (!pending.call.value.large()) return;
+  const auto size = static_cast<uint32_t>(pending.call.value.size());
+  if (is_first && size > pending.permit.credit) pending.has_left = std::make_shared<bool>(false);
+  pending.permit.credit = pending.is_block() ? 0 : size;
 }
 
 void Origin::on_offered(uint64_t number) {
@@ -280,6 +293,11 @@ void Origin::on(Reply&& reply) {
   if (reply.verdict == Verdict::kRefused) return note_setback(pending);
   if (reply.verdict == Verdict::kHeld) return on_held(pending);
   if (reply.verdict == Verdict::kStreaming) return;
+  if (reply.verdict == Verdict::kDropped) {
+    if (pending.attempts > 1) return;
+    context_.count("block_write_dropped");
+    outcome = {Status::kCancelled};
+  }
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;
     pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);

@@ -79,6 +79,9 @@ class Origin : private CallGate::Caller {
     bool had_setback = false;   // In its last attempt.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
+    uint32_t attempts = 0;      // Of a write, under its present number.
+    // Only for a write that goes as a block: whether a primary may have had all of its value.
+    std::shared_ptr<bool> has_left;
     CallGate::Permit permit;
     Generation generation;  // Of the last attempt, like the next two.
     Rank target;
@@ -86,6 +89,10 @@ class Origin : private CallGate::Caller {
 
     [[nodiscard]] Time seniority() const {
       return began - waited_before - (goes_ahead ? kCallDeadline : Duration{});
+    }
+    [[nodiscard]] bool is_block() const { return has_left != nullptr; }
+    [[nodiscard]] bool has_grace() const {
+      return is_write(call.op) && is_user_call(call.op) && deadline == began + kCallDeadline;
     }
     [[nodiscard]] bool is_held_wait() const { return heard_not_yet != Time::min(); }
     [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
@@ -106,6 +113,7 @@ class Origin : private CallGate::Caller {
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
   void send(uint64_t number, Pending& pending);
+  static void note_attempt(Pending& pending);
   void on_held(Pending& pending);
   void renew_wait(uint64_t number, Pending& pending);
   void finish(uint64_t number, Outcome&& outcome);
@@ -124,6 +132,7 @@ class Origin : private CallGate::Caller {
   void on_waited_out(uint64_t number) override;
   Duration review_margin();
   void run_due();
+  bool withdraw_block(Pending& pending);
   void expire(uint64_t number, Pending& pending);
 
   const Context& context_;
@@ -133,7 +142,8 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   RepeatBudget repeats_;
-  Duration margin_{};  // How much sooner than their deadlines calls end.
+  // How much sooner than their deadlines calls end. If it is negative, sent writes end later.
+  Duration margin_ = -kWriteGrace;
   Time margin_reviewed_;
   RestChecks rest_checks_{context_, router_};
   uint64_t last_number_ = 0;

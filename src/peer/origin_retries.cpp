@@ -17,8 +17,8 @@ constexpr Duration kTimerGrain = milliseconds(2);
 Duration Origin::backstop(const Pending& pending) const {
   if (pending.is_held_wait()) return kWaitOverdue;
   // A block may really take so long, and its receiver watches over it.
-  if (pending.call.value.is_block()) {
-    return std::clamp(pending.deadline - context_.now, kResendBackstop,
+  if (pending.is_block()) {
+    return std::clamp(give_up_at(pending) - context_.now, kResendBackstop,
                       kSilentBackstops * kResendBackstop);
   }
   return doubled(context_.backstop(), pending.detours, 2 * kResendBackstop);
@@ -27,7 +27,7 @@ Duration Origin::backstop(const Pending& pending) const {
 Time Origin::give_up_at(const Pending& pending) const {
   const Op op = pending.call.op;
   if (pending.deadline == kNever || op == Op::kWait || goes_to_rank(op)) return pending.deadline;
-  return pending.deadline - margin_;
+  return pending.deadline - (pending.has_grace() ? margin_ : std::max(margin_, Duration{}));
 }
 
 void Origin::retry_by(Pending& pending, Time time) {
@@ -74,6 +74,8 @@ void Origin::start_over(uint64_t number) {
   Pending pending = std::move(sent_.extract(number).mapped());
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   open_writes_.erase({pending.range, number});
+  pending.attempts = 0;
+  pending.has_left.reset();
   pending.state = State::kQueued;
   const uint64_t next = draw_number();
   note_number(next, pending);
@@ -92,7 +94,7 @@ void Origin::end_lost_calls() {
   std::ranges::sort(lost);
   for (const uint64_t number : lost) {
     Pending& pending = find(number);
-    if (is_write(pending.call.op) && sent_.contains(number)) {
+    if (is_write(pending.call.op) && sent_.contains(number) && !withdraw_block(pending)) {
       expire(number, pending);
     } else {
       finish(number, {.status = Status::kUnavailable, .is_lost = true});
@@ -147,7 +149,7 @@ Duration Origin::review_margin() {
       3 * context_.lateness.at(context_.now) + kEndingTime * static_cast<int64_t>(unsent_.size());
   const Duration least =
       margin_ - (context_.now - std::exchange(margin_reviewed_, context_.now)) / 4;
-  return std::clamp(std::max(needed - (kPromisedBound - kCallDeadline), least), Duration{},
+  return std::clamp(std::max(needed - (kPromisedBound - kCallDeadline), least), -kWriteGrace,
                     kWidestMargin);
 }
 
@@ -160,7 +162,7 @@ Time Origin::tick() {
   if (now >= due_at_) run_due();
   const Time admit_at = gate_.tick(margin, *this);
   rest_checks_.send(own);
-  return std::min({due_at_, admit_at, tickets_.tick(margin)});
+  return std::min({due_at_, admit_at, tickets_.tick(std::max(margin, Duration{}))});
 }
 
 // One tick ends all that is overdue, however much: a caller at kLongestCall takes only one more
@@ -187,7 +189,7 @@ void Origin::run_due() {
     due_at_ = std::min(due_at_, give_up_at(pending));
     if (defers_repeat(pending)) continue;
     // A block that is only slow stays on its direct link, where its pieces are kept.
-    const bool is_in_doubt = pending.had_setback || !pending.call.value.is_block();
+    const bool is_in_doubt = pending.had_setback || !pending.is_block();
     if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;
     queue_again(number, pending);
   }
@@ -198,12 +200,28 @@ void Origin::on_too_late(uint64_t number) {
   finish(number, {Status::kUnavailable});
 }
 
-void Origin::on_waited_out(uint64_t number) { expire(number, find(number)); }
+void Origin::on_waited_out(uint64_t number) {
+  Pending& pending = find(number);
+  if (!sent_.contains(number) || context_.closed() || context_.now >= give_up_at(pending)) {
+    return expire(number, pending);
+  }
+  // It is too late to send the write again, but not for the answer to an earlier attempt.
+  gate_.withdraw(demand_of(number, pending));
+  pending.state = State::kOut;
+}
+
+// A write whose value nobody has in full has not happened, and without the rest it never will.
+bool Origin::withdraw_block(Pending& pending) {
+  if (!pending.is_block() || *pending.has_left) return false;
+  context_.count("block_write_withdrawn");
+  blocks_.withdraw(pending.call.value);
+  return true;
+}
 
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
-  if (!is_write(pending.call.op) || !sent_.contains(number)) {
+  if (!is_write(pending.call.op) || !sent_.contains(number) || withdraw_block(pending)) {
     // "Timeout" claims that the key is not newer, which takes recent word from its range.
     const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
     const Time retry_until = pending.began + pending.call.timeout + pending.call.retry_for;
@@ -219,6 +237,7 @@ void Origin::expire(uint64_t number, Pending& pending) {
   report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   numbers_.erase(pending.id);
+  pending.has_left.reset();
   pending.call = {Op::kSettle};
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;

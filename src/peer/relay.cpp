@@ -34,7 +34,7 @@ void Relay::refuse(ReturnPath path) {
 }
 
 Rank Relay::next_hop_of(const Request& request) const {
-  return request.value.is_block() ? request.target : router_.next_hop(request.target);
+  return request.is_block() ? request.target : router_.next_hop(request.target);
 }
 
 Rank Relay::send_on(Request request) {

@@ -24,7 +24,7 @@ int64_t read_counter(const Value& value) {
 
 void decide(const Request& request, const KeyState& current, Version version, Entry& entry) {
   const auto store = [&](Value value, WriteResult result) {
-    entry.effect = value.is_block() ? Effect::kStoreStaged : Effect::kStore;
+    entry.effect = request.is_block() ? Effect::kStoreStaged : Effect::kStore;
     entry.value = std::move(value);
     entry.result = result;
   };

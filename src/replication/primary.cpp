@@ -30,7 +30,7 @@ void Primary::charge(Request& request) {
   const Context& context = services_.context;
   // Origins that have yet to hear of the rest must not fill the link that their answers need.
   if (context.precedence.is_share_spent(context.now) && is_write(request.op) &&
-      request.value.size() >= Precedence::kLeastHeldBytes && !request.value.is_block() &&
+      request.value.size() >= Precedence::kLeastHeldBytes && !request.is_block() &&
       request.expires != kNever) {
     context.count("write_yielded_to_repair");
     request.cancel();
@@ -54,13 +54,13 @@ void Primary::on(Request&& request) {
   const WriteId id = request.write_id();
   if (!writes_.admit(request)) return staging_.on_missed(id);
   if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
-  if (!request.value.is_block() && (writes_.is_backed_up() || !backlog_.empty())) {
+  if (!request.is_block() && (writes_.is_backed_up() || !backlog_.empty())) {
     add_to_backlog(std::move(request));
-  } else if (request.value.is_block() && !request.value.is_refused() &&
-             !pipeline_.links().empty() && !writes_.would_conflict(request)) {
+  } else if (request.is_block() && !request.value.is_refused() && !pipeline_.links().empty() &&
+             !writes_.would_conflict(request)) {
     staging_.add(std::move(request), /*is_whole=*/true);
   } else {
-    if (request.value.is_block()) staging_.on_missed(id);
+    if (request.is_block()) staging_.on_missed(id);
     order(std::move(request));
   }
 }
@@ -91,6 +91,12 @@ size_t Primary::queue_limit() const {
 
 // Room may have been freed since the followers last reported, so ask them before saying "full".
 void Primary::order(Request&& request) {
+  // A block's write is never ordered once it has expired, and the network makes no copies of an
+  // offer. So an origin that has made no other attempt need not wait for the commit.
+  if ((request.is_block() || request.was_block) && services_.context.now >= request.expires) {
+    request.cancel();
+    if (request.path.hops.empty()) services_.replier.pass_back({request.path, Verdict::kDropped});
+  }
   if (!writes_.order(request, /*room_is_fresh=*/false)) {
     await_round(short_of_room_, pipeline_.want_round(), std::move(request));
   }

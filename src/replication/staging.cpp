@@ -49,7 +49,7 @@ bool Staging::on(Member from, const Staged& staged) {
     if (!contains(pending.kept_by, from)) pending.kept_by.push_back(from);
   } else if (pending.ordered == 0 && !std::exchange(pending.has_failed, true)) {
     request.value = Value::refused(request.value.size());
-    if (staged.result == StageResult::kTooLate) request.expires = services_.context.now;
+    if (staged.result == StageResult::kTooLate) request.cancel();
   }
   return pending.ordered == 0;
 }

@@ -9,7 +9,8 @@ constexpr size_t kMaxInlineBytes = reserve::kBytes / 32;
 constexpr size_t kRowOverheadBytes = 32;
 
 size_t inline_bytes_of(const Entry& entry) {
-  return sizeof(Entry) + entry.key.size() + (entry.value.is_block() ? 0 : entry.value.size());
+  return sizeof(Entry) + entry.key.size() +
+         (entry.effect == Effect::kStoreStaged ? 0 : entry.value.size());
 }
 
 bool erases(Effect effect) { return effect == Effect::kErase || effect == Effect::kEraseAll; }

@@ -147,7 +147,7 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   block.heard = host_.now();
   for (; !block.pulls.empty() && block.pulls.front().end <= reach;
        block.pulls.erase(block.pulls.begin())) {
-    window_.on_answer(block.pulls.front().ticket, block.heard);
+    window_for(block).on_answer(block.pulls.front().ticket, block.heard);
     early_bytes_ -= block.pulls.front().early_bytes;
   }
   const bool is_whole = received == block.handle.size;
@@ -190,7 +190,7 @@ void BlockReceiver::rewind(Block& block) {
 
 void BlockReceiver::drop_pulls(Block& block) {
   for (Pulled& pulled : block.pulls) {
-    window_.abandon(pulled.ticket);
+    window_for(block).abandon(pulled.ticket);
     early_bytes_ -= pulled.early_bytes;
   }
   block.pulls.clear();
@@ -207,7 +207,10 @@ Time BlockReceiver::tick() {
 
   room_at_ = kNever;
   window_.set_urgent(!line(Priority::kUrgent).empty());
-  if (!blocks_.empty()) window_.review(now);
+  if (!blocks_.empty()) {
+    window_.review(now);
+    near_window_.review(now);
+  }
   for (Block* block = next_block(); block != nullptr && advance(*block); block = next_block()) {
     copies_turn_ = !copies_turn_;
   }
@@ -216,7 +219,7 @@ Time BlockReceiver::tick() {
   const Time forget_at = unfinished_.empty() ? kNever : unfinished_.front().kept_until;
   sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
   if (blocks_.empty()) return forget_at;
-  return std::min({forget_at, sweep_at_, room_at_, window_.review(now),
+  return std::min({forget_at, sweep_at_, room_at_, window_.review(now), near_window_.review(now),
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
@@ -239,8 +242,9 @@ BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
   for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
     const BlockHandle& handle = block.handle;
+    if (block.pulls.empty()) block.is_near = host_.path_to(handle.source) == 0;
     if (block.asked >= handle.ready && !may_pull_early(block)) continue;
-    if (window_.is_stuck(handle.source.rank.value)) continue;
+    if (window_for(block).is_stuck(handle.source.rank.value)) continue;
     if (block.has_begun() || filling_bytes_ + handle.size <= kMostFillingBytes) return &block;
   }
   return nullptr;
@@ -251,12 +255,13 @@ bool BlockReceiver::advance(Block& block) {
   const Time now = host_.now();
   const BlockHandle& handle = block.handle;
   const bool is_early = block.asked >= handle.ready;
-  const uint64_t piece =
-      std::clamp<uint64_t>(window_.size() / kPiecesPerWindow, kLargeValueBytes, kMostPieceBytes);
+  const uint64_t piece = std::clamp<uint64_t>(window_for(block).size() / kPiecesPerWindow,
+                                              kLargeValueBytes, kMostPieceBytes);
   // A short rest is not worth a piece of its own.
   const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-  if (const Time room_at = is_early ? now : window_.room_at(Lane::kBulk, bytes); room_at > now) {
+  if (const Time room_at = is_early ? now : window_for(block).room_at(Lane::kBulk, bytes);
+      room_at > now) {
     room_at_ = room_at;
     return false;
   }
@@ -275,7 +280,8 @@ bool BlockReceiver::advance(Block& block) {
 bool BlockReceiver::may_pull_early(const Block& block) const {
   const BlockHandle& handle = block.handle;
   // Memory for a block whose source has yet to begin could be just what that source waits for.
-  return block.asked < handle.size && early_bytes_ < window_.size() &&
+  return block.asked < handle.size &&
+         early_bytes_ < (block.is_near ? near_window_ : window_).size() &&
          (!handle.is_referral || handle.ready > 0);
 }
 
@@ -286,8 +292,8 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
   if (pulled.end > handle.ready) {
     early_bytes_ += pulled.early_bytes = bytes;
   } else {
-    pulled.ticket =
-        window_.take({.bulk = bytes}, handle.source.rank.value, now, host_.path_to(handle.source));
+    pulled.ticket = window_for(block).take({.bulk = bytes}, handle.source.rank.value, now,
+                                           host_.path_to(handle.source));
   }
   host_.send(handle.source, Pull{handle.block, block.asked, bytes});
   block.asked = pulled.end;

@@ -52,6 +52,7 @@ class BlockReceiver {
       : host_(host),
         sender_(sender),
         window_(sharers, /*crossings=*/2, lateness, host.now(), host.make_bases()),
+        near_window_(window_),
         random_(seed) {}
 
   void fetch(const BlockHandle& handle, Claim claim);
@@ -90,6 +91,7 @@ class BlockReceiver {
     Time probed = Time::min();
     Progress progress;
     uint32_t asked = 0;
+    bool is_near = false;  // As of its first pull that is out.
     absl::InlinedVector<Pulled, 4> pulls;
 
     [[nodiscard]] bool has_begun() const { return progress.value.size() > 0; }
@@ -103,6 +105,9 @@ class BlockReceiver {
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
 
   [[nodiscard]] Line& line(Priority priority) { return lines_[static_cast<size_t>(priority)]; }
+  [[nodiscard]] Window& window_for(const Block& block) {
+    return block.is_near ? near_window_ : window_;
+  }
   void enter(const Block& block);
   void leave(const Block& block);
   void promote(Block& block);
@@ -123,6 +128,7 @@ class BlockReceiver {
   TransferHost& host_;
   BlockSender& sender_;
   Window window_;
+  Window near_window_;  // For senders on this node, whose speed says nothing of its port.
   std::minstd_rand random_;
   std::map<BlockId, Block> blocks_;
   std::array<Line, 4> lines_;  // By priority.

@@ -52,9 +52,7 @@ BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& va
 
 bool BlockSender::send(Member to, Carrier&& carrier, size_t credit, Time deadline) {
   Value* payload = payload_of(carrier);
-  const bool is_write = std::holds_alternative<Request>(carrier);
-  if (payload == nullptr || !payload->large() ||
-      payload->size() <= (is_write ? kMostLoggedBytes : credit)) {
+  if (payload == nullptr || !payload->large() || payload->size() <= credit) {
     std::visit([&](auto& message) { host_.send(to, std::move(message)); }, carrier);
     return false;
   }
@@ -77,6 +75,19 @@ std::shared_ptr<void> BlockSender::hold_name(const Value& value) {
 bool BlockSender::has_left(BlockId id) const {
   const auto block = blocks_.find(id);
   return block == blocks_.end() || block->second.sent == block->second.value.size();
+}
+
+void BlockSender::watch(const Value& value, std::shared_ptr<bool> has_left) {
+  Block& block = blocks_.at(ids_.at(value.bytes().data()));
+  if (block.sent == value.size()) *has_left = true;
+  if (std::ranges::count(block.watchers, has_left) == 0) {
+    block.watchers.push_back(std::move(has_left));
+  }
+}
+
+void BlockSender::withdraw(const Value& value) {
+  const auto id = ids_.find(value.bytes().data());
+  if (id != ids_.end()) on_abandoned(id->second, /*may_resume=*/false);
 }
 
 Value BlockSender::find_whole(BlockId id) const {
@@ -156,6 +167,9 @@ void BlockSender::on(Member from, const Pull& pull) {
 
 void BlockSender::answer(Member to, Block& block, const Pull& pull) {
   block.sent = std::max(block.sent, pull.offset + pull.bytes);
+  if (block.sent == block.value.size()) {
+    for (const auto& has_left : std::exchange(block.watchers, {})) *has_left = true;
+  }
   host_.send(to, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
 }
 

@@ -27,6 +27,10 @@ class BlockSender {
   [[nodiscard]] std::shared_ptr<void> hold_name(const Value& value);
   // False only if some of the bytes have certainly never been sent.
   [[nodiscard]] bool has_left(BlockId id) const;
+  // Sets the flag once the last byte of an offered value has been sent to anybody.
+  void watch(const Value& value, std::shared_ptr<bool> has_left);
+  // Takes back all offers of the value.
+  void withdraw(const Value& value);
 
   // A value that this process is pulling can be sent on already, as far as it has arrived.
   void on_expected(BlockId id);
@@ -63,6 +67,7 @@ class BlockSender {
     uint32_t holds = 0;
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
+    std::vector<std::shared_ptr<bool>> watchers;
   };
   using Kept = std::pair<BlockId, Time>;
   using Blocks = absl::btree_map<BlockId, Block>;

@@ -39,7 +39,7 @@ struct ReturnPath {
   absl::InlinedVector<Rank, 4> hops;  // Between the origin and here.
   uint64_t share = 0;                 // Names the read, where hops may merge it with others.
   // The most bytes that the origin's window has room for, in a write's value or in the answer. With
-  // 0, any small value is welcome.
+  // 0, any small value is welcome. A large value beyond it is pulled.
   uint32_t credit = 0;
   Sharing sharing = Sharing::kAllowed;
   // Set by the primary: for how long to send the range no heavy call. See Precedence.
@@ -65,9 +65,10 @@ struct Request {
   bool hold = false;             // For kWait: the answer may be kept back for kWaitHold.
   std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
   TimeLeft time_left;
-  Time expires = kNever;  // By the clock of the rank that has the request. It is not sent.
-  Duration age{};         // Of the call, when this left the last rank.
-  Time began;             // Like `expires`.
+  Time expires = kNever;   // By the clock of the rank that has the request. It is not sent.
+  Duration age{};          // Of the call, when this left the last rank.
+  Time began;              // Like `expires`.
+  bool was_block = false;  // Until this rank cancelled it. It is not sent.
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
                   time_left, age)
 
@@ -81,8 +82,14 @@ struct Request {
     began = now - std::clamp<Duration>(age, {}, std::chrono::years(100));
   }
 
+  // Whether a write's value is pulled and staged, and so can be cancelled until it is everywhere.
+  [[nodiscard]] bool is_block() const {
+    return value.is_block() || (value.large() && value.size() > path.credit);
+  }
+
   // Makes sure that a write which is too late never happens, and has that answered.
   void cancel() {
+    was_block = was_block || is_block();
     op = Op::kSettle;
     value = {};
   }
@@ -98,7 +105,8 @@ enum class Verdict : uint8_t {
   kOversize,   // The answer is beyond the credit, or large and merged. Outcome::number is its size.
   kStreaming,  // The answer is large, and follows on a direct link.
   kHeld,       // The request waits at a hop for room at its range, and is answered in time.
-  kLast = kHeld,
+  kDropped,    // This attempt at writing a block will never be ordered. The answer follows.
+  kLast = kDropped,
 };
 
 struct Reply {

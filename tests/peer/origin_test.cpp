@@ -339,10 +339,38 @@ TEST_F(Unanswered, ARefusalIsWhatHasACallSentAgain) {
   EXPECT_EQ(take_sent().at(0).write_id(), first.write_id());
 }
 
+TEST_F(Unanswered, AWriteMayStartUntilJustBeforeItsDeadlineAndIsAwaitedBeyondIt) {
+  start(Op::kPut, 2, kCallDeadline - 60ms);
+  const std::vector<Request> sent = take_sent();
+  ASSERT_EQ(sent.size(), 2);
+  pass(60ms + kWriteGrace - 1ms);
+  answer({sent[0]});
+  EXPECT_EQ(ended(Status::kOk), 1);
+  pass(2ms);
+  EXPECT_EQ(ended(Status::kUnknown), 1);
+}
+
+TEST_F(Unanswered, ARankWhoseTimersRunLateGivesAWriteNoGrace) {
+  start(Op::kPut, 1);
+  pass(1500ms);
+  run_late(140ms);
+  pass(100ms);
+  EXPECT_EQ(ended(Status::kUnknown), 1);
+}
+
+TEST_F(Unanswered, OneAttemptThatWasDroppedSaysNothingOfAnother) {
+  submit({Op::kPut, remote_key()});
+  const Request first = take_sent().at(0);
+  refuse(first);
+  pass(kSetbackPause);
+  reply({first.path, Verdict::kDropped});
+  EXPECT_EQ(ended(Status::kUnavailable), 0);
+}
+
 TEST_F(Unanswered, AWriteThatItsPrimaryGaveUpOnIsUnavailable) {
   start(Op::kPut, 1);
   const Request request = take_sent().at(0);
-  EXPECT_EQ(request.time_left.span, kCallDeadline - kWayBack);
+  EXPECT_EQ(request.time_left.span, kCallDeadline);
   reply({request.path, Verdict::kAnswered, {Status::kCancelled}});
   EXPECT_EQ(ended(Status::kUnavailable), 1);
 }

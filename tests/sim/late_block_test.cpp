@@ -88,6 +88,29 @@ TEST(LateBlock, PutsAreServedAtOnceAfterTheNetworkHasStoodStill) {
   }
 }
 
+TEST(LateBlock, AWriteWhoseValueHasNotLeftIsUnavailableEvenIfNobodyAnswers) {
+  Script job(fast_job());
+  ASSERT_EQ(job.put("before").status, Status::kOk);
+  const Script::Pending put = job.start(job.client(), Op::kPut, std::string(8 << 20, 'b'));
+  job.pass(1ms);
+  job.faults.apply(FaultKind::kPause, job.faults.all_but({job.client()}), 3s);
+  EXPECT_EQ(job.finish(put).status, Status::kUnavailable);
+  EXPECT_EQ(job.count("block_write_withdrawn"), 1);
+  job.pass(10s);
+  EXPECT_EQ(job.get(job.client()), "before");
+}
+
+TEST(LateBlock, AWriteThatItsPrimaryDroppedIsUnavailableBeforeThatIsCommitted) {
+  Script job(fast_job());
+  ASSERT_EQ(job.put("before").status, Status::kOk);
+  const Script::Pending put = job.start(job.client(), Op::kPut, std::string(1 << 20, 'b'));
+  job.faults.apply(FaultKind::kPause, job.faults.all_but({job.client(), job.primary()}), 3s);
+  EXPECT_EQ(job.finish(put).status, Status::kUnavailable);
+  EXPECT_EQ(job.count("block_write_dropped"), 1);
+  job.pass(10s);
+  EXPECT_EQ(job.get(job.client()), "before");
+}
+
 // A follower may pull a value before it has the view that the value was staged in.
 TEST(LateBlock, AFollowerThatIsAViewBehindStillPassesItOn) {
   const std::string block(size_t{8} << 20, 'b');

@@ -30,7 +30,10 @@ TEST(RefusedMemory, ABlockIsFullWhereverItIsRefusedAndFitsOnceMemoryIsBack) {
 
 TEST(RefusedMemory, AValueThatGoesInTheLogIsFullWhereverThereIsNoRoomForIt) {
   Script job(Script::job(6, 3));
+  // This opens the origin's window, so that the largest such value fits.
+  for (int round = 0; round < 3; ++round) job.put(std::string(kMostLoggedBytes / 2, 'w'));
   for (const Rank rank : {job.client(), job.primary(), job.holder(1), job.holder(2)}) {
+    ASSERT_EQ(job.put("before").status, Status::kOk);
     memory_of(job, rank).limit(kLargeValueBytes);
     ASSERT_EQ(job.put("before").status, Status::kOk);
     EXPECT_EQ(job.put(std::string(kMostLoggedBytes, 'a')).status, Status::kFull) << rank.value;

@@ -7,14 +7,11 @@
 namespace holdfast::sim {
 namespace {
 
-TEST(Search, OverloadAloneSuspendsNoRankAndEndsCalm) {
+TEST(Search, OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm) {
   const SearchResult result = search({.first = 1, .last = 100, .overload_alone = true, .jobs = 2});
   for (const auto& [seed, violation] : result.failures) {
-    // A few seeds still leave too many writes unknown, which is checked last: see docs/overload.md.
-    EXPECT_TRUE(violation.starts_with("overload: writes ended unknown"))
-        << "holdfast sim --overload-alone --seed " << seed << ": " << violation;
+    ADD_FAILURE() << "holdfast sim --overload-alone --seed " << seed << " --trace\n" << violation;
   }
-  EXPECT_LE(result.failures.size(), 5U);
 }
 
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
@@ -39,6 +36,8 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "block_source_changed",
                            "block_too_late",
                            "block_was_here",
+                           "block_write_dropped",
+                           "block_write_withdrawn",
                            "call_not_started",
                            "hop_refused",
                            "learner_full",
