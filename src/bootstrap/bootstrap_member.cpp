@@ -106,6 +106,8 @@ std::optional<Progress> BootstrapMember::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
+      // A collector is early, and the other ranks of its host may have yet to get theirs.
+      if (!own_collector_) start_.looks.tell_host();
       // Rank 0 has moved on to another network. The last one may have failed before the parent's
       // hang-up arrived, so the listener may still be paused.
       if (tree_ && answer->trial != tree_->trial()) start_.net.listener->set_paused(false);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "bootstrap/look_schedule.h"
 #include "bootstrap/rank_config.h"
 #include "directory/directory.h"
 #include "runtime/address.h"
@@ -72,6 +73,7 @@ class StartContext {
   const RankConfig& config;
   Networking& net;
   const Directory directory{config.dir};
+  LookSchedule looks{config.dir, config.rank, config.size};
   const std::vector<Interface> interfaces = host_interfaces();
   const std::optional<Meeting> rendezvous;  // From HOLDFAST_RENDEZVOUS instead of a file.
   const Member launch_self{{config.rank}, {}};

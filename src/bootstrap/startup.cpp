@@ -14,8 +14,7 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
-// A look at the directory takes at most four opens, so all ranks make under 5,000 a second.
-constexpr Duration kPausePerWaitingRank = 1100us;
+constexpr Duration kHostNewsInterval = 50ms;
 constexpr uint32_t kMaxGuessedRuns = 32;
 
 void check(const RankConfig& config) {
@@ -63,7 +62,7 @@ class Startup {
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
-  Duration next_pause();
+  [[nodiscard]] bool takes_turns() const;
 
   StartContext start_;
   Rejoining rejoining_{start_};
@@ -87,6 +86,7 @@ class Startup {
 
 ViewPtr Startup::through_directory() {
   while (true) {
+    start_.looks.note_look();
     review_record();
     ViewPtr view = gateway_                  ? rejoin()
                    : start_.config.rank == 0 ? start_as_root()
@@ -254,21 +254,30 @@ void Startup::back_off() {
     start_.time_out();
   }
   const bool registering = member_ && !member_->abandoned();
-  start_.wait(
-      [&] {
-        return gateway_ || directory_is_free() != was_free ||
-               (registering && start_.callers_have_news());
-      },
-      std::min(start_.scatter(next_pause()), start_.time_left()));
+  const auto has_changed = [&] {
+    return gateway_ || directory_is_free() != was_free ||
+           (registering && start_.callers_have_news());
+  };
+  const Duration pause = start_.scatter(pause_);
+  pause_ = std::min(2 * pause_, start_.poll_interval() / 4);
+  if (!takes_turns()) {
+    start_.wait(has_changed, std::min(pause, start_.time_left()));
+    return;
+  }
+  Reactor& reactor = start_.net.reactor;
+  const Time now = reactor.tick();
+  const Time until =
+      now + std::min(std::max(pause, start_.looks.time_to_turn(now)), start_.time_left());
+  while (!start_.wait(has_changed, std::min(kHostNewsInterval, until - reactor.now()))) {
+    if (reactor.now() >= until || start_.looks.has_news()) return;
+  }
 }
 
-// Rank 0, the collectors and restarts are few, so they may look often.
-Duration Startup::next_pause() {
+// Rank 0, the collectors and restarts are few, so they may look at the directory often.
+bool Startup::takes_turns() const {
   const RankConfig& config = start_.config;
-  const Duration own = std::exchange(pause_, std::min(2 * pause_, start_.poll_interval() / 4));
-  const bool is_one_of_many = !start_.rendezvous && !config.all_gather && !failed_rejoin_ &&
-                              collector_of({config.rank}, config.size).value != config.rank;
-  return is_one_of_many ? std::max(own, config.size * kPausePerWaitingRank) : own;
+  return !start_.rendezvous && !config.all_gather && !failed_rejoin_ &&
+         collector_of({config.rank}, config.size).value != config.rank;
 }
 
 Meeting Startup::open_meeting() {

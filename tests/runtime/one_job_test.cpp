@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "bootstrap/look_schedule.h"
 #include "config/options.h"
 #include "directory/directory.h"
 #include "directory/file_claim.h"
@@ -107,8 +108,30 @@ TEST(OneJob, OpensWhereNewFilesGetAnotherOwnerButTrustsNoThirdOne) {
   as_file_owner(65534, [&] { EXPECT_EQ(directory.read_job().value().host, "mapped"); });
 }
 
-// In a second, 16,000 ranks have a share of a third of an open each.
-TEST(OneJob, ARankOfALargeJobLooksForRankZeroOnlyOnArrivalAndAtItsTimeout) {
+TEST(LookSchedule, AHostOfEightRanksLooksEveryFewSecondsAndHearsOfARegistration) {
+  const TestJob job(1);
+  for (uint32_t first = 0; first < 16'000; first += 8) {
+    Duration soonest = Duration::max();
+    for (uint32_t rank = first; rank < first + 8; ++rank) {
+      const LookSchedule looks(job.dir(), rank, 16'000);
+      const Duration wait = looks.time_to_turn(Time());
+      ASSERT_GT(looks.time_to_turn(Time() + wait), 16'000 * 4 * std::chrono::seconds(1) / 5000);
+      soonest = std::min(soonest, wait);
+    }
+    ASSERT_LT(soonest, std::chrono::milliseconds(2100));
+  }
+  LookSchedule one(job.dir(), 1, 8);
+  LookSchedule other(job.dir(), 2, 8);
+  other.note_look();
+  EXPECT_FALSE(other.has_news());
+  one.tell_host();
+  EXPECT_TRUE(other.has_news());
+  other.note_look();
+  EXPECT_FALSE(other.has_news()) << "news that came to nothing must not make a rank spin";
+}
+
+// It looks on arrival and at its timeout, and may have one turn in between.
+TEST(OneJob, ARankOfALargeJobSeldomLooksForRankZero) {
   for (const bool has_dead_job : {false, true}) {
     const TestJob job(1);
     if (has_dead_job) {
@@ -135,7 +158,7 @@ TEST(OneJob, ARankOfALargeJobLooksForRankZeroOnlyOnArrivalAndAtItsTimeout) {
       at += static_cast<ssize_t>(sizeof *event + event->len);
     }
     // Learning that the old job is dead is worth one more.
-    EXPECT_THAT(looks, AllOf(testing::Ge(1), testing::Le(has_dead_job ? 3 : 2)));
+    EXPECT_THAT(looks, AllOf(testing::Ge(1), testing::Le(has_dead_job ? 4 : 3)));
   }
 }
 

@@ -8,16 +8,17 @@
 
 #include "base/checksum.h"
 #include "config/launcher.h"
+#include "runtime/presence.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
 #include "tools/system/interrupts.h"
-#include "tools/system/presence.h"
 
 namespace holdfast::tools {
 namespace {
 
 using namespace std::chrono_literals;
+using core::Presence;
 
 constexpr core::Duration kTaskTick = 100ms;
 constexpr const char* kWaiting = "/waiting";

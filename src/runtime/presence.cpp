@@ -1,11 +1,11 @@
-#include "tools/system/presence.h"
+#include "runtime/presence.h"
 
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <cerrno>
 
-namespace holdfast::tools {
+namespace holdfast::core {
 namespace {
 
 // Applies bind or connect to a socket in the abstract namespace, which leaves no file behind.
@@ -16,17 +16,18 @@ int with_name(const Descriptor& socket, const std::string& name, decltype(connec
 }
 
 Descriptor local_socket() {
-  return Descriptor(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  return Descriptor([] { return socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
 }
 
 }  // namespace
 
 Presence::Presence(const std::string& name) : socket_(local_socket()) {
-  checked(with_name(socket_, name, bind), "cannot take the name " + name);
+  with_name(socket_, name, bind);
 }
 
 bool Presence::exists(const std::string& name) {
-  return with_name(local_socket(), name, connect) == 0 || errno != ECONNREFUSED;
+  const Descriptor probe = local_socket();
+  return with_name(probe, name, connect) == 0 || errno != ECONNREFUSED;
 }
 
-}  // namespace holdfast::tools
+}  // namespace holdfast::core
