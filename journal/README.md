@@ -74,6 +74,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | |
 | [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
 | [launch](launch.md) | One step, spares and requeues | |
+| [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 
 ## Calls and tools
 

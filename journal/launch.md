@@ -9,14 +9,17 @@ could not use `--gpus`, and knew nothing of spares, MPI jobs or requeues.
 
 ## How many steps
 
-Slurm's rate limit, where a site turns it on, is by default 30 requests at once and 2 a second after that. `bench/slurm_start 256 SCRIPT true` counted
-the requests, with 256 daemons of Slurm 22.05 on two shared cores. That version has no limit, so the third column is arithmetic.
+Slurm's rate limit, where a site turns it on, is by default 30 requests at once and 2 a second after that. `bench/slurm_start` ran each shape once with that limit, on 256 daemons
+of Slurm 26.05 on three shared cores. The rivals are `bench/slurm_steps.sbatch`, at their cheapest: bare `srun`s, where b7aa303 also probed each node. The last column is from eight nodes in chassis of two.
 
-| Steps | Requests at 256 nodes | Wait for the limit at 2,000 | One reboot takes |
-|---|---|---|---|
-| One for each node, and a probe (b7aa303) | 1,028; 19.2 s from `sbatch` to the end | 8,000 requests: over an hour | That node |
-| One for each chassis of 64 (not built) | 8 | 64 requests: 17 s | Its chassis. Two reboots take two, which is more than the store survives |
-| **One, whose `srun` is killed once the tasks run** | 6, as at 16 nodes; 9.4 s | None | That node |
+| Steps | Open after | Requests served, refused | At 2,000 nodes, by arithmetic | Ranks lost to one reboot |
+|---|---|---|---|---|
+| One for each node | 259 s; 57 s at 64 nodes | 513; 3,673 | 4,001 requests: 33 minutes, against a timeout of 5 | That node's |
+| One for each chassis of 64 | 3.7 s | 9; 0 | 32 steps. As many steps of 8 nodes took 19.7 s, with 65 requests and 81 refusals | The whole chassis. Two reboots take two, which is more than the store survives |
+| **One, whose `srun` is killed once the tasks run** | 4.3 s; 3.8 s at 16 nodes | 10; 0. 16 at 16 nodes | No wait for the limit. Nodes take up to 2.5 s to see the roster | That node's |
+
+A step costs two requests, and the times follow: (513 - 30) / 2 is 242 s. Up to 3 s of each figure is the scheduler's own delay.
+So a step for each chassis is fast enough, and loses on what a reboot costs.
 
 The last had been tried and dropped, because MPI needs `srun` and exit codes go through it. Both objections fall if each task is a small parent of the
 rank that posts its exit code, and MPI runs in steps of its own. Slurm still places and binds one task for each rank, so `--gpus` works as for a plain `srun`. Spares
@@ -53,7 +56,27 @@ only once all its nodes have reported since. In the test, a member was restarted
 
 MPICH 4.0 over UCX's TCP hung in `MPI_Finalize` at the end of most members. A small MPI program without the store did not hang in 6 runs, so the cause is not known. The test uses Open MPI with PMIx.
 
+## Newer Slurm
+
+24.11.7 and 26.05.3 were built from source, and `tests/users/test_slurm.py` was run with each first on the `PATH`. The fear was that a newer Slurm would end a step whose `srun` is gone. Neither does.
+What did differ:
+
+| Seen | Answer |
+|---|---|
+| 26.05 does not kill the script when the batch node is set down. It does so at the node's next registration, 45 s later, and the job goes on | Nothing: a node takes over as for a power loss. The test allows this outcome only from 25.11, whose source first has the change |
+| With `enable_stepmgr`, a reboot of the batch node requeued the job in spite of the empty steps | Accepted, as no step could start again anyway. The snapshot of the takeover makes it cheap |
+| With `enable_stepmgr` and the batch node off, a member's new step has nobody to ask | Found by reading: it would have used a spare and then been given up as failing by itself. The ensemble now saves and requeues, and gets the bits of a calm run |
+| Tasks are told only the default topology | The script asks `scontrol` for the partition's, and hands it to the ranks as a file |
+
+## An operator's mistakes
+
+| Tried | Before | Now |
+|---|---|---|
+| `HOLDFAST_SNAPSHOT_EVERY` alone, as the manual advised | The job did not start | It saves in the default directory |
+| `holdfast snapshot` from a login shell | Needed the script's variable, and would then prune to 2 whatever the job keeps | The script notes both in the job's directory |
+| `holdfast drain "$UNSET"` | "Their nodes can be switched off" | Refused, as is `nan` for seconds |
+| `srun holdfast launch` | Nothing stopped each task from starting a launch of its own | Refused |
+
 ## Not run
 
-Any Slurm but 22.05, and so the rate limit itself and `enable_stepmgr`; cgroups; a real shared file system. A newer Slurm may end a step whose `srun` is gone, which is the first thing to check.
-A node that comes back is not used as a spare.
+cgroups; a real shared file system; more than 256 daemons. A node that comes back is not used as a spare.

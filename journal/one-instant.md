@@ -39,7 +39,18 @@ A late repeat of the first read could make a second cut of that name on a new pr
 No write is held for longer than that. On 8 real ranks on two shared cores, with 160,000 keys and two writers, through 40 snapshots in a row, the slowest put took 44 and 51 ms,
 against 49 and 46 ms at b7aa303: making a page costs more than the hold. A snapshot took 0.15 s against 0.11 s, but the new build was `-O1` and the old a release.
 
-On links so slow that a pass takes over 200 ms, a fixed hold would mean no snapshot at all. So it doubles after 7 failed attempts and after 15. That was not measured.
+### A fixed hold
+
+The hold at first doubled after 7 failed attempts and after 15, for fear that a slow job could otherwise never save. That broke the limit of 250 ms just when the job was in trouble, so it was removed.
+
+| | Doubling | Fixed at 200 ms |
+|---|---|---|
+| Simulated: a node pauses in the first pass, up to attempt 81. Slowest write to a range that is not on it | 799 ms | 199 ms |
+| 16 real ranks, 1,718 snapshots through 30 pauses of a node. Slowest of 79,255 such puts | | 200 ms; 23 ms with no snapshots |
+| 32 real ranks overloaded on three cores (median call over 200 ms, 3 to 4% refused). Time for a snapshot | 1.8 to 11 s, 8 of 8 | 2.4 to 20 s, 7 of 7 |
+
+So the fear was mostly wrong: the hold itself empties the queues of callers that wait for their answers. The cost is that a job whose passes *always* take over 200 ms,
+and that keeps writing, cannot save, and is told so after 60 s. The last snapshot, at `close`, meets no writes.
 
 ## The last snapshot
 

@@ -146,9 +146,9 @@ It judged by reading, and removed no rule to see a test fail.
 | `Loop.ASlowSubmit…` | Calls may start for the whole deadline, not half, and are not given shorter timeouts | The rule moved to the origin. Two new tests check the margin there, but none that a slow submit as a whole ends within 2 s |
 | `Recover.DoesNotTrustAnOldViewAboutWhoIsDead` | `recover` is given a record of the restart | **Eased.** With a rendezvous there is no record, and `--accept-old-values` now shuts out a restarted rank that it used to wait for. The manual said so. **Since restored**, with no record: [proof-of-loss](proof-of-loss.md#recover-without-a-record) |
 | `Detector.ACutLinkCostsOneEnd…` | A whole node is suspended, where one rank was | The product's cost is higher. The test is stricter otherwise: the node stays out, and returns within 1 s of the mend |
-| The MPICH example of `launchers.md`, which `test_docs.py` runs | `mpiexec` may exit with 1 as well as 137 | The page was wrong. It exited with 1 in 4 of 70 runs, and in 6 of 70 at b7aa303, and each time all five survivors had every block, which the test still counts. The reader made this change, so nobody else has checked it |
+| The MPICH example of `launchers.md`, which `test_docs.py` runs | `mpiexec` may exit with 1 as well as 137 | The page was wrong. It exited with 1 in 4 of 70 runs, and in 6 of 70 at b7aa303, and each time all five survivors had every block, which the test still counts. A second reader agrees: with each rank's code recorded, `mpiexec` gave 1 in 1 of 80 runs although all survivors gave 0, and so it did in 1 of 80 for an MPI program without the store. The examples now print after `close`, so the count covers that too |
 | `Pace.ALargeJobThatKeepsChanging…` | At most 3 views, not 16 to 27; all promotions within 1.1 s | Ordinary promotions wait longer, by design. The limit on a suspension is unchanged |
-| The `nodes` case of `test_slurm.py` | No imitation of a newer `srun`, and no check that a step was aborted | Fair, as `srun` is now killed. But nothing newer than 22.05 is even imitated |
+| The `nodes` case of `test_slurm.py` | No imitation of a newer `srun`, and no check that a step was aborted | Fair, as `srun` is now killed. The tests have since been run with 24.11 and 26.05 themselves |
 
 ### Replaced by one as strict, or stricter
 

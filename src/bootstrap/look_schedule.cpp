@@ -19,7 +19,8 @@ constexpr Duration kPeriodPerRank = std::chrono::microseconds(880);
 LookSchedule::LookSchedule(const std::string& directory, uint32_t rank, uint32_t size)
     : name_(fmt::format("holdfast-registered/{:x}", hash_of(directory))),
       period_(size * kPeriodPerRank),
-      turn_(std::chrono::duration_cast<Duration>(period_ * std::fmod(rank * std::numbers::phi, 1))) {}
+      turn_(
+          std::chrono::duration_cast<Duration>(period_ * std::fmod(rank * std::numbers::phi, 1))) {}
 
 Duration LookSchedule::time_to_turn(Time now) const {
   return period_ - (now - Time() + period_ - turn_) % period_;
