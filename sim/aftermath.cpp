@@ -6,7 +6,6 @@
 #include <set>
 
 #include "kademlia/placement.h"
-#include "membership/view/announcements.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -160,7 +159,22 @@ void Aftermath::restart_the_dead() {
   }
 }
 
-// Does what the log asks for, where the survivors have too few nodes or too little memory.
+// A restart on another machine does not replace a last holder without the user's word.
+bool Aftermath::restart_awaits_word() {
+  const View& view = cluster_.view();
+  return std::ranges::any_of(view.suspended(), [&](Rank rank) {
+    Process& joiner = cluster_.process(rank);
+    const Member old = view.member(rank);
+    if (joiner.state() != Process::State::kJoining || !view.is_dead(old) || view.is_gone(old) ||
+        joiner.has_exited(old, view.state(rank).address)) {
+      return false;
+    }
+    return std::ranges::any_of(view.ranges_of(old), [&](RangeId id) { return is_lost(id); });
+  });
+}
+
+// Does what the log or a restart asks for, where the survivors have too few nodes or too little
+// memory.
 void Aftermath::act_on_lack_of_hardware() {
   const uint64_t pleas = cluster_.count("no_room_while_silent");
   Members everyone;
@@ -168,7 +182,8 @@ void Aftermath::act_on_lack_of_hardware() {
     if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
   }
   if (!survivors_span_floor()) restart_the_dead();
-  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone)) {
+  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone) ||
+      restart_awaits_word()) {
     recover(false);
   }
 }
@@ -211,9 +226,6 @@ void Aftermath::demand_everyone_back() {
       refusals_at_half_time = cluster_.count("learner_full");
     restart_the_dead();
     act_on_lack_of_hardware();
-    // A restart on another machine does not replace a last holder without the user's word.
-    if (cluster_.now() > began + 2s && any_lost() && outage_of(cluster_.view()).in_doubt > 0)
-      recover(false);
     const View& view = cluster_.view();
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       const Process* process = cluster_.find(view.member(rank));

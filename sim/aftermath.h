@@ -42,6 +42,7 @@ class Aftermath {
   void recover(bool reset_lost, bool old_values_are_safe = true);
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   void stop_if_ended() const;
+  [[nodiscard]] bool restart_awaits_word();
   void act_on_lack_of_hardware();
   [[nodiscard]] Process& any_survivor();
 
