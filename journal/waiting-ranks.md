@@ -22,7 +22,7 @@ The samples have no collector, so add their share: 126 of them look every 1 to 2
 
 | Option | Opens | Slowest `open` of 1,000 ranks on three cores, two runs | A late rank 0 at 16,000, by arithmetic |
 |---|---|---|---|
-| A pause that doubles (b7aa303) | As above | 1.7 s, one run | About as long again as it was late, up to 18 s |
+| A pause that doubles (b7aa303) | As above | 1.2, 1.7 s | About as long again as it was late, up to 18 s |
 | The full pause from the first look | Within the limit | 2.3, 2.4 s | Up to 18 s, even if it was 1 ms late. The goal for a start is 10 s |
 | One poller for each host | Not built. It must know how many ranks wait behind it, and have a successor | | |
 | **One turn a period for each rank, spread by the golden ratio, and the first of a host to register wakes the others** | Within the limit | 1.4, 1.8 s | About 2 s, with eight ranks a host |
@@ -31,6 +31,20 @@ The waking is a name in the host's abstract socket namespace, so it costs the fi
 A look also costs three opens instead of four, since the directory is opened once to refresh NFS's cache, and not once for each file.
 
 `holdfast launch` had the same fault: all eight tasks of a node polled for the roster. Now one does, and the others watch it by the same kind of name.
+
+## Beside the last release
+
+The manual's start-up and snapshot figures were taken again, on three cores, with b7aa303 run once on the same cores.
+
+| | b7aa303 | Now |
+|---|---|---|
+| 250 ranks: slowest `open`, `close`; median descriptors | 0.24 s, 0.22 s; 14 | 0.22-0.32 s, 1.3-1.6 s; 261 |
+| 1,000 ranks: the same | 1.2 s, 1.1 s; 14 | 1.4-1.7 s, 2.8-3.2 s; 94 |
+| 1,000 ranks: median idle share of a core | 0.06% | 0.18% |
+| 4 million small keys: save, restore | 1.4 s, 5.8 s | 1.3 s, 6.4 s |
+| 1,024 values of 1 MiB: the same | 1.7 s, 2.3 s | 2.1 s, 2.8 s |
+
+So idle ranks hold more links and cost more than they did. That was not traced. b7aa303 also failed to finish within 60 s in one of three runs at 1,000 ranks, and in both at 2,000, where this version finished.
 
 ## Still weak
 

@@ -184,7 +184,8 @@ if slurm_is_from("23.02"):
     # Root is exempt. A request for each node would use up the bucket.
     SCENARIOS["rate_limit"] = [
         """chmod 777 .; touch go; setpriv --reuid=65534 --regid=65534 --clear-groups \\
-        sbatch --nodes=8 job.sbatch true; await job_has_ended; grep -c 'rate limit exceeded' controller.log || true""",
+        sbatch --nodes=8 job.sbatch true; await job_has_ended
+        grep -c 'rate limit exceeded' controller.log || true""",
         "SlurmctldParameters=rl_enable,rl_bucket_size=20,rl_refill_period=600",
     ]
 if slurm_is_from("24.05"):
