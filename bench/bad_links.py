@@ -71,7 +71,7 @@ class Run:
 
     def drop(self, rules: list[str]) -> None:
         body = "".join(f"{rule} drop\n" for rule in rules)
-        chain = f"chain all {{\ntype filter hook forward priority 1;\n{body}}}"
+        chain = f"chain faults {{\ntype filter hook forward priority 1;\n{body}}}"
         table = f"table ip bad\nflush table ip bad\ntable ip bad {{\n{chain}\n}}\n"
         self._do(self._router, "nft -f -", table)
 
@@ -93,6 +93,11 @@ class Run:
         (before, began), (after, ended) = count(first), count(last)
         return (after - before) / (ended - began) / NODES
 
+    def use_small_frames(self) -> None:
+        """A limit on packets drops any that is larger than its burst."""
+        for pid in self._nodes.values():
+            self._do(pid, "ip link set eth0 mtu 1500 gso_max_segs 1")
+
     def limit_packets(self, rate: float) -> None:
         limit = f"rate {rate * FRAME:.0f}bps burst {2 * FRAME} limit {1000 * FRAME}"
         self.shape([*range(NODES)], f"handle 1: stab mpu {FRAME} tbf {limit}")
@@ -104,11 +109,13 @@ class Run:
 
 
 def verdict(report: Report) -> Report:
-    return {"errors": report["healthy_errors"], "violations": sum(report["violations"].values())}
+    kept = {"ok": report["ok"]} | ({} if report["ok"] else {"examples": report["examples"]})
+    return {"errors": report["healthy_errors"]} | kept
 
 
 def fill_links(run: Run, options: str, seconds: int) -> float:
     run.start(f"{SMALL} {options}", seconds)
+    run.use_small_frames()
     rate = run.packets_a_second(1, 3) / 0.8
     run.limit_packets(rate)
     return rate

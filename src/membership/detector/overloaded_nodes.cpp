@@ -15,12 +15,14 @@ void OverloadedNodes::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   const Layout& layout = context_.layout();
   const Duration queue = milliseconds(heartbeat.queue_ms);
   // Where this rank has a queue too, others could carry the load no better.
-  if (queue < kLongestQueue || !context_.view->is_up(from) ||
+  if (queue == Duration::zero() || !context_.view->is_up(from) ||
       layout.node_of(from.rank) == layout.node_of(context_.self.rank) ||
       context_.congestion.standing_queue(now) > kMostQueueDelay) {
     return forget_if([&](const Queue& each) { return each.at == from; });
   }
   auto known = std::ranges::find(queues_, from, &Queue::at);
+  // Once it is that long, it counts until it has drained. Lost packets make it come and go.
+  if (queue < kLongestQueue) return;
   if (known == queues_.end()) known = queues_.insert(known, {from, now});
   known->last_told = now;
   // A burst is gone by then, as all of its calls have ended.
