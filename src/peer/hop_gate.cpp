@@ -100,8 +100,11 @@ Time HopGate::serve(Line& line, Send send) {
   while (!line.requests.empty()) {
     const Waiting& first = line.requests.begin()->second;
     const RangeId range = first.request.range;
-    // Its origin sends it again, to the range's new holders.
-    const bool is_stale = context_.view->range(range).generation > first.request.generation;
+    // Its origin sends it again, to the range's new holders, but for a get whose primary stays.
+    const View& view = *context_.view;
+    const bool is_stale =
+        view.range(range).generation > first.request.generation &&
+        (first.request.op != Op::kGet || view.primary(range) != view.member(first.request.target));
     if (const Time room_at = windows_.room_at(range, first.cost, first.request.began);
         !is_stale && room_at > context_.now) {
       return std::min(room_at, line.late_at);

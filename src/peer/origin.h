@@ -128,6 +128,7 @@ class Origin : private CallGate::Caller {
   void queue_again(uint64_t number, Pending& pending);
   void start_over(uint64_t number);
   void end_lost_calls();
+  [[nodiscard]] bool is_kept_by_primary(const Pending& pending) const;
   void on_too_late(uint64_t number) override;
   void on_waited_out(uint64_t number) override;
   Duration review_margin();

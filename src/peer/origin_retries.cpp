@@ -102,6 +102,17 @@ void Origin::end_lost_calls() {
   }
 }
 
+// Most ranges that a failure touches lose only a follower. Sending their gets again would add to
+// the backlog just when it is longest.
+bool Origin::is_kept_by_primary(const Pending& pending) const {
+  const View& view = *context_.view;
+  const bool is_out =
+      pending.state == State::kOut && !pending.had_setback && pending.retry_at != kNever;
+  return pending.call.op == Op::kGet && is_out &&
+         view.range(pending.range).generation == pending.generation.next() &&
+         view.serves(pending.range) && view.primary(pending.range) == view.member(pending.target);
+}
+
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
@@ -116,7 +127,13 @@ void Origin::on_view(const ViewNews& news) {
                        view.range(pending.range).generation != pending.generation;
     const bool lost_hop =
         pending.state == State::kOut && std::ranges::count(news.down, pending.first_hop) > 0;
-    if (moved || lost_hop) woken.push_back(number);
+    if (moved && !lost_hop && is_kept_by_primary(pending)) {
+      context_.count("get_kept_by_primary");
+      pending.generation = pending.generation.next();
+      if (!news.down.empty()) gate_.abandon(pending.permit);  // Its wait was for no queue.
+    } else if (moved || lost_hop) {
+      woken.push_back(number);
+    }
   }
   if (context_.closed()) return;
   // A failure explains the silence that has shrunk the window.

@@ -72,6 +72,14 @@ void Primary::on_filling(Request&& request) {
   }
 }
 
+std::vector<Request> Primary::take_gets() {
+  std::vector<Request> gets;
+  for (Unconfirmed& each : std::exchange(unconfirmed_, {})) {
+    if (each.request.op == Op::kGet) gets.push_back(std::move(each.request));
+  }
+  return gets;
+}
+
 void Primary::shed(Request&& request) {
   services_.context.count("request_shed");
   services_.replier.pass_back({std::move(request.path), Verdict::kRefused});

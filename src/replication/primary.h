@@ -10,7 +10,8 @@
 namespace holdfast::core {
 
 // A range's primary for one generation. What it has not answered when the generation ends is
-// dropped with it: the origins learn of the same view, and send their calls again.
+// dropped with it: the origins learn of the same view, and send their calls again. Only gets are
+// spared that, if the same rank serves the next generation.
 class Primary {
  public:
   // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
@@ -29,6 +30,8 @@ class Primary {
   void on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
   Time flush();
+  // The gets that wait for a round, when the generation ends.
+  [[nodiscard]] std::vector<Request> take_gets();
 
  private:
   struct Unconfirmed {

@@ -22,6 +22,7 @@ void Range::on_view() {
 // Dropping the old role is what fences an old primary: nothing here answers its generation again.
 void Range::begin_generation(const RangeState& state) {
   const Context& context = services_.context;
+  std::vector<Request> gets = primary_ ? primary_->take_gets() : std::vector<Request>{};
   primary_.reset();
   follower_.reset();
   newest_copy_ = 0;
@@ -39,6 +40,9 @@ void Range::begin_generation(const RangeState& state) {
   if (primary != context.self) replica_.cuts = {};
   if (primary == context.self) {
     primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_, leases_end_);
+    // They wait for a round of the new generation, as if they had just arrived.
+    if (!primary_->serves()) gets.clear();
+    for (Request& get : gets) primary_->on(std::move(get));
   } else if (primary && is_listed(context.self)) {
     follower_ = std::make_unique<Follower>(services_, replica_, term, *primary);
   }

@@ -259,5 +259,18 @@ TEST(Race, AllHoldersPausedAndSuspendedLoseNothing) {
   EXPECT_EQ(job.get(job.client()), "kept");
 }
 
+TEST(Race, AGetOutlivesTheLossOfAFollowerWithoutBeingSentAgain) {
+  for (const size_t victim : {0, 3}) {
+    Script job(Script::job(8, 4));
+    job.put("one");
+    job.pass(1s);
+    job.faults.apply(FaultKind::kPowerLoss, {job.holder(victim)}, kForGood);
+    const Instant began = job.cluster.now();
+    EXPECT_EQ(job.get(job.client()), "one");
+    EXPECT_LT(job.cluster.now() - began, 400ms);
+    EXPECT_EQ(job.count("call_sent_again"), victim == 0 ? 1U : 0U);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::sim
