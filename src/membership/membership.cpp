@@ -160,7 +160,7 @@ class Membership::Roles {
   void handle(Member /*from*/, Epoch /*epoch*/, PathReport&& report) {
     path_tests_.on_report(report);
     Proof* proof = readmission_.proof();
-    if (proof != nullptr && report.suspect == context_.self && report.works) proof->on_path_works();
+    if (proof != nullptr && report.suspect == context_.self) proof->on_path_tested(report.works);
   }
 
   void handle(Member from, Epoch /*epoch*/, Congested&& notice) {

@@ -121,6 +121,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
       if (end->who != from || sent < test.opened) continue;
       ++end->answers;
       end->last_answer = context_.now;
+      if (context_.now - sent > kHoldUp / 2) end->last_queued = context_.now;
       end->slowest = std::max(end->slowest, context_.now - sent);
       end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
       end->round_trip = std::min(end->round_trip, context_.now - sent);
@@ -226,8 +227,14 @@ Time PathTests::grow(Test& test) {
   test.was_idle = test.was_idle || test.suspect.prompt_answers >= kPromptAnswers;
   if (test.was_idle) return begin_step(test, test.bytes * kGrowth);
   // A queue of blocks drains now and then. One of too many calls does not.
-  const Duration patience = test.purpose == Purpose::kReturn ? kFailureHolds : kPassHolds;
-  if (now >= test.opened + patience) return pass(test, kFailureHolds);
+  if (test.purpose != Purpose::kReturn) {
+    return now >= test.opened + kPassHolds ? pass(test, kFailureHolds) : probe_again(test);
+  }
+  // A suspended node has little to do, so a long queue is a backlog that hides its rate.
+  if (now >= std::max(test.opened, test.suspect.last_queued) + kFailureHolds) {
+    return pass(test, kFailureHolds);
+  }
+  if (now >= test.opened + kPassHolds) return kNever;
   return probe_again(test);
 }
 
@@ -279,7 +286,12 @@ Time PathTests::on_late(Test& test) {
     const Duration control_took = test.control.answered_full - test.step_began;
     const Time limit = test.step_began + kTimesSlower * control_took + queued + kAllowance;
     if (now < limit) return limit;
-    if (test.purpose == Purpose::kReturn) return give_up(test);
+    if (test.purpose == Purpose::kReturn) {
+      for (const Member who : test.returning) {
+        if (test.was_idle) context_.send(who, PathReport{who, false});
+      }
+      return give_up(test);
+    }
     test.repeated = now;
     send_full_probe(context_, suspect, test.bytes);
     // Also for a cut, as large messages that are stuck hold up this rank's small ones too.

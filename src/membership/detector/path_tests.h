@@ -56,6 +56,7 @@ class PathTests {
     Duration round_trip = Duration::max();  // The least, of small probes.
     Duration slowest{};
     Time last_answer = Time::min();
+    Time last_queued = Time::min();  // The last answer that met a long queue.
     uint32_t answers = 0;
     uint32_t prompt_answers = 0;  // To small probes, in a row.
     Time answered_full = kNever;  // In the current step.

@@ -19,7 +19,7 @@ class Proof {
   explicit Proof(const Context& context);
 
   void on_probe_answer(Member from, Time sent);
-  void on_path_works() { carries_large_ = true; }
+  void on_path_tested(bool works) { (works ? carries_large_ : was_narrow_) = true; }
   void on_testimony(const Testimony& testimony);
   void on_refused(Member peer);
   // Sends what is due, and returns when to call again.
@@ -27,6 +27,8 @@ class Proof {
 
   [[nodiscard]] bool reaches_partners() const;
   [[nodiscard]] bool is_complete() const;
+  // Whether a test has found its link slow even when idle.
+  [[nodiscard]] bool found_link_narrow() const { return was_narrow_; }
   // What has stood in the way for a while, if anything has.
   [[nodiscard]] std::optional<BadPath> obstacle() const;
 
@@ -54,6 +56,7 @@ class Proof {
   uint32_t tests_asked_ = 0;
   bool examining_ = false;  // Step 2 has begun in this round.
   bool carries_large_ = false;
+  bool was_narrow_ = false;
 };
 
 }  // namespace holdfast::core

@@ -33,6 +33,7 @@ void Readmission::on_view() {
     proof_.reset();
     probation_ = next_probation();
     probation_ends_ = now + probation_;
+    seeks_cause_ = probation_ > Duration::zero() && now >= returned_at_ + kLongProbation;
   }
   if (waiting_) need_ = need();
 }
@@ -72,9 +73,22 @@ Readmission::Need Readmission::need() const {
   return !ranges.empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
 }
 
+// If the queue came from a narrow link, the proof will show when that is mended.
+Time Readmission::seek_cause() {
+  if (!proof_) proof_.emplace(context_);
+  seeks_cause_ = !proof_->found_link_narrow() && !proof_->is_complete();
+  if (seeks_cause_) return std::min(proof_->tick(), probation_ends_);
+  if (proof_->found_link_narrow()) probation_ends_ = context_.now;
+  proof_.reset();
+  return probation_ends_;
+}
+
 Time Readmission::tick() {
   if (!waiting_) return kNever;
-  if (need_ == Need::kNone && context_.now < probation_ends_) return probation_ends_;
+  if (need_ == Need::kNone && context_.now < probation_ends_) {
+    const Time next = seeks_cause_ ? seek_cause() : probation_ends_;
+    if (context_.now < probation_ends_) return next;
+  }
   if (need_ != Need::kIrreplaceable) {
     if (!proof_) proof_.emplace(context_);
     const bool hurries =

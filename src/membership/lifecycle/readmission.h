@@ -13,7 +13,8 @@ class CouncilClient;
 //
 // No probe shows a fault that comes and goes. So a rank that is suspended again soon after its
 // return first has to run without a stall for twice as long as it lasted, and longer each time. One
-// that was suspended under a load that it could not carry waits 20 s the first time.
+// that was suspended under a load that it could not carry waits 20 s the first time, unless a
+// test finds that its link is to blame.
 //
 // A silent rank that a range needs only has to reach its partners. One that nothing could replace
 // returns at once.
@@ -35,6 +36,7 @@ class Readmission {
 
   [[nodiscard]] Need need() const;
   [[nodiscard]] Duration next_probation() const;
+  Time seek_cause();
   void ask();
   void report_obstacle();
 
@@ -46,6 +48,7 @@ class Readmission {
   Need need_ = Need::kNone;
   Duration probation_{};
   Time probation_ends_;
+  bool seeks_cause_ = false;
   Time returned_at_ = Time::min();
   std::optional<Proof> proof_;
 };
