@@ -18,6 +18,9 @@ void SimEnsemble::declare(CLI::App& sim) {
                     ->check(CLI::Range(1, 2500));
   app.add_option("--tasks", tasks_, "In its ledger")->needs(nodes);
   app.add_option("--tasks-per-rank", tasks_per_rank_, "A rank stops after so many")->needs(nodes);
+  app.add_option("--slow-task", slow_task_seconds_, "Seconds that one task takes")
+      ->needs(nodes)
+      ->check(CLI::Range(0, 50));
   command_ = &app;
 }
 
@@ -44,12 +47,14 @@ int SimEnsemble::search() const {
 }
 
 void SimEnsemble::measure() const {
-  const sim::EnsembleCosts costs = sim::measure_ensemble(nodes_, tasks_, tasks_per_rank_);
+  const sim::EnsembleCosts costs = sim::measure_ensemble(nodes_, tasks_, tasks_per_rank_, std::chrono::seconds(slow_task_seconds_));
   fmt::print("Simulated, on {} ranks\nBarrier  {:.1f} ms\n", nodes_ * 8,
              sim::seconds_of(costs.barrier) * 1e3);
   fmt::print("Ledger   {} of {} tasks in {:.1f} ms, by {} calls; at most {} on one key\n",
              costs.finished, tasks_, sim::seconds_of(costs.ledger) * 1e3, costs.calls,
              costs.busiest_key_calls);
+  fmt::print("Claim    {:.0f} us on average, and a plain put_if {:.0f}\n",
+             sim::seconds_of(costs.claim) * 1e6, sim::seconds_of(costs.put_if) * 1e6);
 }
 
 }  // namespace holdfast::cli

@@ -22,6 +22,7 @@ class SimEnsemble {
   uint32_t nodes_ = 0;
   int64_t tasks_ = 40'000'000;
   uint64_t tasks_per_rank_ = 40;
+  int slow_task_seconds_ = 0;
 };
 
 }  // namespace holdfast::cli

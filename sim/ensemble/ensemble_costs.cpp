@@ -11,7 +11,8 @@
 
 namespace holdfast::sim {
 
-EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank) {
+EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank,
+                               Duration slow_task) {
   Cluster cluster(
       {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})},
       1);
@@ -40,6 +41,16 @@ EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per
       throw Violation("barrier", "it left a rank out");
     }
   });
+  constexpr uint32_t kPlainCalls = 8;
+  on_all([&](Program& self) {
+    const Instant began = cluster.now();
+    for (uint32_t own = 0; own < kPlainCalls; ++own) {
+      self.run({Op::kPutIf, std::to_string(self.random()), Value::copy_of("mine")});
+    }
+    costs.put_if += cluster.now() - began;
+  });
+  costs.put_if /= kPlainCalls * cluster.layout().size();
+
   absl::flat_hash_map<std::string, uint64_t> calls_by_key;
   costs.ledger = on_all([&](Program& self) {
     Ledger ledger(self, "ledger", tasks, 60s);
@@ -49,11 +60,15 @@ EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per
       costs.busiest_key_calls = std::max(costs.busiest_key_calls, ++calls_by_key[call.key]);
     };
     for (uint64_t own = 0; own < tasks_per_rank; ++own) {
+      const Instant asked = cluster.now();
       const std::optional<TaskClaim> claim = ledger.claim();
       if (!claim) break;
+      costs.claim += cluster.now() - asked;
+      if (own == 0 && self.process().rank() == Rank{0}) self.sleep(slow_task);
       costs.finished += ledger.finish(*claim, "result") ? 1 : 0;
     }
   });
+  costs.claim /= std::max<int64_t>(costs.finished, 1);
   return costs;
 }
 

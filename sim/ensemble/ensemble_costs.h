@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/types.h"
 #include "sim/dice.h"
 
 namespace holdfast::sim {
@@ -12,10 +13,13 @@ struct EnsembleCosts {
   Span ledger{};
   uint64_t calls = 0;              // That the ledger made,
   uint64_t busiest_key_calls = 0;  // and the most on one key after it had been opened.
+  Span claim{};                    // The mean of those that got a task,
+  Span put_if{};                   // and that of a plain call, with all ranks making them.
 };
 
 // A barrier, and then a ledger of which each rank finishes up to `tasks_per_rank`, in a calm job of
-// 8 ranks a node on the scale runs' hardware.
-EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank);
+// 8 ranks a node on the scale runs' hardware. One task takes `slow_task`, and the others no time.
+EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank,
+                               core::Duration slow_task = {});
 
 }  // namespace holdfast::sim

@@ -40,6 +40,7 @@ TEST_F(Ensemble, ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey) {
   EXPECT_EQ(costs.finished, 64 * 200);
   EXPECT_LT(costs.calls, costs.finished * 5 / 2);
   EXPECT_LT(costs.busiest_key_calls, 100);
+  EXPECT_LT(costs.claim, 2 * costs.put_if);
 }
 
 }  // namespace
