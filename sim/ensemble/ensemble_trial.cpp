@@ -210,9 +210,8 @@ class Ensemble : Observer {
       const std::vector<uint64_t> elements(is_large ? ArrayHead::kMostInlineBytes / 8 + 1 : 10,
                                            self.random());
       array_stamps_.insert(elements[0]);
-      if (is_large && self.dice().chance(0.1)) die_in_upload(self);
+      if (is_large && self.dice().chance(0.1)) die_in_upload(self, elements);
       const Version version = surely([&] { return put(self, elements); });
-      self.on_call = {};
       array_version_ = std::max(array_version_, version);
       ++counts_[is_large ? "array_in_chunks" : "array_in_one"];
     }
@@ -224,21 +223,24 @@ class Ensemble : Observer {
     array_version_ = std::max(array_version_, read.version);
   }
 
-  // The node is killed when the program sends its last chunk.
-  void die_in_upload(Program& self) {
-    self.on_call = [this, rank = self.process().rank(), chunks = 0](const Call& call) mutable {
+  // The node is killed when the program sends its last chunk, of a key that nobody else writes.
+  void die_in_upload(Program& self, const std::vector<uint64_t>& elements) {
+    const std::string key = fmt::format("dying/{}/", elements[0]);
+    self.on_call = [this, key, rank = self.process().rank(), chunks = 0](const Call& call) mutable {
       if (call.op != Op::kPut || ++chunks != 3 || deaths_ == 2) return;
       ++deaths_;
-      ++deaths_in_uploads_;
+      orphaned_.push_back(key);
       ++counts_["death_in_upload"];
       cluster_.agenda().after({}, [this, node = cluster_.layout().node_of(rank)] {
         faults_.apply(FaultKind::kKill, faults_.ranks_of({&node, 1}), 2s);
       });
     };
+    surely([&] { return put(self, elements, key); });
+    self.on_call = {};
   }
 
-  static Version put(Program& self, const std::vector<uint64_t>& elements) {
-    return put_array(self, "a", {"u8", false, {elements.size()}},
+  static Version put(Program& self, const std::vector<uint64_t>& elements, const std::string& key = "a") {
+    return put_array(self, key, {"u8", false, {elements.size()}},
                      reinterpret_cast<const char*>(elements.data()));
   }
 
@@ -302,15 +304,16 @@ class Ensemble : Observer {
     const Stamped last =
         read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
     require(last.version >= array_version_, "array", "it was collected");
-    const auto count_keys = [&] {
-      return surely([&] { return self.keys_with(hidden_key("a", "")); }).size();
+    const auto count_keys = [&](const std::string& prefix) {
+      return surely([&] { return self.keys_with(prefix); }).size();
     };
-    // The array's own are three chunks and their list. Other deaths may come just before a commit.
-    require(count_keys() <= 4 || deaths_ > deaths_in_uploads_ || patience_ == 0s, "array",
-            "a dead writer's chunks were not collected");
+    // With no patience, a note may be collected while its writer still puts chunks.
+    for (const std::string& key : orphaned_) {
+      require(count_keys(key) == 0 || patience_ == 0s, "array", "a dead writer's chunks are left");
+    }
     surely([&] { return put(self, {1}); });
     // A writer whose note was collected while it lived may have put more chunks, and then died.
-    const size_t left = count_keys();
+    const size_t left = count_keys(hidden_key("a", ""));
     require(left == 0 || deaths_ > 0, "array", fmt::format("{} of its keys were not freed", left));
     counts_["array_keys_left"] += left;
   }
@@ -324,7 +327,7 @@ class Ensemble : Observer {
   Cluster cluster_;
   Injector faults_;
   uint32_t deaths_ = 0;
-  uint32_t deaths_in_uploads_ = 0;
+  std::vector<std::string> orphaned_;  // The arrays whose writers were killed.
   std::set<Rank> ever_down_;
   std::array<Cycle, kCycles> cycles_;
   std::set<uint64_t> array_stamps_;
