@@ -13,6 +13,9 @@ constexpr uint32_t kLooksForOwnPage = 3;
 constexpr uint32_t kPagesPerSearch = 8;
 constexpr Duration kFirstPause = milliseconds(5);
 constexpr Duration kLongestPause = milliseconds(500);
+// At the end all ranks are idle, and read the same few keys. So in a larger job each pause is
+// longer by a random factor, which keeps their searches to 2,000 a second in all.
+constexpr uint32_t kRanksPerPauseFactor = 500;
 
 }  // namespace
 
@@ -21,6 +24,7 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       pages_(client, name, tasks),
       lease_(lease),
       self_(client.self()),
+      most_pause_factor_(std::max(client.crew()->size() / kRanksPerPauseFactor, 1U)),
       header_(pages_.header()),
       is_over_(tasks == 0 || header_.read().is_over),
       page_(pages_.page(0)) {
@@ -36,9 +40,9 @@ std::optional<TaskClaim> Ledger::claim() {
     if (const auto found = search(); found || is_over_) return found;
     const Client::Watch end{header_.key(), header_.version()};
     lock.unlock();
-    const auto changed =
-        client_.await({&end, 1}, client_.now() + doubled(kFirstPause, pauses, kLongestPause),
-                      [] { return false; });
+    const auto factor = static_cast<int>(1 + client_.random() / 2 % most_pause_factor_);
+    const Duration pause = factor * doubled(kFirstPause, pauses, kLongestPause);
+    const auto changed = client_.await({&end, 1}, client_.now() + pause, [] { return false; });
     lock.lock();
     if (changed) is_over_ |= header_.adopt(changed->second).is_over;
     if (!is_over_) page_.read();

@@ -45,6 +45,7 @@ class Ledger {
   LedgerPages pages_;
   const Duration lease_;
   const Owner self_;
+  const uint32_t most_pause_factor_;
 
   std::mutex mutex_;  // For the rest.
   SharedRecord<LedgerPages::Header> header_;
