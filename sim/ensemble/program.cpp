@@ -59,7 +59,8 @@ Program::Program(Cluster& cluster, Process& process, CrewByEpoch& crews, Duratio
 
 Program::~Program() {
   is_discarded_ = true;
-  if (!has_returned_) may_run_.release();
+  if (has_returned_) return;
+  may_run_.release();
   thread_.join();
 }
 
@@ -75,6 +76,7 @@ void Program::resume() {
   if (!process_.running()) return resume_after(10ms);
   may_run_.release();
   has_yielded_.acquire();
+  if (has_returned_) thread_.join();  // A large job has no room for the stacks of all that ended.
   if (failure_) std::rethrow_exception(failure_);
 }
 
