@@ -47,7 +47,8 @@ int SimEnsemble::search() const {
 }
 
 void SimEnsemble::measure() const {
-  const sim::EnsembleCosts costs = sim::measure_ensemble(nodes_, tasks_, tasks_per_rank_, std::chrono::seconds(slow_task_seconds_));
+  const sim::EnsembleCosts costs = sim::measure_ensemble(nodes_, tasks_, tasks_per_rank_,
+                                                         std::chrono::seconds(slow_task_seconds_));
   fmt::print("Simulated, on {} ranks\nBarrier  {:.1f} ms\n", nodes_ * 8,
              sim::seconds_of(costs.barrier) * 1e3);
   fmt::print("Ledger   {} of {} tasks in {:.1f} ms, by {} calls; at most {} on one key\n",

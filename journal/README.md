@@ -80,13 +80,15 @@ The last column names the entries that supersede a part of one. Read those first
 
 | Entry | Subject | Superseded in part by |
 |---|---|---|
-| [bindings](bindings.md) | One API for four languages | |
+| [bindings](bindings.md) | One API for four languages | [installing](installing.md): Fortran's arguments |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
-| [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | |
+| [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks |
+| [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | |
+| [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |
 | [layout](layout.md) | The folders | |
-| [ci](ci.md) | Fitting CI on two cores | |
+| [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 
 ## Evidence
 

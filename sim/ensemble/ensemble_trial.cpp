@@ -239,7 +239,8 @@ class Ensemble : Observer {
     self.on_call = {};
   }
 
-  static Version put(Program& self, const std::vector<uint64_t>& elements, const std::string& key = "a") {
+  static Version put(Program& self, const std::vector<uint64_t>& elements,
+                     const std::string& key = "a") {
     return put_array(self, key, {"u8", false, {elements.size()}},
                      reinterpret_cast<const char*>(elements.data()));
   }
