@@ -38,6 +38,14 @@ The old table compared keys with different holders. On the same six keys, at siz
 A `put_array` of up to 8 MiB also reads the key's list of uploads, beside its put. That costs about 40 µs of processor time, so the smallest arrays reach 80% of a `put`.
 The primary could report the size of what a put replaced, and save the read. That was not built: a put that ends `unknown` would lose the report, and with it the old chunks.
 
+## At scale
+
+| | 16,000 ranks, simulated | 1,024 real ranks on 16 machines, at ff6b807 |
+|---|---|---|
+| A barrier (goal: 250 ms) | 11 ms | 196 ms at the median of 30, and **571** at most |
+| Claims, as a share of `put_if`'s speed (goal: half) | 87% | 59 to 64% in three rounds |
+| Calls on the busiest key, in the first 640,000 of 40 million tasks | 81 | Not counted |
+
 ## A ledger's end
 
 Earlier runs stopped before the tasks ran out. At the end every rank is idle, and climbs to the root of the tree of finished pages. All simulated:
@@ -51,7 +59,7 @@ Earlier runs stopped before the tasks ran out. At the end every rank is idle, an
 
 The first three rows are from before that change. It bounds the idle ranks' searches to 2,000 a second, and changes nothing under 1,000 ranks. Its price: where only a few ranks of
 16,000 use a ledger, a takeover may wait 16 s. **One key (the root, to judge by the code) is still read several times by each rank at the end.** A whole ledger of 40 million tasks was not
-run: the simulator makes about 3,500 of these calls a second at that size.
+run: the simulator makes about 3,000 of these calls a second at that size.
 
 With four tasks a rank, pages hold one task, and a claim takes nine times as long as a `put_if`: it marks a page, finds the next, makes it and claims.
 
