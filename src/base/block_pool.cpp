@@ -23,6 +23,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kFrameBytes = size_t{2} << 20;  // The unit of mapping.
+constexpr size_t kStepBytes = size_t{256} << 10;  // The unit of giving back.
 constexpr size_t kMappingBytes = size_t{128} << 20;
 // The ragged ends of gaps may keep this share of what is in use, and one frame.
 constexpr size_t kWasteShare = 16;
@@ -145,8 +146,37 @@ void BlockPool::take_back(Extent extent, size_t size) {
   }
   warm_.add(extent);
   // A block that is moved must not be put where the last one was.
-  const bool keeps_spare = use_ == Use::kDense && movers_ == 0;
-  shrink_to(keeps_spare ? std::max({kSpareBytes, used_bytes_ / 32, largest_bytes_}) : 0);
+  if (use_ == Use::kSparse || movers_ > 0) return shrink_to(0);
+  release_excess(drains_ > 0 && !frugal_ ? 0 : SIZE_MAX);
+}
+
+size_t BlockPool::excess_bytes() const {
+  const size_t warm = warm_.bytes();
+  const size_t spare = std::max({kSpareBytes, used_bytes_ / 32, largest_bytes_});
+  return std::max(warm - std::min(warm, spare), std::min(idle_bytes_, least_warm_bytes_));
+}
+
+void BlockPool::release_excess(size_t most_bytes) {
+  const size_t before = warm_.bytes();
+  shrink_to(before - std::min(excess_bytes(), most_bytes));
+  idle_bytes_ -= std::min(idle_bytes_, before - warm_.bytes());
+  has_excess_.store(excess_bytes() > 0, std::memory_order_relaxed);
+}
+
+BlockPool::Drain::Drain(BlockPool& pool) : pool_(pool) {
+  const std::scoped_lock lock(pool_.mutex_);
+  ++pool_.drains_;
+}
+
+// What is left goes with the next block that is freed.
+BlockPool::Drain::~Drain() {
+  const std::scoped_lock lock(pool_.mutex_);
+  --pool_.drains_;
+}
+
+void BlockPool::Drain::step() {
+  const std::scoped_lock lock(pool_.mutex_);
+  pool_.release_excess(kStepBytes);
 }
 
 void BlockPool::move_if_wasteful(const char* block, size_t size, absl::FunctionRef<void()> move) {
@@ -164,8 +194,8 @@ void BlockPool::move_if_wasteful(const char* block, size_t size, absl::FunctionR
 
 void BlockPool::release_idle() {
   const std::scoped_lock lock(mutex_);
-  shrink_to(warm_.bytes() - least_warm_bytes_);
-  least_warm_bytes_ = warm_.bytes();
+  idle_bytes_ = std::exchange(least_warm_bytes_, warm_.bytes());
+  release_excess(drains_ > 0 && !frugal_ ? 0 : SIZE_MAX);
 }
 
 void BlockPool::release_spare() {
@@ -215,7 +245,7 @@ void BlockPool::shrink_to(size_t spare_bytes) {
   while (warm_.bytes() > spare_bytes) {
     Extent extent = warm_.best_fit(0).value_or(Extent{});
     const size_t excess = std::min(warm_.bytes() - spare_bytes, extent.size());
-    extent.begin = std::max(extent.begin, (extent.end - excess) / kFrameBytes * kFrameBytes);
+    extent.begin = std::max(extent.begin, (extent.end - excess) / kStepBytes * kStepBytes);
     release(extent);
   }
   least_warm_bytes_ = std::min(least_warm_bytes_, warm_.bytes());

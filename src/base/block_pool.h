@@ -48,6 +48,22 @@ class BlockPool {
   // If the block keeps much of such a rest, calls `move`, which allocates another and frees it.
   void move_if_wasteful(const char* block, size_t size, absl::FunctionRef<void()> move);
 
+  // Giving back a gigabyte takes a quarter of a second, in which a rank would answer nothing. So while
+  // one of these exists, `free` and `release_idle` leave that work to its owner.
+  class Drain {
+   public:
+    explicit Drain(BlockPool& pool);
+    Drain(const Drain&) = delete;
+    Drain& operator=(const Drain&) = delete;
+    ~Drain();
+
+    [[nodiscard]] bool has_work() const { return pool_.has_excess_.load(std::memory_order_relaxed); }
+    void step();  // Gives back about 256 KiB.
+
+   private:
+    BlockPool& pool_;
+  };
+
   // Gives back the spare memory that nothing has needed since the last call.
   void release_idle();
   void release_spare();  // All of it.
@@ -60,6 +76,8 @@ class BlockPool {
   char* try_allocate(size_t size);
   std::optional<Extent> extend(size_t size);
   void take_back(Extent extent, size_t size);
+  [[nodiscard]] size_t excess_bytes() const;
+  void release_excess(size_t most_bytes);
   void shrink_to(size_t spare_bytes);
   void release(Extent extent);
 
@@ -71,9 +89,12 @@ class BlockPool {
   bool frugal_ = false;
   std::atomic<bool> fragmented_ = false;
   std::atomic<int> movers_ = 0;
+  std::atomic<bool> has_excess_ = false;
+  int drains_ = 0;
   size_t used_bytes_ = 0;
   size_t largest_bytes_ = 0;
   size_t least_warm_bytes_ = 0;  // Since release_idle.
+  size_t idle_bytes_ = 0;  // What that found, and has yet to be given back.
 };
 
 // A process that handles large values calls this about once a second.

@@ -26,6 +26,8 @@ namespace {
 constexpr Duration kShutdownWait = 500ms;
 constexpr std::chrono::seconds kLastRecordWait = 20s;
 constexpr Duration kTidyInterval = 1s;
+// Freed memory goes back to the system at up to 1 GB/s, which takes a quarter of the rank's time.
+constexpr Duration kDrainInterval = 250us;
 // Enough for a few thousand small calls, even while repair overdraws the budget.
 constexpr uint64_t kLeastRoom = uint64_t{1} << 20;
 
@@ -109,7 +111,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
     }
-    return std::min(due, next_tidy_ + kTidyInterval);
+    if (drain_.has_work() && reactor().now() >= next_drain_) {
+      next_drain_ = reactor().now() + kDrainInterval;
+      drain_.step();
+    }
+    return std::min(due, drain_.has_work() ? next_drain_ : next_tidy_ + kTidyInterval);
   }
 
   void stop(std::string_view failure) override {
@@ -211,6 +217,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   std::optional<Epoch> reviewed_;
   uint64_t kept_free_ = 0;
   Time next_tidy_;
+  BlockPool::Drain drain_{BlockPool::shared(BlockPool::Use::kDense)};
+  Time next_drain_;
   std::shared_ptr<LastRecord> record_ = std::make_shared<LastRecord>();
   bool stopping_ = false;
 };

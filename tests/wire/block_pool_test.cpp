@@ -74,6 +74,30 @@ TEST(BlockPool, KeepsABoundedSpareWhileBusyAndNoneWhenIdle) {
   EXPECT_EQ(resident_bytes(blocks), 0);
 }
 
+TEST(BlockPool, ADrainGivesMemoryBackInSmallSteps) {
+  BlockPool pool(BlockPool::Use::kDense);
+  BlockPool::Drain drain(pool);
+  const auto run_dry = [&] {
+    while (drain.has_work()) {
+      const size_t before = pool.spare_bytes();
+      drain.step();
+      ASSERT_LT(pool.spare_bytes(), before);
+      ASSERT_LE(before - pool.spare_bytes(), kMiB / 2);
+    }
+  };
+  Blocks blocks;
+  for (int index = 0; index < 12; ++index) blocks.push_back(filled(pool, 8 * kMiB + 77, 'x'));
+  for (const std::span<char> block : blocks) pool.free(block.data(), block.size());
+  EXPECT_GE(resident_bytes(blocks), 96 * kMiB);
+  run_dry();
+  EXPECT_LE(pool.spare_bytes(), BlockPool::kSpareBytes);
+  pool.release_idle();
+  pool.release_idle();
+  EXPECT_GT(resident_bytes(blocks), 0);
+  run_dry();
+  EXPECT_EQ(resident_bytes(blocks), 0);
+}
+
 TEST(BlockPool, GivesBackTheHolesBetweenLiveBlocks) {
   BlockPool pool(BlockPool::Use::kDense);
   std::array<Blocks, 2> halves;
