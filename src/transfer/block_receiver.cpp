@@ -76,7 +76,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
   }
   enter(block);
   block.claims.push_back(std::move(claim));
-  if (block.has_begun()) block.claims.back().on_arrival(block.progress.value, Arrival::kBegun);
+  if (block.is_filling) block.claims.back().on_arrival(block.progress.value, Arrival::kBegun);
   review(id);
 }
 
@@ -117,20 +117,23 @@ void BlockReceiver::on(Member from, const Ready& ready) {
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
 
-Value BlockReceiver::room_for(Member from, const Piece& piece) const {
+Value BlockReceiver::room_for(Member from, const Piece& piece) {
   const auto found = blocks_.find(piece.block);
   if (found == blocks_.end()) return {};
-  const Block& block = found->second;
+  Block& block = found->second;
   const uint32_t received = block.progress.received;
   const bool is_next = from == block.handle.source && piece.offset == received &&
                        piece.bytes.size() <= block.asked - received;
-  return is_next ? block.progress.value.slice(piece.offset, piece.bytes.size()) : Value{};
+  if (!is_next || !allocate(block)) return {};
+  return block.progress.value.slice(piece.offset, piece.bytes.size());
 }
 
 void BlockReceiver::on(Member from, const Piece& piece) {
   const auto found = blocks_.find(piece.block);
   if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
+  if (!block.has_begun) return;
+  if (!block.is_filling && !start_filling(block)) return end(block, Arrival::kWhole);
   auto& [value, hash, received] = block.progress;
   // A piece from before a rewind may overlap those pulled since.
   const uint64_t reach = piece.offset + piece.bytes.size();
@@ -245,7 +248,7 @@ BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
     if (block.pulls.empty()) block.is_near = host_.path_to(handle.source) == 0;
     if (block.asked >= handle.ready && !may_pull_early(block)) continue;
     if (window_for(block).is_stuck(handle.source.rank.value)) continue;
-    if (block.has_begun() || filling_bytes_ + handle.size <= kMostFillingBytes) return &block;
+    if (block.has_begun || filling_bytes_ + handle.size <= kMostFillingBytes) return &block;
   }
   return nullptr;
 }
@@ -267,7 +270,7 @@ bool BlockReceiver::advance(Block& block) {
   }
   if (!is_any_wanted(block.claims) || gives_way(block)) {
     end(block, Arrival::kTooLate);
-  } else if (!block.has_begun()) {
+  } else if (!block.has_begun) {
     if (!begin(block)) end(block, Arrival::kWhole);
   } else {
     pull(block, bytes);
@@ -306,23 +309,35 @@ bool BlockReceiver::gives_way(const Block& block) {
   return block.deadline < ample && std::get<Time>(*line(Priority::kNew).rbegin()) >= ample;
 }
 
-// Returns false if there is no memory for it.
+// These three return false if there is no memory for the block.
 bool BlockReceiver::begin(Block& block) {
-  const BlockHandle& handle = block.handle;
-  Progress progress = resume(handle);
-  if (progress.received == 0) {
-    progress.value = Value::or_refused(handle.size, [&] {
-      return Value::uninitialized(handle.size, handle.checksum, handle.kept);
-    });
-    if (progress.value.is_refused()) return false;
-    progress.hash = std::make_unique<RunningHash>();
-  }
-  block.progress = std::move(progress);
+  block.has_begun = true;
+  block.progress = resume(block.handle);
   block.asked = block.progress.received;
-  filling_bytes_ += handle.size;
-  sender_.on_filling(handle.block, block.progress.value);
-  if (block.asked > 0) sender_.on_filled(handle.block, block.asked);
+  filling_bytes_ += block.handle.size;
   promote(block);
+  // A write is passed on from now. An answer gets its memory only when its first piece comes, as
+  // that is then likely to be what the caller has just freed, and still in the cache.
+  const bool is_answer = std::ranges::all_of(block.claims, &Claim::may_resume);
+  return (is_answer && block.asked == 0) || start_filling(block);
+}
+
+bool BlockReceiver::allocate(Block& block) {
+  if (block.progress.hash != nullptr) return true;
+  const BlockHandle& handle = block.handle;
+  Value value = Value::or_refused(
+      handle.size, [&] { return Value::uninitialized(handle.size, handle.checksum, handle.kept); });
+  if (value.is_refused()) return false;
+  block.progress = {std::move(value), std::make_unique<RunningHash>()};
+  return true;
+}
+
+bool BlockReceiver::start_filling(Block& block) {
+  if (!allocate(block)) return false;
+  block.is_filling = true;
+  const BlockId id = block.handle.block;
+  sender_.on_filling(id, block.progress.value);
+  if (block.progress.received > 0) sender_.on_filled(id, block.progress.received);
   for (const Claim& claim : block.claims) claim.on_arrival(block.progress.value, Arrival::kBegun);
   return true;
 }
@@ -341,7 +356,7 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
   if (arrival != Arrival::kWhole)
     host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
   drop_pulls(block);
-  filling_bytes_ -= block.progress.value.size();
+  if (block.has_begun) filling_bytes_ -= block.handle.size;
   const bool is_whole = block.progress.received == block.handle.size;
   const bool may_resume = arrival != Arrival::kWhole && block.progress.received > 0 &&
                           std::ranges::any_of(block.claims, &Claim::may_resume);

@@ -62,7 +62,7 @@ class BlockReceiver {
   void on(Member from, const Ready& ready);
   void on(Member from, const Piece& piece);
   // Where the piece's bytes belong, so that a driver can receive them in place; else no bytes.
-  [[nodiscard]] Value room_for(Member from, const Piece& piece) const;
+  [[nodiscard]] Value room_for(Member from, const Piece& piece);
   void on_down(absl::FunctionRef<bool(Member)> is_down);
   void on_link_lost(Member peer);
   Time tick();
@@ -70,7 +70,7 @@ class BlockReceiver {
  private:
   // The pieces that have arrived.
   struct Progress {
-    Value value;  // From the first pull on.
+    Value value;
     std::unique_ptr<RunningHash> hash;
     uint32_t received = 0;
   };
@@ -93,8 +93,8 @@ class BlockReceiver {
     uint32_t asked = 0;
     bool is_near = false;  // As of its first pull that is out.
     absl::InlinedVector<Pulled, 4> pulls;
-
-    [[nodiscard]] bool has_begun() const { return progress.value.size() > 0; }
+    bool has_begun = false;
+    bool is_filling = false;  // It has its memory, and its claims have been told.
   };
   struct Unfinished {
     BlockId id;
@@ -120,6 +120,8 @@ class BlockReceiver {
   void drop_pulls(Block& block);
   [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
+  static bool allocate(Block& block);
+  bool start_filling(Block& block);
   Progress resume(const BlockHandle& handle);
   void rewind(Block& block);
   void end(Block& block, Arrival arrival);
