@@ -16,6 +16,8 @@ constexpr size_t kReceiptBytes = size_t{1} << 20;
 // read in short steps, until so many in a row have had no such value.
 constexpr size_t kShortReadBytes = size_t{1} << 10;
 constexpr uint8_t kShortReads = 8;
+// Values that arrive one after the other can use the same memory, which then stays in the cache.
+constexpr uint8_t kMostSlicesInARow = 4;
 
 }  // namespace
 
@@ -73,10 +75,18 @@ void Connection::on_send() {
 }
 
 size_t Connection::on_work() {
-  work_planned_ = false;
+  work_planned_ = true;  // Until it is known where in the line.
   size_t bytes = read_some(kSliceBytes);
   bytes += write_some();
-  if (readable_) plan_work();
+  work_planned_ = false;
+  if (!readable_ && (!writable_ || writer_.empty())) {
+    slices_in_a_row_ = 0;
+  } else if (is_open() && ++slices_in_a_row_ % kMostSlicesInARow != 0) {
+    work_planned_ = true;
+    reactor_.work_next(socket_);
+  } else {
+    plan_work();
+  }
   return bytes;
 }
 

@@ -138,6 +138,7 @@ class Connection final : public Watcher, public Stream {
   bool heard_goodbye_ = false;
   Time last_moved_ = reactor_.now();
   Time last_heard_ = reactor_.now();
+  uint8_t slices_in_a_row_ = 0;
   uint8_t short_reads_ = 0;  // That are still to be made.
   uint64_t written_ = 0;     // Positions in the two streams of frames.
   uint64_t read_ = 0;

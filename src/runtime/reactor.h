@@ -61,6 +61,7 @@ class Reactor {
   void send_later(const Descriptor& socket) { senders_.push_back(socket.get()); }
   // Asks for on_work, which watchers get in rotation, a few of them a turn.
   void work_later(const Descriptor& socket) { workers_.push_back(socket.get()); }
+  void work_next(const Descriptor& socket) { workers_.push_front(socket.get()); }
   // Asks for on_reminder in the first turn after kReminderDelay. No turn is taken for its sake.
   void remind_later(const Descriptor& socket) {
     reminders_.emplace_back(now_ + kReminderDelay, socket.get());
