@@ -19,7 +19,7 @@ class GuestLink final : private TransferHost {
   [[nodiscard]] bool has_left(BlockId id) const { return sender_.has_left(id); }
   // Returns false, and does nothing, if the handle is none that the other end could have made.
   bool fetch(const BlockHandle& handle, BlockReceiver::Claim claim);
-  void decline(const BlockHandle& handle) { send(peer_, Release{handle.block, 1}); }
+  void decline(const BlockHandle& handle) { send(peer_, Release{handle.block, handle.series, 1}); }
   void review(BlockId id) { receiver_.review(id); }
 
   [[nodiscard]] Duration round_trip() const { return std::min(round_trip_, kMostQueueDelay); }

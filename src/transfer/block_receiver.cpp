@@ -50,7 +50,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
   const BlockId id = handle.block;
   if (const Value own = sender_.find_whole(id); own.size() > 0) {
     host_.count("block_was_here");
-    if (!handle.is_referral) host_.send(handle.source, Release{id, 1});
+    if (!handle.is_referral) host_.send(handle.source, Release{id, handle.series, 1});
     claim.on_arrival(own, Arrival::kBegun);
     return claim.on_arrival(own, Arrival::kWhole);
   }
@@ -86,14 +86,15 @@ void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
   if (handle.is_referral) return;
   if (handle.source != block.handle.source) {
     if (handle.ready <= block.progress.received) {
-      return host_.send(handle.source, Release{handle.block, 1});
+      return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
     host_.count("block_source_changed");
-    host_.send(block.handle.source, Release{handle.block, std::exchange(block.offers, 0)});
+    host_.send(block.handle.source, Release{handle.block, block.handle.series, std::exchange(block.offers, 0)});
     block.handle.source = handle.source;
     block.handle.ready = 0;
     rewind(block);
   }
+  if (std::exchange(block.handle.series, handle.series) != handle.series) block.offers = 0;
   ++block.offers;
   block.handle.is_referral = false;
   block.handle.ready = std::max(block.handle.ready, std::min(handle.ready, block.handle.size));
@@ -361,7 +362,7 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
   const bool may_resume = arrival != Arrival::kWhole && block.progress.received > 0 &&
                           std::ranges::any_of(block.claims, &Claim::may_resume);
   if (!is_whole) sender_.on_abandoned(id, may_resume || arrival == Arrival::kLost);
-  host_.send(block.handle.source, Release{id, block.offers, may_resume});
+  host_.send(block.handle.source, Release{id, block.handle.series, block.offers, may_resume});
   leave(block);
 
   const Value value = is_whole ? block.progress.value : Value::refused(block.handle.size);

@@ -31,10 +31,12 @@ BlockHandle BlockSender::handle_of(Blocks::const_iterator block) const {
 BlockHandle BlockSender::offer(Member to, const Value& value) {
   const auto block = block_for(value);
   Receiver& receiver = block->second.receivers[to];
-  ++receiver.offers;
+  if (receiver.offers++ == 0) receiver.series = ++last_series_;
   receiver.heard = host_.now();
   host_.count("block_offered");
-  return handle_of(block);
+  BlockHandle handle = handle_of(block);
+  handle.series = receiver.series;
+  return handle;
 }
 
 BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& value) {
@@ -181,7 +183,9 @@ void BlockSender::on(Member from, const Release& release) {
   if (receiver == block.receivers.end()) return;
   // Only the first sender's name for the value has to last.
   if (release.may_resume && release.block.first_sender == host_.self()) keep(release.block);
-  receiver->second.offers -= std::min(receiver->second.offers, release.offers);
+  if (release.series == receiver->second.series) {
+    receiver->second.offers -= std::min(receiver->second.offers, release.offers);
+  }
   if (receiver->second.offers == 0) block.receivers.erase(receiver);
   block.readers.on_left(from);
   forget_if_unused(found);

@@ -55,6 +55,7 @@ class BlockSender {
     kWhole,
   };
   struct Receiver {
+    uint32_t series = 0;
     uint32_t offers = 0;
     Time heard;
     std::vector<Pull> early;  // For bytes that have yet to arrive here.
@@ -90,6 +91,7 @@ class BlockSender {
   std::array<BlockId, 32> ended_{};
   size_t endings_ = 0;
   uint64_t last_number_ = 0;
+  uint32_t last_series_ = 0;
   Time sweep_at_ = kNever;
 };
 

@@ -22,7 +22,9 @@ struct BlockHandle {
   Member source;             // Whom to pull from.
   uint32_t ready = 0;        // The bytes that the source has so far.
   bool is_referral = false;  // The source is another reader, and has yet to hear of this one.
-  HOLDFAST_FIELDS(block, size, kept, checksum, source, ready, is_referral)
+  // Of offers to one receiver. A new series begins when the source has forgotten the earlier ones.
+  uint32_t series = 0;
+  HOLDFAST_FIELDS(block, size, kept, checksum, source, ready, is_referral, series)
 };
 
 }  // namespace holdfast::core

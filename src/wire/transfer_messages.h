@@ -58,9 +58,10 @@ struct Piece {
 // The receiver is done with so many offers of the block. A later one may be on its way.
 struct Release {
   BlockId block;
+  uint32_t series = 0;  // As in BlockHandle.
   uint32_t offers = 0;
   bool may_resume = false;  // It keeps the pieces that it has, and may ask for the value again.
-  HOLDFAST_FIELDS(block, offers, may_resume)
+  HOLDFAST_FIELDS(block, series, offers, may_resume)
 };
 
 using TransferMessage = std::variant<Offer, Ready, Pull, Piece, Release>;

@@ -1,4 +1,4 @@
-// The order in which a receiver pulls the blocks that it is offered.
+// The order in which a receiver pulls blocks, and how long their sender keeps them.
 #include "transfer/block_receiver.h"
 
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 namespace holdfast::core {
 namespace {
 
-class BlockOrder : public testing::Test, TransferHost {
+class BlockEnds : public testing::Test, TransferHost {
  protected:
   using Priority = BlockReceiver::Priority;
 
@@ -24,9 +24,11 @@ class BlockOrder : public testing::Test, TransferHost {
     return pulled_.at(0);
   }
 
- private:
+  BlockSender& sender() { return sender_; }
+
   static constexpr Member kSource{Rank{1}};
 
+ private:
   [[nodiscard]] Member self() const override { return {}; }
   [[nodiscard]] Time now() const override { return now_; }
   void send(Member /*to*/, Message&& message) override {
@@ -42,23 +44,41 @@ class BlockOrder : public testing::Test, TransferHost {
   std::vector<uint64_t> pulled_;
 };
 
-TEST_F(BlockOrder, ABlockThatIsUnderWayElsewherePassesANewOneOfItsAge) {
+TEST_F(BlockEnds, ABlockThatIsUnderWayElsewherePassesANewOneOfItsAge) {
   offer(1, Priority::kNew, milliseconds(1100));
   offer(2, Priority::kUnderWay, milliseconds(1200));
   EXPECT_EQ(first_pulled(), 2);
 }
 
-TEST_F(BlockOrder, ItDoesNotPassOneThatHasWaitedLong) {
+TEST_F(BlockEnds, ItDoesNotPassOneThatHasWaitedLong) {
   offer(1, Priority::kNew, milliseconds(900));
   offer(2, Priority::kUnderWay, milliseconds(1200));
   EXPECT_EQ(first_pulled(), 1);
 }
 
-TEST_F(BlockOrder, OnceABlockHasBeenLateThoseUnderWayGoFirst) {
+TEST_F(BlockEnds, OnceABlockHasBeenLateThoseUnderWayGoFirst) {
   offer(1, Priority::kNew, milliseconds(900));
   offer(2, Priority::kUnderWay, milliseconds(1200));
   offer(3, Priority::kNew, {});
   EXPECT_EQ(first_pulled(), 2);
+}
+
+TEST_F(BlockEnds, TheReleaseOfAForgottenOfferDoesNotEndALaterOne) {
+  const BlockId id{kSource, 1};
+  const Member next{Rank{2}};
+  const Value value = Value::copy_of(std::string(2 * kMostLoggedBytes, 'x'));
+  const auto begin_and_offer = [&] {
+    sender().on_expected(id);
+    sender().on_filling(id, value);
+    return sender().offer(next, value);
+  };
+  const BlockHandle first = begin_and_offer();
+  sender().on_abandoned(id, /*may_resume=*/true);
+  const BlockHandle second = begin_and_offer();
+  sender().on(next, Release{id, first.series, 1});
+  EXPECT_TRUE(sender().is_awaited(id));
+  sender().on(next, Release{id, second.series, 1});
+  EXPECT_FALSE(sender().is_awaited(id));
 }
 
 }  // namespace
