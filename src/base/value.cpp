@@ -131,7 +131,7 @@ Value::~Value() {
   ::operator delete(block_);
 }
 
-Value Value::copy_of(std::string_view bytes, std::string_view tail) {
+Value Value::copy_of(std::string_view bytes, std::string_view tail, void (*between_steps)()) {
   if (bytes.size() <= kCacheStepBytes) {
     return written_by(bytes.size() + tail.size(), [&](char* out) {
       tail.copy(out + bytes.copy(out, bytes.size()), tail.size());
@@ -140,6 +140,7 @@ Value Value::copy_of(std::string_view bytes, std::string_view tail) {
   Value value = uninitialized(bytes.size() + tail.size(), 0);
   RunningHash hash;
   for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
+    if (done > 0 && between_steps != nullptr) between_steps();
     const std::string_view step = bytes.substr(done, kCacheStepBytes);
     step.copy(value.block_->data + done, step.size());
     hash.add(step);

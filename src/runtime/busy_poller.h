@@ -7,12 +7,6 @@
 
 namespace holdfast::core {
 
-inline Duration timed_yield() {
-  const Time before = read_clock();
-  std::this_thread::yield();
-  return read_clock() - before;
-}
-
 // Notices a computing thread on the same core. After a yield, that keeps the core for a whole time
 // slice, whereas a sleeping rank would have been woken at once. So polling then rests, for long
 // enough to make the loss negligible.

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "flow/deadlines.h"
+#include "runtime/bulk_yield.h"
 
 namespace holdfast::core {
 namespace {
@@ -219,9 +220,7 @@ void Loop::park() {
 void Loop::turn(bool block) {
   const Waiter* const caller = leader_;
   const Time now = reactor_.now();
-  // The kernel often wakes a thread on its waker's core, where it would wait out a time slice of
-  // bulk work.
-  const bool yields = reactor_.has_work() && !bulk_yields_.is_resting(now);
+  const bool is_bulk_turn = reactor_.has_work();
   block = block && !reactor_.has_work();
   if (block && caller != nullptr) reactor_.arm(caller->deadline);
   if (block && caller == nullptr) reactor_.postpone(due_);
@@ -229,11 +228,10 @@ void Loop::turn(bool block) {
   const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
   Reactor::Events events;
   mutex_.unlock();
-  const Duration yielded = yields ? timed_yield() : Duration{};
+  if (is_bulk_turn) yield_between_slices();
   if (spin) poller_.spin(reactor_, events);
   if (events.count == 0) reactor_.wait(events, block);
   mutex_.lock();
-  if (yields) bulk_yields_.note(yielded, now + yielded);
   if (caller != nullptr) leader_ = nullptr;
   guarded([&] {
     absorb(events);

@@ -143,7 +143,6 @@ class Loop {
   bool more_to_poll_ = false;  // The last poll filled its list.
   CallBurst burst_;
   BusyPoller poller_;         // The leader's.
-  YieldJudge bulk_yields_;
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
   std::array<std::vector<const PendingCalls::Group*>, PendingCalls::kAccounts> lines_;  // For room.
