@@ -91,7 +91,8 @@ Call translate(const holdfast_call& call) {
   Call own{.op = kOps[call.op], .key = {call.key, call.key_size}};
   if (stores_value(call.op)) {
     const std::string_view bytes(static_cast<const char*>(call.value), call.value_size);
-    own.value = Value::or_refused(bytes.size(), [&] { return Value::copy_of(bytes, "", yield_between_slices); });
+    own.value = Value::or_refused(bytes.size(),
+                                  [&] { return Value::copy_of(bytes, "", yield_between_slices); });
   }
   if (call.op == HOLDFAST_WAIT) own.timeout = checked_timeout(call.timeout);
   if (call.op == HOLDFAST_ADD) own.argument = static_cast<uint64_t>(call.amount);

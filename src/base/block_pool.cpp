@@ -22,7 +22,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kFrameBytes = size_t{2} << 20;  // The unit of mapping.
+constexpr size_t kFrameBytes = size_t{2} << 20;   // The unit of mapping.
 constexpr size_t kStepBytes = size_t{256} << 10;  // The unit of giving back.
 constexpr size_t kMappingBytes = size_t{128} << 20;
 // The ragged ends of gaps may keep this share of what is in use, and one frame.

@@ -48,8 +48,8 @@ class BlockPool {
   // If the block keeps much of such a rest, calls `move`, which allocates another and frees it.
   void move_if_wasteful(const char* block, size_t size, absl::FunctionRef<void()> move);
 
-  // Giving back a gigabyte takes a quarter of a second, in which a rank would answer nothing. So while
-  // one of these exists, `free` and `release_idle` leave that work to its owner.
+  // Giving back a gigabyte takes a quarter of a second, in which a rank would answer nothing. So
+  // while one of these exists, `free` and `release_idle` leave that work to its owner.
   class Drain {
    public:
     explicit Drain(BlockPool& pool);
@@ -57,7 +57,9 @@ class BlockPool {
     Drain& operator=(const Drain&) = delete;
     ~Drain();
 
-    [[nodiscard]] bool has_work() const { return pool_.has_excess_.load(std::memory_order_relaxed); }
+    [[nodiscard]] bool has_work() const {
+      return pool_.has_excess_.load(std::memory_order_relaxed);
+    }
     void step();  // Gives back about 256 KiB.
 
    private:
@@ -94,7 +96,7 @@ class BlockPool {
   size_t used_bytes_ = 0;
   size_t largest_bytes_ = 0;
   size_t least_warm_bytes_ = 0;  // Since release_idle.
-  size_t idle_bytes_ = 0;  // What that found, and has yet to be given back.
+  size_t idle_bytes_ = 0;        // What that found, and has yet to be given back.
 };
 
 // A process that handles large values calls this about once a second.

@@ -25,7 +25,8 @@ class Value {
 
   // Copies the bytes, and `tail` after them, and computes their checksum.
   // `between_steps` is called after each few hundred KiB.
-  static Value copy_of(std::string_view bytes, std::string_view tail = "", void (*between_steps)() = nullptr);
+  static Value copy_of(std::string_view bytes, std::string_view tail = "",
+                       void (*between_steps)() = nullptr);
   // Has `write` fill `size` bytes in place, and computes their checksum.
   static Value written_by(size_t size, absl::FunctionRef<void(char*)> write);
   // Room for bytes whose checksum is known. Fill writable() before sharing the value.

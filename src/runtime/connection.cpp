@@ -10,6 +10,8 @@
 namespace holdfast::core {
 namespace {
 
+// The most that one connection reads before small messages have their turn.
+constexpr size_t kReadSliceBytes = size_t{256} << 10;
 // A receipt rides on any other packet. After so many bytes of large values it goes by itself.
 constexpr size_t kReceiptBytes = size_t{1} << 20;
 // What is read with a frame's head is copied twice, if it is part of a large value. So heads are
@@ -76,12 +78,12 @@ void Connection::on_send() {
 
 size_t Connection::on_work() {
   work_planned_ = true;  // Until it is known where in the line.
-  size_t bytes = read_some(kSliceBytes);
+  size_t bytes = read_some(kReadSliceBytes);
   bytes += write_some();
   work_planned_ = false;
   if (!readable_ && (!writable_ || writer_.empty())) {
     slices_in_a_row_ = 0;
-  } else if (is_open() && ++slices_in_a_row_ % kMostSlicesInARow != 0) {
+  } else if (is_open() && readable_ && ++slices_in_a_row_ % kMostSlicesInARow != 0) {
     work_planned_ = true;
     reactor_.work_next(socket_);
   } else {

@@ -65,9 +65,6 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] Member peer() const { return peer_; }
 
  private:
-  // The most that one connection moves before the others have their turn.
-  static constexpr size_t kSliceBytes = size_t{256} << 10;
-
   enum class Stage : uint8_t {
     kConnecting,
     kAwaitingAnswer,

@@ -9,6 +9,8 @@
 namespace holdfast::core {
 namespace {
 
+// Larger than a slice of reading, as lending pages costs a fraction of copying them.
+constexpr size_t kWriteSliceBytes = size_t{1} << 20;
 constexpr size_t kMaxPieces = 32;
 
 // One slice of writing. Short runs of bytes are gathered, and share a system call.
@@ -56,9 +58,9 @@ size_t Connection::write_some() {
   PageLender& lender = reactor_.lender();
   SliceWriter out(socket_);
   size_t wanted = 0;
-  for (size_t index = 0; index < count && wanted < kSliceBytes && writable_; ++index) {
+  for (size_t index = 0; index < count && wanted < kWriteSliceBytes && writable_; ++index) {
     std::string_view bytes(static_cast<const char*>(pieces[index].iov_base),
-                           std::min(pieces[index].iov_len, kSliceBytes));
+                           std::min(pieces[index].iov_len, kWriteSliceBytes));
     wanted += bytes.size();
     const Value& value = writer_.attachment(index);
     if (const auto pages = value.large() ? lender.lendable(bytes) : ""; !pages.empty()) {
@@ -68,7 +70,7 @@ size_t Connection::write_some() {
       if (!writable_) break;
       loans_.add(value, written_ + wanted);
       const bool more_follows =
-          head + pages.size() < bytes.size() || (index + 1 < count && wanted < kSliceBytes);
+          head + pages.size() < bytes.size() || (index + 1 < count && wanted < kWriteSliceBytes);
       const size_t lent = lender.send(socket_, pages, more_follows, reactor_.scratch());
       out.sent += lent;
       bytes.remove_prefix(head + lent);

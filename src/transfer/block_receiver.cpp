@@ -89,7 +89,8 @@ void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
       return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
     host_.count("block_source_changed");
-    host_.send(block.handle.source, Release{handle.block, block.handle.series, std::exchange(block.offers, 0)});
+    host_.send(block.handle.source,
+               Release{handle.block, block.handle.series, std::exchange(block.offers, 0)});
     block.handle.source = handle.source;
     block.handle.ready = 0;
     rewind(block);
