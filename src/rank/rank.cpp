@@ -26,8 +26,9 @@ namespace {
 constexpr Duration kShutdownWait = 500ms;
 constexpr std::chrono::seconds kLastRecordWait = 20s;
 constexpr Duration kTidyInterval = 1s;
-// Freed memory goes back to the system at up to 1 GB/s, which takes a quarter of the rank's time.
-constexpr Duration kDrainInterval = 250us;
+// Each step of giving freed memory back is followed by a rest of so many times its length.
+constexpr int kDrainRests = 4;
+constexpr Duration kLongestDrainRest = 1ms;
 // Enough for a few thousand small calls, even while repair overdraws the budget.
 constexpr uint64_t kLeastRoom = uint64_t{1} << 20;
 
@@ -112,8 +113,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       release_idle_memory();
     }
     if (drain_.has_work() && reactor().now() >= next_drain_) {
-      next_drain_ = reactor().now() + kDrainInterval;
+      const Time began = read_clock();
       drain_.step();
+      const Time ended = read_clock();
+      next_drain_ = ended + std::min(kDrainRests * (ended - began), kLongestDrainRest);
     }
     return std::min(due, drain_.has_work() ? next_drain_ : next_tidy_ + kTidyInterval);
   }
