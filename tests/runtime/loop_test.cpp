@@ -7,6 +7,7 @@
 #include <map>
 
 #include "flow/deadlines.h"
+#include "peer/peer.h"
 
 namespace holdfast::core {
 namespace {
@@ -97,6 +98,68 @@ TEST(Loop, ASlowSubmitCountsItsTimeAgainstItsCallsAndRefusesTheRest) {
     ASSERT_EQ(outcomes[index].status, index < started ? Status::kOk : Status::kUnavailable);
   }
   EXPECT_GE(machine.waits.back(), (started / 512 - 1) * 300ms);
+}
+
+// A real rank whose job never answers. Starting or ending calls costs it 300 ms a turn.
+class SlowRank final : public Machine, private Host {
+ public:
+  void set_time(Time now) override { peer_.set_time(now); }
+  void submit(CallId id, Call&& call, Duration waited) override {
+    has_started_ = true;
+    peer_.submit(id, std::move(call), waited);
+  }
+  void cancel(CallId id) override { peer_.cancel(id); }
+  [[nodiscard]] uint64_t room() const override { return kMaxValueBytes; }
+  Time flush() override {
+    const Time turn_ends = read_clock() + 300ms;
+    const Time due = peer_.flush();
+    if (std::exchange(has_started_, false) || !ended_.empty()) {
+      std::this_thread::sleep_for(turn_ends - read_clock());
+    }
+    for (auto& [id, outcome] : std::exchange(ended_, {})) calls.complete(id, std::move(outcome));
+    return due;
+  }
+  void stop(std::string_view /*failure*/) override {}
+
+ private:
+  void send(Member /*to*/, const Address& /*address*/, Envelope&& /*envelope*/) override {}
+  void complete(CallId id, Outcome&& outcome) override {
+    ended_.emplace_back(id, std::move(outcome));
+  }
+  void log(std::string_view /*line*/) override {}
+  Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
+
+  bool has_started_ = false;
+  std::vector<std::pair<CallId, Outcome>> ended_;
+  Peer peer_{{},
+             View::launch(std::make_shared<Layout>(uniform_sites(16, 1, 1), 4),
+                          std::vector<Address>(16), {2}),
+             {},
+             *this,
+             read_clock(),
+             /*seed=*/1};
+};
+
+TEST(Loop, ASlowSubmitAsAWholeEndsWithinThePromisedBound) {
+  // The first submit ends just before its calls are due, and the second is cut short.
+  for (const size_t count : {2560, 10'000}) {
+    Reactor reactor;
+    SlowRank machine;
+    Loop loop(reactor, machine);
+    std::vector<Call> calls;
+    while (calls.size() < count) calls.push_back({Op::kPut, std::to_string(calls.size())});
+    std::vector<Outcome> outcomes(count, {.status = Status::kInvalid});
+    const Time began = read_clock();
+    loop.run(calls, outcomes);
+
+    EXPECT_LT(read_clock() - began, kPromisedBound) << count;
+    for (const Outcome& outcome : outcomes) {
+      // The rank itself must have ended each write: one that the loop gives up has no ticket.
+      ASSERT_TRUE(outcome.status == Status::kUnavailable ||
+                  (outcome.status == Status::kUnknown && outcome.ticket != 0))
+          << count;
+    }
+  }
 }
 
 // A loop whose machine has room for 1 MiB in each account, and ends a call only when told to.
