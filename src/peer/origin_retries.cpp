@@ -1,6 +1,8 @@
 // When the origin sends a call again, and when it gives up.
 #include "peer/origin.h"
 
+#include "base/shrink.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -179,6 +181,7 @@ Time Origin::tick() {
   if (now >= due_at_) run_due();
   const Time admit_at = gate_.tick(margin, *this);
   rest_checks_.send(own);
+  shrink_if_sparse(unsent_);
   return std::min({due_at_, admit_at, tickets_.tick(std::max(margin, Duration{}))});
 }
 

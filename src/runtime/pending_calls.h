@@ -9,6 +9,7 @@
 
 #include "flow/deadlines.h"
 #include "wire/call.h"
+#include "base/shrink.h"
 
 namespace holdfast::core {
 
@@ -58,6 +59,7 @@ class PendingCalls {
 
   CallId add(Op op, std::shared_ptr<Group> group, size_t index = 0, size_t charge = 0) {
     const void* owner = group->owner;
+    shrink_if_sparse(calls_);
     calls_.emplace(++last_id_, Entry{std::move(group), index, charge, op});
     if (op == Op::kWait) waits_.emplace(owner, last_id_);
     return last_id_;
