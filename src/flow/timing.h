@@ -47,12 +47,6 @@ inline constexpr Duration kWayBack = 6 * kMostQueueDelay;
 // What is known of the network and of this rank's processor counts half after so long.
 inline constexpr Duration kHalfLife = seconds(1);
 
-// Whether to start what takes `needs`. Work that has hardly waited always starts, or an estimate
-// that is too gloomy would never be corrected.
-constexpr bool can_finish(Duration needs, Time began, Time deadline, Time now) {
-  return deadline == kNever || deadline - now >= std::min(needs, (deadline - began) / 8 * 7);
-}
-
 // What to add to a wait that covers `count` round trips, each of them `slack` slower than usual.
 constexpr Duration slack_for(int count, Duration slack) {
   return std::min(count * slack, kCallDeadline);

@@ -83,7 +83,7 @@ void Guest::serve(GuestLine& served) {
     const auto found = pending_.find(id);
     if (found == pending_.end()) continue;
     if (is_late(found->second, served)) {
-      served.is_overloaded = true;
+      served.triage.on_late(reactor_.now());
       give_up(id);
     } else if (!dispatch(id, served)) {
       return;
@@ -97,11 +97,14 @@ bool Guest::is_late(const Pending& pending, const GuestLine& served) const {
   const Time now = reactor_.now();
   if (lasts(pending.call)) return false;
   if (now >= pending.began + limit_of(pending.call)) return true;
-  if (!served.is_overloaded) return false;
-  const Duration long_wait = (kCallDeadline - kAmpleTime) / 2;
+  if (!served.triage.is_overloaded(now)) return false;
+  const auto work_of = [](const Pending& call) {
+    return Triage::Work{
+        call.began, call.began + kCallDeadline, {}, (kCallDeadline + kAmpleTime) / 2};
+  };
   const auto newest = pending_.find(served.last());
-  return now > pending.began + long_wait && newest != pending_.end() &&
-         now <= newest->second.began + long_wait;
+  return newest != pending_.end() &&
+         served.triage.gives_way(work_of(pending), work_of(newest->second), now);
 }
 
 // Returns whether the call has left the line: for the gateway, or for the line that suits it.
@@ -341,7 +344,7 @@ void Guest::finish(CallId id, Outcome&& outcome) {
   }
   if (!answered && !outcome.is_lost && !flight.is_held) {
     GuestLine& own = line(flight.large.charge > 0 || pending.call.value.large());
-    if (own.size() > 0) own.is_overloaded = true;
+    if (own.size() > 0) own.triage.on_late(reactor_.now());
   }
   if (!outcome.is_lost) large_window_.on_done(flight.large, reactor_.now());
   land(pending);

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "flow/triage.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -23,11 +24,9 @@ class GuestLine {
     const size_t served = turn();
     lines_[served].pop_front();
     turn_ = 1 - served;
-    if (size() == 0) is_overloaded = false;
   }
 
-  // From when a call has run out of time until the line is empty.
-  bool is_overloaded = false;
+  Triage triage;
 
  private:
   [[nodiscard]] size_t turn() const { return lines_[turn_].empty() ? 1 - turn_ : turn_; }

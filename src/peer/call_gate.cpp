@@ -91,19 +91,17 @@ bool CallGate::is_held(const Demand& demand) {
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 
-// Until a call has been turned away, each is tried for as long as it has time to be answered. From
-// then on each that is served has waited for as long as it may, so that must leave time for a slow
-// one. A block can be cancelled for certain however little time it has.
+// A block can be cancelled for certain however little time it has.
 bool CallGate::has_time(const Demand& demand) const {
   Duration needs = kMostQueueDelay;
-  if (is_overloaded()) {
-    needs = (kCallDeadline - margin_) / 2;
-  } else if (kind_of(demand) != kBlock) {
+  if (kind_of(demand) != kBlock) {
     const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
     needs = std::clamp(kSlowestPerMean * window_.delay() - grace, needs, 2 * kWayBack);
   }
+  const Time deadline = demand.deadline == kNever ? kNever : demand.deadline - margin_;
   return demand.must_try ||
-         can_finish(needs, demand.began, demand.deadline - margin_, context_.now);
+         triage_.has_time({demand.began, deadline, needs, (kCallDeadline - margin_) / 2},
+                          context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
@@ -221,7 +219,8 @@ void CallGate::abandon(Permit& permit) {
 bool CallGate::is_backed_up() const {
   const bool stands =
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
-  return deadlines_.size() >= held_calls_ + kShortQueueCalls && (stands || is_overloaded());
+  const size_t most = lacks_room_for_small_ ? 1 : kShortQueueCalls;
+  return deadlines_.size() >= held_calls_ + most && (stands || is_overloaded());
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {
@@ -230,6 +229,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
   margin_ = margin += grace_;
   due_at_ = kNever;
   held_calls_ = 0;
+  lacks_room_for_small_ = false;
   while (!deadlines_.empty() && (deadlines_.begin()->first <= now + margin || context_.closed())) {
     caller.on_waited_out(deadlines_.begin()->second);
   }
@@ -244,6 +244,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     if (next == nullptr) break;
     serve(*next, pass, caller);
   }
+  lacks_room_for_small_ = pass.is_full[kSmallLane];
   if (deadlines_.size() > held_calls_) {
     if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;
@@ -290,7 +291,7 @@ const CallGate::Demand* CallGate::next_of_run(const Pass& pass) {
 
 void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
   if (!has_time(demand)) {
-    overloaded_until_ = context_.now + kHalfLife;
+    triage_.on_late(context_.now);
     return caller.on_too_late(demand.number);
   }
   std::optional<Permit> given = permit(demand);

@@ -8,6 +8,7 @@
 
 #include "flow/answer_sizes.h"
 #include "flow/block_window.h"
+#include "flow/triage.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
 #include "peer/node_windows.h"
@@ -16,8 +17,6 @@ namespace holdfast::core {
 
 // Decides when each of a rank's calls may leave, its guests' included. Those that the window has no
 // room for wait here, where giving up costs nothing and is certain. The oldest goes first.
-//
-// This is the only place that turns a call away before its deadline.
 class CallGate {
  public:
   // What admission knows of a call. It must not change while the call waits.
@@ -80,9 +79,10 @@ class CallGate {
   }
   void start_afresh() { window_.start_afresh(); }
 
-  [[nodiscard]] bool is_overloaded() const { return context_.now < overloaded_until_; }
+  [[nodiscard]] bool is_overloaded() const { return triage_.is_overloaded(context_.now); }
   // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
-  // while the queue stands, a short one counts as full.
+  // while the queue stands, a short one counts as full. If light calls have filled the window, any
+  // does: the next ones then find room without queueing, which costs much less.
   [[nodiscard]] bool is_backed_up() const;
 
   [[nodiscard]] bool expects_light_answer(AnswerSizes::Kind key_kind) const;
@@ -151,13 +151,14 @@ class CallGate {
   std::array<absl::btree_set<Head>, kClasses> heads_;
   absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
   size_t held_calls_ = 0;                                 // Those whose range is down.
+  bool lacks_room_for_small_ = false;                     // In the last pass.
   bool is_turn_ahead_ = true;
   Run run_;
   // The class whose call last found no room. It keeps the turn if that call is turned away, or
   // smaller calls would take all the room, bit by bit.
   std::array<std::optional<size_t>, kLimits> owed_to_;
   Time last_admitted_;
-  Time overloaded_until_ = Time::min();  // Soon after a call was last turned away for want of room.
+  Triage triage_;
   // The first and the last time that a call had to wait, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();

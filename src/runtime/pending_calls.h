@@ -7,9 +7,9 @@
 #include <functional>
 #include <memory>
 
+#include "base/shrink.h"
 #include "flow/deadlines.h"
 #include "wire/call.h"
-#include "base/shrink.h"
 
 namespace holdfast::core {
 

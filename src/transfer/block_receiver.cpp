@@ -205,7 +205,7 @@ Time BlockReceiver::tick() {
   const Time now = host_.now();
   while (!unfinished_.empty() && now >= unfinished_.front().kept_until) unfinished_.pop_front();
   while (!deadlines_.empty() && now >= deadlines_.begin()->first) {
-    is_overloaded_ = true;
+    triage_.on_late(now);
     end(blocks_.at(deadlines_.begin()->second), Arrival::kTooLate);
   }
   if (now >= sweep_at_) sweep();
@@ -219,7 +219,6 @@ Time BlockReceiver::tick() {
   for (Block* block = next_block(); block != nullptr && advance(*block); block = next_block()) {
     copies_turn_ = !copies_turn_;
   }
-  if (line(Priority::kNew).empty()) is_overloaded_ = false;
 
   const Time forget_at = unfinished_.empty() ? kNever : unfinished_.front().kept_until;
   sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
@@ -234,7 +233,7 @@ BlockReceiver::Block* BlockReceiver::next_block() {
   Block* const copy = first_of(Priority::kCopy);
   if (copy != nullptr && copies_turn_) return copy;
   Block* const under_way = first_of(Priority::kUnderWay);
-  if (under_way != nullptr && is_overloaded_) return under_way;
+  if (under_way != nullptr && triage_.is_overloaded(host_.now())) return under_way;
   Block* const fresh = first_of(Priority::kNew);
   if (fresh != nullptr && (under_way == nullptr || fresh->turn + kHeadStart < under_way->turn)) {
     return fresh;
@@ -304,11 +303,15 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
   block.asked = pulled.end;
 }
 
-// Under overload the oldest block would always begin just too late.
 bool BlockReceiver::gives_way(const Block& block) {
-  if (!is_overloaded_ || block.priority != Priority::kNew) return false;
-  const Time ample = host_.now() + kAmpleTime;
-  return block.deadline < ample && std::get<Time>(*line(Priority::kNew).rbegin()) >= ample;
+  if (block.priority != Priority::kNew || block.deadline == kNever) return false;
+  const auto work_of = [](Time end) {
+    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
+  };
+  const Time newest = std::get<Time>(*line(Priority::kNew).rbegin());
+  if (!triage_.gives_way(work_of(block.deadline), work_of(newest), host_.now())) return false;
+  triage_.on_late(host_.now());
+  return true;
 }
 
 // These three return false if there is no memory for the block.

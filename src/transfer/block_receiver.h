@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/checksum.h"
+#include "flow/triage.h"
 #include "flow/window.h"
 #include "transfer/block_sender.h"
 
@@ -18,7 +19,7 @@ namespace holdfast::core {
 // oldest goes first, and those that are under way have a head start.
 //
 // It makes no forecast. A block is tried, and cancelled when its time is up. Only after that has
-// happened, and until the queue is gone, do blocks that are under way go before all others, and
+// happened, and for a moment after, do blocks that are under way go before all others, and
 // are those that have waited long turned away.
 class BlockReceiver {
  public:
@@ -137,7 +138,7 @@ class BlockReceiver {
   absl::btree_set<std::pair<Time, BlockId>> deadlines_;
   std::deque<Unfinished> unfinished_;  // Oldest first.
   bool copies_turn_ = false;
-  bool is_overloaded_ = false;
+  Triage triage_;
   size_t filling_bytes_ = 0;
   uint64_t early_bytes_ = 0;
   Time room_at_ = kNever;
