@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
+#include <memory>
 #include <thread>
 
 #include "api/failure.h"
 #include "api/scanner.h"
 #include "api/session.h"
+#include "base/memory_reserve.h"
+#include "flow/deadlines.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -16,25 +20,23 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kWindowCalls = 4096;
+constexpr size_t kWindowPages = 32;
 // Every key is promised to be usable again within this time of a failure.
 constexpr auto kPatience = 30s;
 
 // Keys of one range that are erased by one write, whose value stays small.
 using List = std::span<const ItemView>;
 
-std::vector<List> lists_of(std::span<const ScannedPage> pages) {
+std::vector<List> lists_of(List items) {
   constexpr size_t kMostBytesBesideKey = 12;
   constexpr size_t kListBytes = kLargeValueBytes - kMaxKeyBytes - 2 * kMostBytesBesideKey;
   std::vector<List> lists;
-  for (const ScannedPage& page : pages) {
-    const List items = page.items;
-    for (size_t next = 0; next < items.size();) {
-      const size_t first = next;
-      for (size_t bytes = 0; next < items.size() && bytes < kListBytes; ++next) {
-        bytes += items[next].key.size() + kMostBytesBesideKey;
-      }
-      lists.push_back(items.subspan(first, next - first));
+  for (size_t next = 0; next < items.size();) {
+    const size_t first = next;
+    for (size_t bytes = 0; next < items.size() && bytes < kListBytes; ++next) {
+      bytes += items[next].key.size() + kMostBytesBesideKey;
     }
+    lists.push_back(items.subspan(first, next - first));
   }
   return lists;
 }
@@ -52,15 +54,21 @@ class Eraser {
  public:
   Eraser(Endpoint& endpoint, const CallOptions& options) : endpoint_(endpoint), options_(options) {}
 
+  // The scan goes on while earlier pages are erased, so that all ranges work at once.
   int64_t run(Scanner& scanner) {
     std::vector<ScannedPage> pages;
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
-      if (status != Status::kOk && scanner.is_lost() && options_.knows_lost) {
-        throw Failure(HOLDFAST_LOST);
+      if (status != Status::kOk) {
+        finish_until(0);
+        if (scanner.is_lost() && options_.knows_lost) throw Failure(HOLDFAST_LOST);
+        tolerate(status);
       }
-      if (status != Status::kOk) tolerate(status);
-      erase_singly(erase_in_lists(lists_of(pages)));
+      for (ScannedPage& page : pages) {
+        start(std::move(page));
+        finish_until(reserve::is_drawn_on() ? 0 : kWindowPages);
+      }
     }
+    finish_until(0);
     return erased_;
   }
 
@@ -70,25 +78,67 @@ class Eraser {
     bool maybe_erased = false;
   };
 
-  // Returns the keys of the lists that failed. A list takes memory, which a full job may lack.
-  std::vector<Target> erase_in_lists(const std::vector<List>& lists) {
+  // Touched only under the endpoint's lock. It may outlive the eraser.
+  struct Answers {
+    std::vector<Outcome> outcomes;
+    size_t awaited;
+  };
+
+  struct StartedPage {
+    ScannedPage page;
+    std::vector<List> lists;
+    std::shared_ptr<Answers> answers;
+  };
+
+  void start(ScannedPage page) {
+    std::vector<List> lists = lists_of(page.items);
     std::vector<Call> calls;
     calls.reserve(lists.size());
     for (const List list : lists) calls.push_back(call_to_erase(list));
-    std::vector<Outcome> outcomes(calls.size());
-    if (!calls.empty()) endpoint_.run(calls, outcomes);
+    const auto answers = std::make_shared<Answers>(
+        Answers{std::vector<Outcome>(calls.size(), {Status::kUnknown}), calls.size()});
+    started_.push_back({std::move(page), std::move(lists), answers});
+    with_source_of(calls, [&](const CallSource& source) {
+      endpoint_.start(source, [answers](size_t index, Outcome&& outcome) {
+        answers->outcomes[index] = std::move(outcome);
+        --answers->awaited;
+      });
+    });
+  }
+
+  // A list takes memory, which a full job may lack. So the keys of one that fails go singly.
+  void finish_until(size_t pages_left) {
+    if (started_.size() <= pages_left) return;
     std::vector<Target> open;
-    for (size_t index = 0; index < lists.size(); ++index) {
+    size_t finished = 0;
+    // After a failure all pages are finished, so that the single erases spread over their ranges.
+    for (; finished + (open.empty() ? pages_left : 0) < started_.size(); ++finished) {
+      await(started_[finished], open);
+    }
+    erase_singly(open);
+    started_.erase(started_.begin(), started_.begin() + static_cast<ptrdiff_t>(finished));
+  }
+
+  // Adds the keys of the lists that failed to `open`.
+  void await(const StartedPage& started, std::vector<Target>& open) {
+    std::vector<Outcome> outcomes(started.lists.size(), {Status::kUnknown});
+    endpoint_.drive(
+        [&] {
+          std::ranges::copy(started.answers->outcomes, outcomes.begin());
+          return started.answers->awaited == 0;
+        },
+        kLongestCall);
+    for (size_t index = 0; index < outcomes.size(); ++index) {
       const Status status = outcomes[index].status;
       if (status == Status::kOk || status == Status::kConflict) {
         erased_ += outcomes[index].number;
         last_progress_ = Clock::now();
       } else {
-        for (const ItemView& item : lists[index])
+        for (const ItemView& item : started.lists[index]) {
           open.push_back({&item, status == Status::kUnknown});
+        }
       }
     }
-    return open;
   }
 
   // Keys come range by range. Each window takes some from all, so that all work at once.
@@ -152,6 +202,7 @@ class Eraser {
 
   Endpoint& endpoint_;
   CallOptions options_;
+  std::deque<StartedPage> started_;
   int64_t erased_ = 0;
   Clock::time_point last_progress_ = Clock::now();
 };
