@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <cerrno>
 #include <utility>
 
 #include "runtime/socket.h"
@@ -11,21 +12,36 @@ namespace {
 
 // The kernel's delay of 40 ms may have ended by then, as a message is read some time after it came.
 constexpr Duration kAckMayHaveGone = 30ms;
+// Each peek copies the bytes that were left again.
+constexpr size_t kMostLeftBytes = 2048;
+// The sender's congestion window counts segments, however small, and must not run out.
+constexpr uint32_t kFramesPerAck = 4;
 
 }  // namespace
 
-ssize_t AckSaver::peek(std::span<char> buffer) {
+ssize_t AckSaver::peek(std::span<char>& buffer) {
   const ssize_t result = recv(socket_.get(), buffer.data(), buffer.size(), MSG_PEEK);
   if (result <= 0) return result;
-  peeked_ = static_cast<size_t>(result);
+  const size_t known = std::exchange(peeked_, static_cast<size_t>(result));
+  if (known == peeked_) {
+    errno = EAGAIN;
+    return -1;
+  }
+  buffer = buffer.subspan(known);
   last_heard_ = reactor_.now();
   heard_last_ = true;
   plan_reminder();
-  return result;
+  return static_cast<ssize_t>(peeked_ - known);
+}
+
+bool AckSaver::consume_if_due() {
+  const bool awaits_answer = heard_last_ && frames_ < kFramesPerAck && peeked_ <= kMostLeftBytes;
+  return awaits_answer || consume();
 }
 
 // With MSG_TRUNC, TCP writes nothing to the buffer.
 bool AckSaver::consume() {
+  frames_ = 0;
   if (peeked_ == 0) return true;
   const ssize_t result = recv(socket_.get(), reactor_.scratch().data(), peeked_, MSG_TRUNC);
   if (result > 0) peeked_ -= static_cast<size_t>(result);
@@ -41,8 +57,9 @@ void AckSaver::on_sent() {
 
 void AckSaver::on_reminder() {
   reminder_planned_ = false;
-  if (!heard_last_ || !has_sent_) return;
   if (reactor_.now() < last_heard_ + Reactor::kReminderDelay) return plan_reminder();
+  consume();  // An idle socket must not hold on to the kernel's buffers.
+  if (!heard_last_ || !has_sent_) return;
   heard_last_ = has_sent_ = false;
   delay_acks(socket_);
 }

@@ -16,11 +16,14 @@ class AckSaver {
   AckSaver(Reactor& reactor, const Descriptor& socket) : reactor_(reactor), socket_(socket) {}
 
   // Like recv, but leaves the bytes in the socket: a read that empties it after two small segments
-  // sends an acknowledgement, just before the answer that could have carried it. Call consume()
-  // before the next read.
-  ssize_t peek(std::span<char> buffer);
-  // Takes the peeked bytes out of the socket. False if they are still there.
+  // sends an acknowledgement, just before the answer that could have carried it. The bytes of
+  // earlier peeks are cut from the front of `buffer`, and not counted. Call consume_if_due() first.
+  ssize_t peek(std::span<char>& buffer);
+  void on_frame() { ++frames_; }
+  // Takes the peeked bytes out of the socket, as a plain read or a close needs. False if that fails.
   bool consume();
+  // The same, unless they are few and nothing has been sent since, as an answer may yet follow.
+  bool consume_if_due();
 
   // Once a delayed acknowledgement has found no answer to ride on, the kernel sends later ones at
   // once. These two make it delay them again: for the answer to what was just sent, and for the
@@ -34,6 +37,7 @@ class AckSaver {
   Reactor& reactor_;
   const Descriptor& socket_;
   size_t peeked_ = 0;
+  uint32_t frames_ = 0;  // In those bytes.
   Time last_heard_;
   bool heard_last_ = true;  // Nothing has been sent since.
   bool has_sent_ = false;   // Since the connection was last idle. If not, delaying saves nothing.

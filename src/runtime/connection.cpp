@@ -107,15 +107,15 @@ size_t Connection::read_some(size_t enough) {
 }
 
 size_t Connection::read_once() {
-  if (!acks_.consume()) {
+  const bool peeks = !is_bulk() && !reader_.mid_frame() && !hung_up_ && short_reads_ == 0;
+  if (!(peeks ? acks_.consume_if_due() : acks_.consume())) {
     end(Ending::kBroken);
     return 0;
   }
   const uint64_t attached = reader_.attached_bytes();
   const std::span<char> scratch = reactor_.scratch();
-  const std::span<char> buffer = reader_.next_buffer(
+  std::span<char> buffer = reader_.next_buffer(
       short_reads_ > 0 && !reader_.mid_frame() ? scratch.first(kShortReadBytes) : scratch);
-  const bool peeks = !is_bulk() && !reader_.mid_frame();
   if (peeks && !std::exchange(send_planned_, true)) reactor_.send_later(socket_);
   const ssize_t result =
       peeks ? acks_.peek(buffer) : recv(socket_.get(), buffer.data(), buffer.size(), 0);
@@ -153,6 +153,7 @@ void Connection::place(Packet& packet, Value& attachment) const {
 
 void Connection::deliver(Packet&& packet) {
   if (!is_open()) return;
+  acks_.on_frame();
   // A guest's caller may keep its values for ever, so they must not use up the reserve.
   if (auto* answer = std::get_if<GuestOutcome>(&packet)) {
     const Value& value = answer->outcome.value;

@@ -87,7 +87,7 @@ class Connection final : public Watcher, public Stream {
   void drop() override;
   void on_events(uint32_t events) override;
   void on_send() override;
-  void on_all_sent() override { acks_.consume(); }
+  void on_all_sent() override { acks_.consume_if_due(); }
   void on_reminder() override { acks_.on_reminder(); }
   size_t on_work() override;
   void on_deadline();

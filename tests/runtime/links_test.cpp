@@ -120,6 +120,38 @@ TEST_F(LinkPair, AnAnswerCarriesTheAcknowledgementOfItsRequests) {
   }));
 }
 
+// A primary answers a get only after a round, which is several turns later.
+TEST_F(LinkPair, ALaterAnswerCarriesTheAcknowledgementToo) {
+  ASSERT_TRUE(arrives(0));
+  uint64_t number = 0;
+  EXPECT_TRUE(eventually([&] {
+    for (int exchange = 0; exchange < 20; ++exchange) {  // Past the kernel's first quick ones.
+      arrives(++number);
+      b.send(a, number);
+      run([&] { return !at_a.empty() && at_a.back() == number; });
+    }
+    const uint32_t before = bare_acks_from(b.address.port);
+    for (int request = 0; request < 3; ++request) arrives(++number);
+    b.send(a, number);
+    b.turn();
+    return bare_acks_from(b.address.port) == before;
+  }));
+}
+
+// Otherwise the sender would stop at the end of its congestion window, until a timer went off.
+TEST_F(LinkPair, MessagesThatGetNoAnswerAreStillAcknowledged) {
+  ASSERT_TRUE(arrives(0));
+  uint64_t number = 0;
+  for (int exchange = 0; exchange < 20; ++exchange) {
+    ASSERT_TRUE(arrives(++number));
+    b.send(a, number);
+    ASSERT_TRUE(run([&] { return !at_a.empty() && at_a.back() == number; }));
+  }
+  const uint32_t before = bare_acks_from(b.address.port);
+  for (int message = 0; message < 8; ++message) ASSERT_TRUE(arrives(++number));
+  EXPECT_GT(bare_acks_from(b.address.port), before);
+}
+
 TEST(Links, EndsThatDialAtOnceKeepOneConnectionAndTheOrder) {
   const Secret secret = random_secret();
   for (uint32_t seed = 1; seed <= 200; ++seed) {
