@@ -42,6 +42,7 @@ class Bench:
     server: str
     clients: int
     seconds: float
+    earlier_programs: Path | None = None
 
     def run(self, case: str, system: str, setup: str, cluster: Cluster | None = None) -> Row:
         """A set-up is a variant, after "SHARDSxTHREADS/" for Valkey."""
@@ -53,7 +54,8 @@ class Bench:
         elif system == "tcp":
             command = [f"{self.programs}/bench_tcp"]
         else:
-            command = [f"{self.programs}/holdfast", "bench"]
+            programs = self.earlier_programs if system == "old3" else self.programs
+            command = [f"{programs}/holdfast", "bench"]
             command += [] if system == "hf" else ["--copies", "3"]
         command += [*CASES[case].split(), "--json", f"--ranks={self.clients}"]
         command += [f"--seconds={self.seconds}", f"--warm-up={self.seconds / 4}"]
@@ -84,13 +86,25 @@ class Bench:
 
     def round(self, cases: list[str], swept: list[Row]) -> Iterator[Row]:
         best = {(r.case, r.system): r.setup for r in sorted(swept, key=lambda r: r.calls_per_s)}
+        trials_by_shape: dict[str, list[tuple[str, str]]] = {}
         for case in cases:
             shape, _, variant = best[case, PEER].partition("/")
-            yield from list(self.run_peer(shape, [(case, variant)]))
-            for system in ["hf3", "hf"] + (["lease"] if case.startswith("small") else []):
-                yield self.run(case, system, best.get((case, "hf3"), ""))
-            if case.startswith("get"):
-                yield self.run(case, "tcp", "")
+            trials_by_shape.setdefault(shape, []).append((case, variant))
+        for shape, trials in trials_by_shape.items():
+            yield from list(self.run_peer(shape, trials))
+            for case, _ in trials:
+                for system in self.systems(case):
+                    yield self.run(case, system, best.get((case, "hf3"), ""))
+
+    def systems(self, case: str) -> list[str]:
+        """Those that run the case after Valkey."""
+        systems = ["old3"] if self.earlier_programs else []
+        systems += ["hf3", "hf"]
+        if case.startswith("small"):
+            systems.append("lease")
+        if case.startswith("get"):
+            systems.append("tcp")
+        return systems
 
 
 def keep(rows: Iterator[Row], path: Path) -> None:
@@ -120,6 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--build", type=Path, default=root / "build", help="Holdfast's build folder")
+    add("--earlier", type=Path, help="the build folder of another version, to run in turn as well")
     add("--server", default=shutil.which("valkey-server") or "redis-server", help="the peer")
     add("--out", type=Path, default=root / "build/compare", help="its sweep.csv is reused")
     add("--cases", nargs="+", choices=CASES, default=list(CASES))
@@ -148,7 +163,8 @@ def main() -> None:
     if fresh := [case for case in given.cases if case not in swept]:
         brief = Bench(given.build / "bin", given.server, given.clients, given.seconds / 2)
         keep(brief.sweep(fresh, given.shapes), sweep)
-    bench = Bench(given.build / "bin", given.server, given.clients, given.seconds)
+    earlier = given.earlier / "bin" if given.earlier else None
+    bench = Bench(given.build / "bin", given.server, given.clients, given.seconds, earlier)
     for _ in range(given.rounds):
         keep(bench.round(given.cases, read_rows(sweep)), rounds)
     if rounds.exists():

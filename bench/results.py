@@ -8,9 +8,17 @@ from pathlib import Path
 
 PEER = "valkey"
 VALUE_BYTES = {"64k": 64 << 10, "1m": 1 << 20, "8m": 8 << 20}
-COLOURS = {PEER: "#999999", "hf3": "#0072b2", "hf": "#56b4e9", "lease": "#009e73", "tcp": "#e69f00"}
+COLOURS = {
+    PEER: "#999999",
+    "hf3": "#0072b2",
+    "hf": "#56b4e9",
+    "lease": "#009e73",
+    "tcp": "#e69f00",
+    "old3": "#cc79a7",
+}
 TITLES = {
     PEER: "Valkey, 3 copies",
+    "old3": "Earlier Holdfast, 3 copies",
     "hf3": "Holdfast, 3 copies",
     "hf": "Holdfast, default copies",
     "lease": "Holdfast, 3 copies, leased reads",
