@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdlib>
 #include <stdexcept>
 
 #include "kademlia/copies.h"
@@ -84,13 +83,6 @@ void take_usual_sizes(std::vector<Unit>& units, const std::vector<Unit>& at_laun
   }
 }
 
-// A trial. With HOLDFAST_TRIAL_LEADER=log, a group's keys all go to its first range. With any other
-// value its ranges stay apart, and only share their primary.
-std::string_view leader_trial() {
-  static const char* const setting = std::getenv("HOLDFAST_TRIAL_LEADER");
-  return setting != nullptr ? setting : "";
-}
-
 // The place nearest the middle that cuts no section, else no group, else the middle itself.
 uint32_t fork_between(const IdOrder& order, uint32_t begin, uint32_t end) {
   const uint32_t middle = begin + (end - begin + 1) / 2;
@@ -117,16 +109,6 @@ Layout::Layout(std::vector<Site> sites, uint32_t copies)
   domain_share_ = domain_share_for(*this, copies_);
   IdOrder order = order_ranks(*this);
   by_id_ = order.ranks;
-  leaders_.resize(size());
-  for (size_t group = 0; group + 1 < order.group_starts.size(); ++group) {
-    const uint32_t begin = order.group_starts[group];
-    const uint32_t end = order.group_starts[group + 1];
-    // The ranges of a larger group differ in their holders.
-    const bool is_led = !leader_trial().empty() && end - begin == copies_;
-    for (uint32_t place = begin; place < end; ++place) {
-      leaders_[by_id_[place].value] = by_id_[is_led ? begin : place];
-    }
-  }
   forks_.resize(size());
   root_ = {0, size(), assign_ids(order, 0, size(), 0, 0)};
   if (order.section_starts.size() > 2) mirrors_ = std::make_shared<const Mirrors>(*this, order);
@@ -206,8 +188,7 @@ uint32_t Layout::mirror(uint32_t place, Block own, Block other, uint32_t bits) c
 }
 
 RangeId Layout::range_of(std::string_view key) const {
-  const auto range = static_cast<uint32_t>(XXH3_64bits(key.data(), key.size()) % size());
-  return {leader_trial() == "log" ? leaders_[range].value : range};
+  return {static_cast<uint32_t>(XXH3_64bits(key.data(), key.size()) % size())};
 }
 
 void Layout::walk(KademliaId target, absl::FunctionRef<bool(Rank)> visit) const {

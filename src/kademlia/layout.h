@@ -73,7 +73,7 @@ class Layout {
   }
 
   [[nodiscard]] KademliaId id_of(Rank rank) const { return ranks_[rank.value].id; }
-  [[nodiscard]] KademliaId id_of(RangeId range) const { return id_of(leaders_[range.value]); }
+  [[nodiscard]] KademliaId id_of(RangeId range) const { return id_of(Rank{range.value}); }
   [[nodiscard]] RangeId range_of(std::string_view key) const;
 
   // Visits ranks by rising XOR distance from `target`, until `visit` returns false.
@@ -131,7 +131,6 @@ class Layout {
   std::vector<Node> nodes_;  // By domain, then by name.
   std::vector<Domain> domains_;
   std::vector<Rank> by_id_;
-  std::vector<Rank> leaders_;  // By range.
   Block root_;
   std::shared_ptr<const Mirrors> mirrors_;      // Null in a job of one section.
   std::vector<std::array<uint32_t, 2>> forks_;  // For each fork, those of its halves.

@@ -20,7 +20,8 @@ class AckSaver {
   // earlier peeks are cut from the front of `buffer`, and not counted. Call consume_if_due() first.
   ssize_t peek(std::span<char>& buffer);
   void on_frame() { ++frames_; }
-  // Takes the peeked bytes out of the socket, as a plain read or a close needs. False if that fails.
+  // Takes the peeked bytes out of the socket, as a plain read or a close needs. False if that
+  // fails.
   bool consume();
   // The same, unless they are few and nothing has been sent since, as an answer may yet follow.
   bool consume_if_due();
