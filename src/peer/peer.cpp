@@ -322,6 +322,16 @@ class Peer::Parts final : private RouterHost {
   }
   static bool names_stranger(const auto& /*message*/) { return false; }
 
+  // A round that another follower has passed on must also pass every check as the primary's own.
+  void handle(Member from, Epoch epoch, Append&& append) {
+    if (const std::optional<Chain>& chain = append.chain; chain && chain->primary != from) {
+      const auto [primary, began_in] = std::pair(chain->primary, chain->epoch);
+      if (is_rank(primary.rank)) dispatch(primary, {began_in, std::move(append)});
+    } else {
+      handle<Append>(from, epoch, std::move(append));
+    }
+  }
+
   // Between a primary and a follower. Only the range's current generation is heard.
   template <class RangeMessage>
   void handle(Member from, Epoch epoch, RangeMessage message) {

@@ -26,7 +26,7 @@ Time Chaser::poll(Pipeline& pipeline) {
   waiting_since_ = std::min(waiting_since_, now);
   if (one_finished_ == kNever && !std::ranges::all_of(pipeline.links(), owes)) one_finished_ = now;
   if (now >= chase_at_) chase(pipeline);
-  chase_at_ = std::min(chase_at_, now + kChaseInterval + services_.context.slack());
+  chase_at_ = std::min(chase_at_, now + kChaseInterval + pipeline.slack());
   return chase_at_;
 }
 
@@ -37,8 +37,13 @@ void Chaser::chase(Pipeline& pipeline) {
   if (now - chase_at_ > kChaseInterval) waiting_since_ = now;
   chase_at_ = kNever;
   const Duration waited = now - waiting_since_;
+  if (pipeline.awaits_chain()) {
+    each_asked_ = now;
+    return pipeline.ask_each();
+  }
   // Where every follower is slow, the fault is not with one of them.
-  const bool others_were_prompt = one_finished_ <= waiting_since_ + waited / 4;
+  const bool others_were_prompt =
+      one_finished_ <= std::max(waiting_since_, each_asked_) + waited / 4;
   for (const Pipeline::Link& link : pipeline.links()) {
     if (!pipeline.owes(link)) continue;
     if (link.round < pipeline.round() && !pipeline.can_drop(link) &&

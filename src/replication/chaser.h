@@ -26,6 +26,7 @@ class Chaser {
   Time waiting_since_ = kNever;  // For a follower, with no progress meanwhile.
   Time one_finished_ = kNever;   // When some follower first owed nothing in that wait.
   Time chase_at_ = kNever;
+  Time each_asked_ = Time::min();  // When a chain was last given up. Nobody could finish before.
 };
 
 }  // namespace holdfast::core

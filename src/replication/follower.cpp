@@ -47,6 +47,9 @@ void Follower::on(Append&& append) {
   const Duration rest = services_.context.precedence.charge(bytes, services_.context.now);
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
+  if (append.chain) services_.last_chain_was_reversed = append.chain->is_reversed;
+  std::optional<Append> chained;  // A copy, as take() moves the entries out.
+  if (append.chain && !append.chain->onward.empty()) chained = append;
   const Lack lack = take(append);
   lacks_value_ = lack == Lack::kValue;
 
@@ -62,8 +65,38 @@ void Follower::on(Append&& append) {
   }
   if (learner_) learner_->give_up_if_over();
   const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
-  services_.context.send(primary_, Appended{term_, learner_ ? learner_->copy() : 0, append.round,
-                                            matched_, lack, room >> 10, rest});
+  const Appended own{term_, learner_ ? learner_->copy() : 0, append.round, matched_, lack,
+                     room >> 10, rest};
+  if (!append.chain || lack != Lack::kNothing) {
+    services_.context.send(primary_, own);
+  } else if (chained) {
+    continue_chain(std::move(*chained), own);
+  } else {
+    end_chain(append, own);
+  }
+}
+
+// No call waits for a dial. An answer for this rank alone makes the primary ask the others itself.
+void Follower::continue_chain(Append&& append, const Appended& own) {
+  const Context& context = services_.context;
+  Chain& chain = *append.chain;
+  const Rank next = chain.onward.back();
+  if (next.value >= context.layout().size() || !context.is_linked(next)) {
+    return context.send(primary_, own);
+  }
+  chain.onward.pop_back();
+  chain.room_kib = std::min(chain.room_kib, own.room_kib);
+  chain.rest = std::max(chain.rest, own.rest);
+  context.send(next, std::move(append));
+}
+
+// A later round may have overtaken the chain, so this rank may have entries that the others lack.
+void Follower::end_chain(const Append& append, Appended answer) {
+  answer.matched = append.first + append.entries.size() - 1;
+  answer.room_kib = std::min(answer.room_kib, append.chain->room_kib);
+  answer.rest = std::max(answer.rest, append.chain->rest);
+  answer.ends_chain = true;
+  services_.context.send(primary_, answer);
 }
 
 Lack Follower::take(Append& append) {

@@ -35,6 +35,9 @@ class Follower {
   };
 
   Lack take(Append& append);
+  // For a chained round that this rank has taken whole, and would answer by itself with `own`.
+  void continue_chain(Append&& append, const Appended& own);
+  void end_chain(const Append& append, Appended answer);
   // A learner that lacks room gives up its copy, instead of making writes end as full.
   [[nodiscard]] bool can_give_up() const { return learner_ && !learner_->done(); }
 

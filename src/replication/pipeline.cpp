@@ -8,6 +8,9 @@ using std::chrono::milliseconds;
 constexpr size_t kAppendBytes = size_t{256} << 10;
 // While a round is out, work gathers for the next one, unless there is this much of it.
 constexpr Sequence kEntriesWorthOwnRound = 256;
+// Each follower of a chain has the whole message before it passes any on.
+constexpr size_t kMostChainedBytes = size_t{4} << 10;
+static_assert(kMostChainedBytes < kAppendBytes);
 // Followers learn of a commit with the next round. An idle range tells them after this.
 constexpr Duration kAnnounceDelay = milliseconds(250);
 
@@ -25,6 +28,7 @@ Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
     if (holder == services.context.self || !view.is_up(holder)) continue;
     links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
   }
+  chain_policy_ = ChainPolicy(links_.size());
   if (services.context.settings.reads == ReadMode::kLeased) lease_.emplace();
   round_wanted_ = term.generation != view.range(term.range).born;
 }
@@ -52,6 +56,7 @@ uint64_t Pipeline::want_round() {
 }
 
 uint64_t Pipeline::want_read_round() {
+  chain_policy_.on_calls(1, services_.context.now);
   if (!lease_ || lease_->wants_renewal(services_.context.now)) round_wanted_ = true;
   return round_ + 1;
 }
@@ -104,25 +109,62 @@ void Pipeline::on(Member from, const Appended& appended) {
   Link* link = link_to(from);
   if (link == nullptr || link->copy != appended.copy) return;
   const auto before = std::pair(confirmed(), matched());
-  if (const Context& context = services_.context;
-      link->round < round_ && appended.round == round_) {
-    services_.congestion.note(context.now - round_began_, context.now);
-    if (!std::exchange(round_answered_, true)) {
-      services_.congestion.note_quickest(context.now - round_began_, context.now);
-      context.precedence.on_quickest_answer(context.now - round_began_, context.lateness,
-                                            context.now);
+  if (appended.ends_chain) {
+    if (appended.round == chained_round_) time_chain();
+    if (appended.round == round_) awaits_chain_ = false;
+    // A learner that was added since has not seen it, and a direct answer has newer figures.
+    for (Link& each : links_) {
+      if (each.copy == 0 && each.round < appended.round) on_answer(each, appended);
     }
+  } else {
+    const bool is_first = link->round < round_ && appended.round == round_;
+    const bool broke_chain = is_first && awaits_chain_;
+    on_answer(*link, appended);
+    if (broke_chain) {
+      ask_each();
+    } else if (is_first) {
+      time_direct_answer();
+    }
+    if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   }
-  if (appended.round > link->round) link->awaited_since = services_.context.now;
-  link->round = std::max(link->round, appended.round);
-  // A follower may have committed more than this primary knows to be, but never holds more.
-  link->matched = std::max(link->matched, std::min(appended.matched, replica_.last()));
-  link->room = appended.room_kib << 10;
-  link->rest = appended.rest;
-  link->lacks_value = appended.lack == Lack::kValue;
-  if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
     chaser_.on_progress();
+  }
+}
+
+void Pipeline::on_answer(Link& link, const Appended& appended) {
+  if (appended.round > link.round) link.awaited_since = services_.context.now;
+  link.round = std::max(link.round, appended.round);
+  // A follower may have committed more than this primary knows to be, but never holds more.
+  link.matched = std::max(link.matched, std::min(appended.matched, replica_.last()));
+  link.room = appended.room_kib << 10;
+  link.rest = appended.rest;
+  link.lacks_value = appended.lack == Lack::kValue;
+}
+
+void Pipeline::time_direct_answer() {
+  const Context& context = services_.context;
+  const Duration took = context.now - round_began_;
+  services_.congestion.note(took, context.now);
+  chain_policy_.on_direct_answer(took, /*is_first=*/!round_answered_, context.now);
+  if (!std::exchange(round_answered_, true)) {
+    services_.congestion.note_quickest(took, context.now);
+    context.precedence.on_quickest_answer(took, context.lateness, context.now);
+  }
+}
+
+// One follower may have caused all of a chain's delay. Only a prompt chain says anything about this
+// rank's own link: that it has no standing queue.
+void Pipeline::time_chain() {
+  const Context& context = services_.context;
+  const Duration took = context.now - chain_began_;
+  const Duration round_trip = chain_policy_.on_chain_returned(took);
+  services_.congestion.note(round_trip, context.now);
+  if (took > ChainPolicy::kPrompt) return;
+  const Duration mean = 2 * took / (std::ssize(links_) + 1);
+  services_.congestion.note_quickest(mean, context.now);
+  if (!context.precedence.is_copying()) {
+    context.precedence.on_quickest_answer(mean, context.lateness, context.now);
   }
 }
 
@@ -158,14 +200,31 @@ Time Pipeline::flush() {
   const Sequence unshipped = replica_.last() - std::min(replica_.last(), shipped_);
   if (unshipped >= kEntriesWorthOwnRound ||
       ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_)) {
-    begin_round();
+    begin_round(suits_chain());
   }
 
   const Time chase_at = chaser_.poll(*this);
   return chase_at == kNever ? announce_at_ : chase_at;
 }
 
-void Pipeline::begin_round() {
+// One message must do for all followers. A rank that is copying needs the time of each follower's
+// own answer, to tell whether calls should yield.
+bool Pipeline::suits_chain() const {
+  const Context& context = services_.context;
+  const auto is_level = [&](const Link& link) { return link.copy == 0 && link.matched == shipped_; };
+  if (links_.size() < 2 || !chain_policy_.allows(context.now, context.least_round_trip) ||
+      context.precedence.is_copying() || !std::ranges::all_of(links_, is_level)) {
+    return false;
+  }
+  size_t bytes = 0;
+  for (Sequence sequence = shipped_ + 1; sequence <= replica_.last(); ++sequence) {
+    bytes += bytes_of(replica_.at(sequence));
+  }
+  return bytes <= kMostChainedBytes;
+}
+
+void Pipeline::begin_round(bool as_chain) {
+  stop_awaiting_chain();
   round_began_ = services_.context.now;
   if (lease_) {
     lease_->on_confirmed(confirmed());
@@ -174,28 +233,74 @@ void Pipeline::begin_round() {
   ++round_;
   round_answered_ = false;
   round_wanted_ = false;
+  chain_policy_.on_calls(replica_.last() - shipped_, round_began_);
   shipped_ = replica_.last();
   announced_ = replica_.committed();
   announce_at_ = kNever;
   for (Link& link : links_) {
     if (link.round + 1 == round_) link.awaited_since = round_began_;
-    ship(link);
+    if (!as_chain) ship(link);
   }
+  if (as_chain) ship_chain();
+}
+
+// What goes directly may overtake the chain, so it must bring the chain's entries too.
+void Pipeline::stop_awaiting_chain() {
+  if (!std::exchange(awaits_chain_, false)) return;
+  for (Link& link : links_) link.sent = link.matched;
+}
+
+void Pipeline::ask_each() {
+  services_.context.count("chain_given_up");
+  stop_awaiting_chain();
+  chain_policy_.on_chain_failed(services_.context.now);
+  round_began_ = services_.context.now;
+  for (Link& link : links_) {
+    if (owes(link)) ship(link);
+  }
+}
+
+// The newest round, with the entries after `sent` that fit one message. It advances `sent`.
+Append Pipeline::next_append(Sequence& sent) const {
+  Append append{term_, round_, replica_.committed(), inherited_, sent + 1};
+  append.leases = lease_.has_value();
+  append.entries.reserve(std::min(shipped_ - std::min(shipped_, sent), Sequence{256}));
+  for (size_t bytes = 0; sent < shipped_ && bytes < kAppendBytes;) {
+    Entry& entry = append.entries.emplace_back(replica_.at(++sent));
+    if (entry.effect == Effect::kStoreStaged) entry.value = {};
+    bytes += bytes_of(entry);
+  }
+  return append;
 }
 
 void Pipeline::ship(Link& link) {
   link.sent = std::max(link.sent, link.matched);
   do {
-    Append append{term_, round_, replica_.committed(), inherited_, link.sent + 1};
-    append.leases = lease_.has_value();
-    append.entries.reserve(std::min(shipped_ - std::min(shipped_, link.sent), Sequence{256}));
-    for (size_t bytes = 0; link.sent < shipped_ && bytes < kAppendBytes;) {
-      Entry& entry = append.entries.emplace_back(replica_.at(++link.sent));
-      if (entry.effect == Effect::kStoreStaged) entry.value = {};
-      bytes += bytes_of(entry);
-    }
-    services_.context.send(link.member, std::move(append));
+    services_.context.send(link.member, next_append(link.sent));
   } while (link.sent < shipped_);
+}
+
+// Neighbouring ranges have the same holders. All their chains take one cycle through them, forwards
+// and backwards in turn, so that each carries TCP's acknowledgements of the last.
+void Pipeline::ship_chain() {
+  const Context& context = services_.context;
+  Chain chain{.primary = context.self, .epoch = context.view->epoch(), .room_kib = UINT64_MAX};
+  for (Link& link : links_) {
+    chain.onward.push_back(link.member.rank);
+    link.sent = shipped_;
+  }
+  std::ranges::sort(chain.onward, {}, [&](Rank rank) { return rank.value - context.self.rank.value; });
+  chain.is_reversed = services_.last_chain_was_reversed = !services_.last_chain_was_reversed;
+  if (chain.is_reversed) std::ranges::reverse(chain.onward);
+  const Rank first = chain.onward.back();
+  chain.onward.pop_back();
+  Sequence sent = links_.front().matched;
+  Append append = next_append(sent);
+  append.chain = std::move(chain);
+  context.send(first, std::move(append));
+  awaits_chain_ = true;
+  chained_round_ = round_;
+  chain_began_ = context.now;
 }
 
 }  // namespace holdfast::core

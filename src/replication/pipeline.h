@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/chain_policy.h"
 #include "replication/chaser.h"
 #include "replication/lease.h"
 #include "replication/replica.h"
@@ -13,6 +14,8 @@ namespace holdfast::core {
 // A primary's links to its followers: it ships the log in numbered rounds, and knows what all of
 // them have. A learner counts like a holder once it is added, so it can never fall behind
 // what is committed, and a promotion needs no further step to be safe.
+//
+// A round goes either to each follower directly, or through all of them as a chain.
 class Pipeline {
  public:
   struct Link {
@@ -39,6 +42,14 @@ class Pipeline {
   // Sends the newest round to one follower again.
   void repeat_to(Member member) { ship(*link_to(member)); }
   [[nodiscard]] uint64_t round() const { return round_; }
+  // Whether the newest round is a chain that has yet to return.
+  [[nodiscard]] bool awaits_chain() const { return awaits_chain_; }
+  // What to add to the wait for the newest round.
+  [[nodiscard]] Duration slack() const {
+    return awaits_chain_ ? chain_policy_.slack() : services_.context.slack();
+  }
+  // Gives that chain up, and sends its round to each follower.
+  void ask_each();
 
   // The number of a round that begins after this call.
   uint64_t want_round();
@@ -70,7 +81,14 @@ class Pipeline {
 
  private:
   [[nodiscard]] Link* link_to(Member member) { return const_cast<Link*>(find(member)); }
-  void begin_round();
+  void on_answer(Link& link, const Appended& appended);
+  void time_direct_answer();
+  void time_chain();
+  [[nodiscard]] bool suits_chain() const;
+  void begin_round(bool as_chain = false);
+  void stop_awaiting_chain();
+  [[nodiscard]] Append next_append(Sequence& sent) const;
+  void ship_chain();
   void ship(Link& link);
   void rewind(Link& link);
 
@@ -80,7 +98,7 @@ class Pipeline {
   Sequence inherited_;
   std::vector<Link> links_;
   uint64_t round_ = 0;
-  Time round_began_;
+  Time round_began_;  // Or when it went to each follower after all.
   bool round_wanted_ = false;
   bool round_answered_ = false;  // By any follower.
   bool keeps_learners_ = false;
@@ -88,6 +106,10 @@ class Pipeline {
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.
   Time announce_at_ = kNever;
+  ChainPolicy chain_policy_{0};
+  bool awaits_chain_ = false;
+  uint64_t chained_round_ = 0;  // The newest that began as a chain.
+  Time chain_began_;
   Chaser chaser_{services_};
 };
 

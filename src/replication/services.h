@@ -58,6 +58,7 @@ struct Services {
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
   size_t ranges_kept = 0;
+  mutable bool last_chain_was_reversed = false;  // That this rank has begun or been passed.
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 

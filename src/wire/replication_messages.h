@@ -48,6 +48,17 @@ struct Entry {
   HOLDFAST_FIELDS(generation, id, released, result, effect, key, value)
 };
 
+// Makes an Append pass from follower to follower. The last one answers for all.
+struct Chain {
+  Member primary;
+  Epoch epoch;                          // The primary's, when the round began.
+  absl::InlinedVector<Rank, 4> onward;  // The followers after the receiver, the next one last.
+  uint64_t room_kib = 0;                // The least of those before the receiver.
+  Duration rest{};                      // The longest of theirs.
+  bool is_reversed = false;  // It goes round the holders by rising rank.
+  HOLDFAST_FIELDS(primary, epoch, onward, room_kib, rest, is_reversed)
+};
+
 // Primary to follower: entries from `first` on, and a round to confirm.
 struct Append {
   Term term;
@@ -57,7 +68,8 @@ struct Append {
   Sequence first = 0;
   std::vector<Entry> entries;
   bool leases = false;  // Confirming the round also grants a lease.
-  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases)
+  std::optional<Chain> chain;
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases, chain)
 };
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
@@ -70,7 +82,8 @@ struct Appended {
   Lack lack = Lack::kNothing;  // What keeps `matched` from rising.
   uint64_t room_kib = 0;       // For new user data.
   Duration rest{};             // As in ReturnPath.
-  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest)
+  bool ends_chain = false;     // All this is true of every holder.
+  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest, ends_chain)
 };
 
 // A block goes to the followers before it is ordered, so that it holds up no other write.

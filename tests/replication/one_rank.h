@@ -17,6 +17,7 @@ class OneRank : public testing::Test, Host, RouterHost {
  protected:
   std::vector<Message> sent;
   SpareMemory spare;
+  LinkState links = LinkState::kOpen;
   Context context{.self = kSelf,
                   .host = *this,
                   .view = View::launch(std::make_shared<Layout>(uniform_sites(3, 1, 1), 3),
@@ -35,6 +36,7 @@ class OneRank : public testing::Test, Host, RouterHost {
   void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
     sent.push_back(std::move(envelope.message));
   }
+  [[nodiscard]] LinkState link_to(Member /*peer*/) const override { return links; }
   void complete(CallId /*call*/, Outcome&& /*outcome*/) override {}
   void log(std::string_view /*line*/) override {}
   Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }

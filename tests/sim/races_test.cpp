@@ -164,7 +164,7 @@ TEST(Race, AWriteThatOnlyAFollowerHasIsNeitherCopiedNorCommitted) {
   Script job(Script::job(9, 4));
   job.put("kept");
   job.faults.obstruct({job.holder(0)}, {job.holder(1), job.holder(3)}, {}, kForGood);
-  job.start(job.holder(0), Op::kPut, "abandoned");
+  job.start(job.holder(0), Op::kPut, std::string(8192, 'x'));  // Too large for a chain.
   job.pass(1ms);
   job.faults.apply(FaultKind::kKill, {job.holder(0)}, kForGood);
   job.until([&] { return job.is_listed(job.outsider()); });

@@ -24,6 +24,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "answer_without_memory",
                            "ballot_for_decided_view",
                            "ballot_outbid",
+                           "chain_given_up",
                            "copy_overtaken_by_log",
                            "copy_stopped",
                            "copy_while_too_few",
