@@ -58,7 +58,10 @@ void Load::retry_failing(absl::FunctionRef<std::string(RangeId)> key_in) {
   const uint32_t size = cluster_.layout().size();
   for (RangeId range; range.value < size; range = range.next()) {
     if (failing_since_[range.value] == Instant::max()) continue;
-    const Rank caller{retries_++ % size};
+    Rank caller{retries_++ % size};
+    for (uint32_t tries = 1; tries < size && is_excused(caller); ++tries) {
+      caller = {retries_++ % size};
+    }
     if (is_excused(caller)) continue;
     cluster_.process(caller).call({Op::kGet, key_in(range)},
                                   [this, range, began = cluster_.now()](auto outcome) {

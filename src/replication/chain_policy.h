@@ -5,9 +5,9 @@
 namespace holdfast::core {
 
 // Decides by a primary's load and its last rounds whether the next may pass from follower to
-// follower, as a chain. That takes one message for each holder instead of two for each follower. But
-// it takes longer, and does not show which follower is slow. journal/chain.md has what each rule
-// gains.
+// follower, as a chain. That takes one message for each holder instead of two for each follower.
+// But it takes longer, and does not show which follower is slow. journal/chain.md has what each
+// rule gains.
 class ChainPolicy {
  public:
   // Slower chains take turns with direct rounds, which show where the delay is.
@@ -23,8 +23,8 @@ class ChainPolicy {
   void on_direct_answer(Duration round_trip, bool is_first, Time now);
   // Returns the round trip of the slowest follower, if one alone caused what was slower than usual.
   Duration on_chain_returned(Duration took);
-  // Two followers may be cut off from each other, which direct rounds never show. So each failure in
-  // a row doubles the time until the next try.
+  // Two followers may be cut off from each other, which direct rounds never show. So each failure
+  // in a row doubles the time until the next try.
   void on_chain_failed(Time now);
 
  private:

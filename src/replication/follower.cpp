@@ -65,8 +65,8 @@ void Follower::on(Append&& append) {
   }
   if (learner_) learner_->give_up_if_over();
   const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
-  const Appended own{term_, learner_ ? learner_->copy() : 0, append.round, matched_, lack,
-                     room >> 10, rest};
+  const Appended own{
+      term_, learner_ ? learner_->copy() : 0, append.round, matched_, lack, room >> 10, rest};
   if (!append.chain || lack != Lack::kNothing) {
     services_.context.send(primary_, own);
   } else if (chained) {

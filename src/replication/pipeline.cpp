@@ -211,7 +211,9 @@ Time Pipeline::flush() {
 // own answer, to tell whether calls should yield.
 bool Pipeline::suits_chain() const {
   const Context& context = services_.context;
-  const auto is_level = [&](const Link& link) { return link.copy == 0 && link.matched == shipped_; };
+  const auto is_level = [&](const Link& link) {
+    return link.copy == 0 && link.matched == shipped_;
+  };
   if (links_.size() < 2 || !chain_policy_.allows(context.now, context.least_round_trip) ||
       context.precedence.is_copying() || !std::ranges::all_of(links_, is_level)) {
     return false;
@@ -289,7 +291,8 @@ void Pipeline::ship_chain() {
     chain.onward.push_back(link.member.rank);
     link.sent = shipped_;
   }
-  std::ranges::sort(chain.onward, {}, [&](Rank rank) { return rank.value - context.self.rank.value; });
+  std::ranges::sort(chain.onward, {},
+                    [&](Rank rank) { return rank.value - context.self.rank.value; });
   chain.is_reversed = services_.last_chain_was_reversed = !services_.last_chain_was_reversed;
   if (chain.is_reversed) std::ranges::reverse(chain.onward);
   const Rank first = chain.onward.back();

@@ -55,7 +55,7 @@ struct Chain {
   absl::InlinedVector<Rank, 4> onward;  // The followers after the receiver, the next one last.
   uint64_t room_kib = 0;                // The least of those before the receiver.
   Duration rest{};                      // The longest of theirs.
-  bool is_reversed = false;  // It goes round the holders by rising rank.
+  bool is_reversed = false;             // It goes round the holders by rising rank.
   HOLDFAST_FIELDS(primary, epoch, onward, room_kib, rest, is_reversed)
 };
 
