@@ -24,6 +24,11 @@ bool ChainPolicy::allows(Time now, Duration least_round_trip) const {
   return expected_ <= kPrompt || now < asked_each_at_ + kDirectRoundInterval;
 }
 
+// Quick chains meet no queue, so their packets are not worth a wait.
+Duration ChainPolicy::patience() const {
+  return expected_ < kLeastQueueDelay ? Duration{} : expected_ * 5 / 4;
+}
+
 void ChainPolicy::on_calls(uint64_t count, Time now) {
   if (now >= count_ends_) {
     count_ends_ = now + kCountingSpan;

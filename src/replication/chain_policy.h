@@ -18,6 +18,8 @@ class ChainPolicy {
   [[nodiscard]] bool allows(Time now, Duration least_round_trip) const;
   // What to add to the wait for a chain, as for a direct round Congestion::slack() is.
   [[nodiscard]] Duration slack() const { return 2 * std::max(expected_ - kPrompt / 2, Duration{}); }
+  // For how long after another primary's chain has passed, a round waits to go with the next.
+  [[nodiscard]] Duration patience() const;
 
   void on_calls(uint64_t count, Time now);
   void on_direct_answer(Duration round_trip, bool is_first, Time now);

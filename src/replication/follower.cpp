@@ -47,7 +47,6 @@ void Follower::on(Append&& append) {
   const Duration rest = services_.context.precedence.charge(bytes, services_.context.now);
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
-  if (append.chain) services_.last_chain_was_reversed = append.chain->is_reversed;
   std::optional<Append> chained;  // A copy, as take() moves the entries out.
   if (append.chain && !append.chain->onward.empty()) chained = append;
   const Lack lack = take(append);
@@ -87,6 +86,7 @@ void Follower::continue_chain(Append&& append, const Appended& own) {
   chain.onward.pop_back();
   chain.room_kib = std::min(chain.room_kib, own.room_kib);
   chain.rest = std::max(chain.rest, own.rest);
+  services_.last_chain = {next, context.now, /*is_leaving=*/true, chain.is_reversed};
   context.send(next, std::move(append));
 }
 
@@ -96,6 +96,8 @@ void Follower::end_chain(const Append& append, Appended answer) {
   answer.room_kib = std::min(answer.room_kib, append.chain->room_kib);
   answer.rest = std::max(answer.rest, append.chain->rest);
   answer.ends_chain = true;
+  services_.last_chain = {primary_.rank, services_.context.now, /*is_leaving=*/true,
+                          append.chain->is_reversed};
   services_.context.send(primary_, answer);
 }
 

@@ -198,9 +198,12 @@ Time Pipeline::flush() {
     announce_at_ = now + kAnnounceDelay;
   }
   const Sequence unshipped = replica_.last() - std::min(replica_.last(), shipped_);
-  if (unshipped >= kEntriesWorthOwnRound ||
-      ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_)) {
-    begin_round(suits_chain());
+  if (unshipped >= kEntriesWorthOwnRound) {
+    begin_round();
+  } else if ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_) {
+    const bool as_chain = suits_chain();
+    if (const Time until = as_chain ? await_company_until() : now; until > now) return until;
+    begin_round(as_chain);
   }
 
   const Time chase_at = chaser_.poll(*this);
@@ -282,19 +285,45 @@ void Pipeline::ship(Link& link) {
   } while (link.sent < shipped_);
 }
 
-// Neighbouring ranges have the same holders. All their chains take one cycle through them, forwards
-// and backwards in turn, so that each carries TCP's acknowledgements of the last.
+// By rising rank from this one, round the end, or by falling. The first is last, as in Chain.
+absl::InlinedVector<Rank, 4> Pipeline::route(bool is_reversed) const {
+  absl::InlinedVector<Rank, 4> ranks;
+  for (const Link& link : links_) ranks.push_back(link.member.rank);
+  const uint32_t self = services_.context.self.rank.value;
+  std::ranges::sort(ranks, {}, [&](Rank rank) { return rank.value - self; });
+  if (is_reversed) std::ranges::reverse(ranks);
+  return ranks;
+}
+
+bool Pipeline::shares_route_with(const LastChain& last) const {
+  return route(last.is_reversed).back() == last.sent_to;
+}
+
+// Where chains are slow, one that has passed this rank is likely to be followed by another within
+// its own time. Waiting for that lets the two share their packets.
+Time Pipeline::await_company_until() const {
+  const LastChain& last = services_.last_chain;
+  const Time until = last.sent_at + chain_policy_.patience();
+  const bool waits = !last.is_leaving && services_.context.now < until && shares_route_with(last);
+  return waits ? until : Time::min();
+}
+
+// It goes with a chain that is leaving this rank. Otherwise it runs against the last one, and so
+// carries TCP's acknowledgements of that.
 void Pipeline::ship_chain() {
   const Context& context = services_.context;
-  Chain chain{.primary = context.self, .epoch = context.view->epoch(), .room_kib = UINT64_MAX};
-  for (Link& link : links_) {
-    chain.onward.push_back(link.member.rank);
-    link.sent = shipped_;
+  LastChain& last = services_.last_chain;
+  if (last.is_leaving && shares_route_with(last)) {
+    context.count("chain_shared_packets");
+  } else {
+    last = {.is_reversed = !last.is_reversed};
   }
-  std::ranges::sort(chain.onward, {},
-                    [&](Rank rank) { return rank.value - context.self.rank.value; });
-  chain.is_reversed = services_.last_chain_was_reversed = !services_.last_chain_was_reversed;
-  if (chain.is_reversed) std::ranges::reverse(chain.onward);
+  Chain chain{.primary = context.self,
+              .epoch = context.view->epoch(),
+              .onward = route(last.is_reversed),
+              .room_kib = UINT64_MAX,
+              .is_reversed = last.is_reversed};
+  for (Link& link : links_) link.sent = shipped_;
   const Rank first = chain.onward.back();
   chain.onward.pop_back();
   Sequence sent = links_.front().matched;

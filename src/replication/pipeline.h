@@ -85,6 +85,9 @@ class Pipeline {
   void time_direct_answer();
   void time_chain();
   [[nodiscard]] bool suits_chain() const;
+  [[nodiscard]] absl::InlinedVector<Rank, 4> route(bool is_reversed) const;
+  [[nodiscard]] bool shares_route_with(const LastChain& last) const;
+  [[nodiscard]] Time await_company_until() const;
   void begin_round(bool as_chain = false);
   void stop_awaiting_chain();
   [[nodiscard]] Append next_append(Sequence& sent) const;

@@ -119,6 +119,7 @@ Time Ranges::flush() {
       std::erase_if(ranges_, [](const auto& range) { return range->is_useless(); });
   Time next = kNever;
   for (const auto& range : ranges_) next = std::min(next, range->flush());
+  services_.last_chain.is_leaving = false;
   return next;
 }
 

@@ -7,6 +7,7 @@
 #include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "membership/membership.h"
+#include "replication/last_chain.h"
 #include "replication/replier.h"
 
 namespace holdfast::core {
@@ -58,7 +59,7 @@ struct Services {
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
   size_t ranges_kept = 0;
-  mutable bool last_chain_was_reversed = false;  // That this rank has begun or been passed.
+  mutable LastChain last_chain;
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 

@@ -74,6 +74,46 @@ TEST_F(ChainStart, ChainsRunEachWayInTurn) {
   EXPECT_EQ(last[0], last[2]);
 }
 
+// Its last chain took 8 ms, and another primary's has just passed on its way to kOther.
+class ChainInCompany : public ChainStart {
+ protected:
+  ChainInCompany() {
+    EXPECT_TRUE(begins_chain());
+    context.now += milliseconds(8);
+    pipeline.on(kThird, answer(/*ends_chain=*/true));
+    services.last_chain = {kOther.rank, context.now, /*is_leaving=*/false, /*is_reversed=*/true};
+    pipeline.want_round();
+  }
+};
+
+TEST_F(ChainInCompany, ASlowChainWaitsToGoTheSameWayAsTheNextThatPasses) {
+  EXPECT_TRUE(flush().empty());
+  context.now += milliseconds(8);
+  services.last_chain = {kOther.rank, context.now, /*is_leaving=*/true, /*is_reversed=*/true};
+  const Chain chain = flush().at(0).chain.value_or(Chain{});
+  EXPECT_EQ(chain.onward.at(0), kThird.rank);
+}
+
+TEST_F(ChainInCompany, ItGoesAloneIfNoneComes) {
+  const Time until = pipeline.flush();
+  ASSERT_EQ(until, context.now + milliseconds(10));
+  context.now = until;
+  EXPECT_EQ(flush().size(), 1);
+}
+
+TEST_F(ChainInCompany, ItDoesNotWaitForChainsThatTakeAnotherWay) {
+  services.last_chain.sent_to = Rank{7};
+  EXPECT_EQ(flush().size(), 1);
+}
+
+TEST_F(ChainStart, AQuickChainWaitsForNoOther) {
+  ASSERT_TRUE(begins_chain());
+  context.now += milliseconds(1);
+  pipeline.on(kThird, answer(/*ends_chain=*/true));
+  services.last_chain = {kOther.rank, context.now, /*is_leaving=*/false, /*is_reversed=*/true};
+  EXPECT_TRUE(begins_chain());
+}
+
 TEST_F(ChainStart, AFollowerThatAnswersForItselfHasTheOthersAskedAtOnce) {
   write();
   ASSERT_TRUE(begins_chain());

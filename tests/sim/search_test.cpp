@@ -25,6 +25,7 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "ballot_for_decided_view",
                            "ballot_outbid",
                            "chain_given_up",
+                           "chain_shared_packets",
                            "copy_overtaken_by_log",
                            "copy_stopped",
                            "copy_while_too_few",
