@@ -3,8 +3,8 @@
 namespace holdfast::core {
 namespace {
 
-// With its slack, a lost chain is given up before its followers would be looked into.
-constexpr Duration kSlowestChain = 3 * ChainPolicy::kPrompt;
+// A call may wait for two chains, and must not be taken for lost.
+constexpr Duration kSlowestChain = kResendBackstop * 3 / 8;
 // On a longer path, origins would take the difference between the two kinds of round for a queue.
 constexpr Duration kMostAddedDelay = 4 * kLeastQueueDelay;
 constexpr Duration kDirectRoundInterval = kHoldUp;

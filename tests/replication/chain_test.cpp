@@ -180,9 +180,9 @@ TEST_F(ChainStart, SlowChainsTakeTurnsWithDirectRounds) {
 
 TEST_F(ChainStart, VerySlowRoundsGoToEachFollowerUntilOneIsQuicker) {
   ASSERT_TRUE(begins_chain());
-  context.now += milliseconds(200);
+  context.now += milliseconds(350);
   pipeline.on(kThird, answer(/*ends_chain=*/true));
-  direct_round(milliseconds(120));
+  direct_round(milliseconds(220));
   direct_round(milliseconds(1));
   EXPECT_TRUE(begins_chain());
 }
