@@ -77,7 +77,7 @@ TEST(Fencing, AChainIsTakenOnlyIfItsPrimarysOwnMessageWouldBe) {
     Append append{.term = {range, state.generation}, .round = 1, .first = 1};
     append.entries.push_back({.generation = state.generation});
     append.chain = Chain{primary, epoch};
-    follower.receive(state.holders[2], {{0}, append});
+    follower.receive(state.holders[primary == state.holders[0] ? 2 : 0], {{0}, append});
     return follower.replica(range)->last() == 1;
   };
 

@@ -165,6 +165,40 @@ TEST_F(ChainStart, TheWaitForALostChainIsNotTakenForASlowNetwork) {
   EXPECT_EQ(context.congestion.own_peak(context.now), Duration{});
 }
 
+// As soon as if each had been asked from the start.
+TEST_F(ChainStart, TheFollowerThatHoldsUpAChainHasItsPathProbedAfter400Milliseconds) {
+  write();
+  ASSERT_TRUE(begins_chain());
+  const Time began = context.now;
+  context.now += milliseconds(100);
+  ASSERT_EQ(flush().size(), 2);
+  context.now += milliseconds(1);
+  pipeline.on(kOther, answer());
+  pipeline.on(kThird, {.term = kTerm, .round = pipeline.round(), .lack = Lack::kValue});
+  const auto is_probe = [](const Message& message) {
+    return std::holds_alternative<MembershipMessage>(message);
+  };
+  for (Time next = pipeline.flush(); std::ranges::none_of(sent, is_probe);
+       next = pipeline.flush()) {
+    ASSERT_LE(next, began + kHoldUp);
+    context.now = next;
+  }
+}
+
+TEST_F(ChainStart, AFollowerThatIsBehindIsSentItsOwnRounds) {
+  write(16 << 10);
+  ASSERT_FALSE(begins_chain());
+  pipeline.on(kOther, answer());
+  pipeline.on(kThird, {.term = kTerm, .round = pipeline.round(), .lack = Lack::kValue});
+  EXPECT_FALSE(begins_chain());
+}
+
+TEST_F(ChainStart, ARankThatIsCopyingTimesEachFollower) {
+  Precedence::Claim copy(context.precedence);
+  copy.set(Precedence::Need::kUrgent);
+  EXPECT_FALSE(begins_chain());
+}
+
 // Only those show whether the queue is at this rank's own link.
 TEST_F(ChainStart, SlowChainsTakeTurnsWithDirectRounds) {
   int chains = 0;

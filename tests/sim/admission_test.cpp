@@ -86,7 +86,7 @@ TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
                                       .light_calls = 1,
                                       .probes = 1,
                                       .warm_up = 5,
-                                      .rate = 10000,
+                                      .rate = 12000,
                                       .seconds = 20});
   ASSERT_GT(report["flood"]["unavailable"], report["flood"]["done"]) << report;
   EXPECT_LT(report["probes"]["longest_s"], 4) << report;
