@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "flow/timing.h"
 #include "replication/replica.h"
 
 namespace holdfast::core {
