@@ -21,6 +21,9 @@ inline constexpr Duration kWitnessWait = milliseconds(140);
 // A follower that keeps a write waiting for this long is looked into.
 inline constexpr Duration kHoldUp = milliseconds(400);
 
+// A snapshot's cut holds commits for so long at most, unless its request's value asks for more.
+inline constexpr Duration kCutHold = milliseconds(200);
+
 // A silent rank is expected back for this long: it keeps its seat, and close waits for it.
 inline constexpr Duration kExpectedBack = seconds(30);
 

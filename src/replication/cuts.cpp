@@ -5,14 +5,13 @@
 
 #include "flow/timing.h"
 #include "replication/replica.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxCuts = 64;
 constexpr Duration kCutLife = seconds(30);  // After the last word from its asker.
-// An attempt that takes longer fails if anything is written, and its asker tries again.
-constexpr Duration kLongestHold = milliseconds(200);
 
 }  // namespace
 
@@ -31,7 +30,7 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
   cuts_.push_back({request.key, request.argument, last, now + kCutLife});
   // Cuts that overlap share one hold, so no write waits for more than one.
   owes_turn_ = true;
-  hold_ends_ = std::min(hold_ends_, now + kLongestHold);
+  hold_ends_ = std::min(hold_ends_, now + decode_value<Duration>(request.value).value_or(kCutHold));
   return {.version = last};
 }
 

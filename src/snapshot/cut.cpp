@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "flow/timing.h"
 #include "snapshot/retrier.h"
 #include "snapshot/writer.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -14,6 +16,16 @@ namespace {
 // After a failed attempt, writes run freely for so many times as long as it may have held them.
 constexpr int kRestPerHold = 4;
 constexpr Duration kLongestRest = std::chrono::seconds(2);
+// A failover slows one attempt. If so many in a row outlast the hold, the job's calls do too.
+constexpr size_t kSlowAttempts = 4;
+
+// No range may change until the slowest has answered twice. So a job that is always slower than
+// the usual hold could never save with it. A held write must still commit in time.
+Duration hold_after(std::span<const Duration> attempts) {
+  if (attempts.size() < kSlowAttempts) return kCutHold;
+  const Duration quickest = std::ranges::min(attempts.last(kSlowAttempts));
+  return quickest <= kCutHold ? kCutHold : std::min(2 * quickest, kCallDeadline - kWayBack);
+}
 
 }  // namespace
 
@@ -32,11 +44,11 @@ StoreCut::~StoreCut() {
   }
 }
 
-std::vector<Outcome> StoreCut::ask_all(Op op) {
+std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());
   for (uint32_t range = 0; range < versions_.size(); ++range) {
-    calls.push_back({.op = op, .key = name_, .argument = attempt_, .target = range});
+    calls.push_back({.op = op, .key = name_, .value = value, .argument = attempt_, .target = range});
   }
   std::vector<Outcome> outcomes(calls.size());
   endpoint_.run(calls, outcomes);
@@ -61,9 +73,9 @@ void StoreCut::await_every_range(Duration patience) {
   }
 }
 
-bool StoreCut::attempt() {
+bool StoreCut::attempt(Duration hold) {
   ++attempt_;
-  const std::vector<Outcome> taken = ask_all(Op::kCut);
+  const std::vector<Outcome> taken = ask_all(Op::kCut, encode_value(hold));
   const std::vector<Outcome> checked = ask_all(Op::kCheckCut);
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
@@ -73,11 +85,13 @@ bool StoreCut::attempt() {
 }
 
 void StoreCut::take(Duration patience) {
+  std::vector<Duration> failed;
   for (Retrier retrier(patience); !retrier.exhausted();) {
     await_every_range(patience);
     const auto began = Retrier::Clock::now();
-    if (attempt()) return;
+    if (attempt(hold_after(failed))) return;
     const auto took = std::chrono::duration_cast<Duration>(Retrier::Clock::now() - began);
+    failed.push_back(took);
     std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRest));
   }
   throw SnapshotError(

@@ -22,9 +22,9 @@ class StoreCut {
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:
-  std::vector<Outcome> ask_all(Op op);
+  std::vector<Outcome> ask_all(Op op, const Value& value = {});
   void await_every_range(Duration patience);
-  bool attempt();
+  bool attempt(Duration hold);
 
   Endpoint& endpoint_;
   std::string name_;

@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "fake_job.h"
+#include "flow/timing.h"
 #include "snapshot/save.h"
 #include "snapshot/series.h"
 
@@ -57,6 +60,25 @@ TEST_F(Save, BeginsAgainIfARangeChangesBetweenThePassesOrLosesItsCut) {
     EXPECT_EQ(count_files(root), 1);
     remove_all(path);
   }
+}
+
+// Every attempt takes longer than the usual hold, and one write lands as soon as a hold has ended.
+TEST_F(Save, HoldsWritesLongerOnlyInAJobThatIsAlwaysTooSlowToSaveOtherwise) {
+  constexpr Duration kSlowest = milliseconds(250);
+  FakeJob job(sample_contents(100));
+  std::vector<Duration> holds;
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.target != 3) return std::nullopt;
+    if (call.op == Op::kCut) {
+      holds.push_back(decode_value<Duration>(call.value).value());
+      std::this_thread::sleep_for(kSlowest);
+    }
+    const bool is_spoilt = call.op == Op::kCheckCut && !holds.empty() && holds.back() < kSlowest;
+    return is_spoilt ? std::optional(Outcome{Status::kConflict}) : std::nullopt;
+  };
+  take_snapshot(job, path);
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_THAT(holds, testing::ElementsAre(kCutHold, kCutHold, kCutHold, kCutHold, testing::Gt(kSlowest)));
 }
 
 TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
