@@ -49,8 +49,12 @@ The hold at first doubled after 7 failed attempts and after 15, for fear that a 
 | 16 real ranks, 1,718 snapshots through 30 pauses of a node. Slowest of 79,255 such puts | | 200 ms; 23 ms with no snapshots |
 | 32 real ranks overloaded on three cores (median call over 200 ms, 3 to 4% refused). Time for a snapshot | 1.8 to 11 s, 8 of 8 | 2.4 to 20 s, 7 of 7 |
 
-So the fear was mostly wrong: the hold itself empties the queues of callers that wait for their answers. The cost is that a job whose passes *always* take over 200 ms,
-and that keeps writing, cannot save, and is told so after 60 s. The last snapshot, at `close`, meets no writes.
+The fear looked wrong there, as the hold itself empties the queues of callers that wait for their answers. **It was right.** The independent check stopped 8 nodes for 70 ms of every 100, as a quota does:
+that job served its calls, and never saved, where b7aa303 took 0.7 s. On 2,048 real ranks, too, some call takes over 200 ms in every second.
+
+No design avoids this. Ranks also talk outside the store, so a range that has been cut may acknowledge no write until the slowest range has been cut as well. A job that cannot save loses its run
+at the time limit, which is worse than a held write. So the hold is 200 ms until four attempts in a row have each taken longer, which no single failover causes. Then it is twice the
+quickest of them, up to 1.3 s, which is as long as a write can wait and still commit.
 
 ## The last snapshot
 

@@ -48,7 +48,8 @@ std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());
   for (uint32_t range = 0; range < versions_.size(); ++range) {
-    calls.push_back({.op = op, .key = name_, .value = value, .argument = attempt_, .target = range});
+    calls.push_back(
+        {.op = op, .key = name_, .value = value, .argument = attempt_, .target = range});
   }
   std::vector<Outcome> outcomes(calls.size());
   endpoint_.run(calls, outcomes);

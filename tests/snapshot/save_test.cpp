@@ -78,7 +78,8 @@ TEST_F(Save, HoldsWritesLongerOnlyInAJobThatIsAlwaysTooSlowToSaveOtherwise) {
   };
   take_snapshot(job, path);
   EXPECT_TRUE(contents_of(path) == job.contents());
-  EXPECT_THAT(holds, testing::ElementsAre(kCutHold, kCutHold, kCutHold, kCutHold, testing::Gt(kSlowest)));
+  EXPECT_THAT(holds,
+              testing::ElementsAre(kCutHold, kCutHold, kCutHold, kCutHold, testing::Gt(kSlowest)));
 }
 
 TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
