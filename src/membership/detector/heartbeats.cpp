@@ -59,9 +59,12 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   if (context_.now >= last_beat_ + kShortestPeriod) next_beat_ = context_.now;
 }
 
+// A pacemaker wakes twice as often as the others, so the duty moves along the ring each second.
 bool Heartbeats::sets_pace() const {
-  return fast_ || watches_.empty() ||
-         context_.view->ring().position(context_.self.rank) % kPacemakerSpacing == 0;
+  if (fast_ || watches_.empty()) return true;
+  const uint32_t spacing = std::min(kPacemakerSpacing, context_.layout().size());
+  const auto turn = static_cast<uint32_t>((context_.now - opened_) / seconds(1));
+  return context_.view->ring().position(context_.self.rank) % spacing == turn % spacing;
 }
 
 // Ranks leave the launch at different moments. Each heartbeat says how many ranks before its sender
