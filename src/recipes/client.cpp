@@ -51,6 +51,17 @@ std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
   return std::nullopt;
 }
 
+// Large values leave one by one, so that the next is copied while the last is on its way.
+std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<size_t>& key_hashes, std::vector<Call>& calls) {
+  while (key_hashes.size() < end && (calls.empty() || !calls.back().value.large())) {
+    Call call = make(key_hashes.size());
+    if (std::optional<Outcome> failure = settle_writes_to(call.key)) return failure;
+    key_hashes.push_back(UnsettledWrites::hash_of(call.key));
+    calls.push_back(std::move(call));
+  }
+  return std::nullopt;
+}
+
 void Client::run_all(size_t count, size_t window, Make make, Take take) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
@@ -63,16 +74,8 @@ void Client::run_all(size_t count, size_t window, Make make, Take take) {
   };
   try {
     for (size_t started = 0, ended = 0; ended < (failure ? started : count);) {
-      // Large values leave one by one, so that the next is copied while the last is on its way.
       std::vector<Call> calls;
-      while (!failure && key_hashes.size() < std::min(count, ended + window) &&
-             (calls.empty() || !calls.back().value.large())) {
-        Call call = make(key_hashes.size());
-        failure = settle_writes_to(call.key);
-        if (failure) break;
-        key_hashes.push_back(UnsettledWrites::hash_of(call.key));
-        calls.push_back(std::move(call));
-      }
+      if (!failure) failure = make_calls(make, std::min(count, ended + window), key_hashes, calls);
       const size_t first = std::exchange(started, key_hashes.size());
       if (!calls.empty()) flight->start(first, std::move(calls));
       if (failure ? ended == started : started < std::min(count, ended + window)) continue;
