@@ -52,7 +52,8 @@ std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
 }
 
 // Large values leave one by one, so that the next is copied while the last is on its way.
-std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<size_t>& key_hashes, std::vector<Call>& calls) {
+std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<size_t>& key_hashes,
+                                          std::vector<Call>& calls) {
   while (key_hashes.size() < end && (calls.empty() || !calls.back().value.large())) {
     Call call = make(key_hashes.size());
     if (std::optional<Outcome> failure = settle_writes_to(call.key)) return failure;

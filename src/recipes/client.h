@@ -81,7 +81,8 @@ class Client {
   // Returns the failure that keeps a call on `key` from starting, if any.
   std::optional<Outcome> settle_writes_to(const std::string& key);
   // Makes the next calls before index `end`, and notes their keys. Stops at such a failure.
-  std::optional<Outcome> make_calls(Make make, size_t end, std::vector<size_t>& key_hashes, std::vector<Call>& calls);
+  std::optional<Outcome> make_calls(Make make, size_t end, std::vector<size_t>& key_hashes,
+                                    std::vector<Call>& calls);
 
   UnsettledWrites unsettled_;
 };

@@ -54,7 +54,9 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
               .deadline = now + context_.settings.call_deadline,
               .due = now};
   if (id) find_known_dead();
-  if (unseen_restarts().empty() && risks_old_values()) return end(Status::kCancelled);
+  // An answer from a restart, or from a rank that is taken for dead, may make the flag needless.
+  const bool may_learn_more = !unseen_restarts().empty() || !attempt_->known_dead.empty();
+  if (!may_learn_more && risks_old_values()) return end(Status::kCancelled);
   if (std::ranges::binary_search(attempt_->request.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
   }
