@@ -56,6 +56,18 @@ TEST(Recover, CountsTheKnownDeadWhenItAsksForItsFlag) {
   EXPECT_EQ(recover(job, {0}, {{{1}, {2}}}).status, Status::kCancelled);
 }
 
+// The same job, but the rank that is listed as dead was only behind a firewall.
+TEST(Recover, DoesNotCountARankThatIsTakenForDeadAndAnswers) {
+  WarmTroupe job(4, 1, 0);
+  job.reject([](const Letter& letter) { return letter.to.rank == Rank{3}; });
+  job.run(2s);
+  ASSERT_TRUE(job.view().is_dead({{3}}));
+  job.set({{1}, {2}}, State::kSilent);
+  job.fate = nullptr;
+  EXPECT_EQ(recover(job, {0}, {{{1}, {2}}}).status, Status::kOk);
+  EXPECT_TRUE(job.view().is_up(Rank{3}));
+}
+
 // Only the restarted rank knows of its restart, and it is paused while the others recover.
 TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
   WarmTroupe job(7, 1, 0);
