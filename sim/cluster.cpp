@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "membership/lifecycle/old_values.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {
@@ -131,15 +130,12 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
     ViewPtr view = View::from_image(std::move(*image), layout_);
     if (view->state(rank).address != joiner.address()) return join(joiner, presumes_death);
     const Member self = view->member(rank);
-    restarts_.push_back({self, moved, {}, joiner.address(), true});
+    restarts_.push_back({self, moved, {}, joiner.address()});
     joiner.start(self, std::move(view), settings_of(rank));
     note(joiner, "joined");
   };
   // An earlier attempt may have worked, and its answer been lost.
   if (known.state(rank).address == joiner.address()) return sponsor.call({Op::kView}, joined);
-  if (needs_force(known.member(rank), known) && replaced_seat(restarts_, known, rank)) {
-    return join(joiner, presumes_death);
-  }
 
   Process& old = processes_[Process::index_at(known.state(rank).address)];
   if (old.running() && known.is_up(rank)) return give_up(joiner);

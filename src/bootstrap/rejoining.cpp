@@ -19,10 +19,8 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   become(job.secret, view->member(rank_));
   // A forced join takes effect in its first step, so this may be its only note.
   const Site& site = view->layout().site_of(rank_);
-  note_restart(
-      start_.directory.path(), job.secret,
-      {view->member(rank_), site != old_site_, site.node, view->state(rank_).address, true});
-  if (has_rival_half(job.secret, *view)) throw StartError(start_.obstacle);
+  note_restart(start_.directory.path(), job.secret,
+               {view->member(rank_), site != old_site_, site.node, view->state(rank_).address});
   return view;
 }
 
@@ -45,7 +43,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
 
   const bool gone = old_process_is_gone(secret, *view);
   const std::optional<Address> address = checks.address(reached);
-  if (!address || !checks.suits_restore() || has_rival_half(secret, *view)) return nullptr;
+  if (!address || !checks.suits_restore()) return nullptr;
   const Address& old_address = view->state(rank_).address;
   Join join{.replaces = view->member(rank_),
             .incarnation = view->next_incarnation(rank_),
@@ -64,11 +62,11 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
         "the process that was rank {0} may only be cut off, and hold the last copy of some keys; "
         "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
         rank_.value);
-  } else if (needs_force(join.replaces, *view) && !may_force(join, !start_.rendezvous)) {
+  } else if (needs_force(join.replaces, *view) && !join.exited) {
     start_.obstacle = fmt::format(
-        "only two ranks decide for this job, and with HOLDFAST_RENDEZVOUS neither can tell the "
-        "other's death from a firewall; restart rank {0} on its old host, or if it is gone for "
-        "good, run `holdfast recover --dead-ranks {0}` first",
+        "only two ranks decide for this job, and neither can tell the other's death from a "
+        "firewall; restart rank {0} on its old host, or if it is gone for good, run `holdfast "
+        "recover --dead-ranks {0}` first",
         rank_.value);
   }
   if (admission != Admission::kAllowed) return nullptr;
@@ -85,19 +83,6 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
 void Rejoining::become(const Secret& secret, Member self) {
   start_.net.identity.secret = secret;
   start_.net.identity.self = self;
-}
-
-// Each seat of two can replace the other, so a firewall between them could yield two jobs. Each
-// restart notes itself and then looks for the other's note, so at most one of them ever runs.
-bool Rejoining::has_rival_half(const Secret& secret, const View& view) {
-  if (!needs_force(view.member(rank_), view)) return false;
-  const auto rival = replaced_seat(restarts_in(start_.directory.path(), secret), view, rank_);
-  if (!rival) return false;
-  start_.obstacle = fmt::format(
-      "the process that answers as rank {} has been replaced by a restart on {:?} that it has not "
-      "heard of, so its copies may be old; connect the two, or see `holdfast recover`",
-      rival->member.rank.value, rival->node);
-  return true;
 }
 
 bool Rejoining::claim(Channel& gateway, const Join& join) {

@@ -18,7 +18,6 @@ class Rejoining {
  private:
   ViewPtr join(const JobRecord& job, Channel& gateway);
   void become(const Secret& secret, Member self);
-  bool has_rival_half(const Secret& secret, const View& view);
   ViewPtr ask(Channel& gateway, Call call);
   void check_same_job(const View& view) const;
   [[nodiscard]] bool includes_us(const View& view) const;

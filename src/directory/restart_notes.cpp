@@ -28,9 +28,8 @@ fs::path folder_of(const std::string& directory, const Secret& job) {
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart) {
   const auto [rank, incarnation] = restart.member;
   const fs::path path =
-      folder_of(directory, job) / fmt::format("{}.{}.{}{}", rank.value, incarnation.value,
-                                              restart.moved ? "moved" : "stayed",
-                                              restart.joined ? ".joined" : "");
+      folder_of(directory, job) /
+      fmt::format("{}.{}.{}", rank.value, incarnation.value, restart.moved ? "moved" : "stayed");
   std::error_code ignored;  // Creating the file gives the reason.
   fs::create_directory(path.parent_path(), ignored);
   // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
@@ -54,8 +53,7 @@ std::vector<Restart> restarts_in(const std::string& directory, const Secret& job
       std::string bytes(kMaxNoteBytes, '\0');
       bytes.resize(std::ifstream(entry.path()).read(bytes.data(), kMaxNoteBytes).gcount());
       Restart details = decode<Restart>(bytes).value_or(Restart{});
-      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address,
-                          words.size() > 3});
+      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address});
     }
   }
   if (!error || error == std::errc::no_such_file_or_directory) return restarts;

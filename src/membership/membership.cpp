@@ -392,7 +392,6 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
     roles.suspicions_.on_refused(peer);
     roles.witness_.on_refused(peer);
     if (Proof* proof = roles.readmission_.proof()) proof->on_refused(peer);
-    roles.recoveries_.on_refused(peer);
   } else {
     roles.suspicions_.on_broken(peer);
     roles.witness_.on_broken(peer);

@@ -161,9 +161,8 @@ struct Restart {
   bool moved = false;  // To another site than its rank had.
   std::string node;
   Address address;
-  bool joined = false;  // It has since seen a view that includes it.
   bool operator==(const Restart&) const = default;
-  HOLDFAST_FIELDS(member, moved, node, address, joined)
+  HOLDFAST_FIELDS(member, moved, node, address)
 };
 
 // What the user has declared with `holdfast recover`.

@@ -131,15 +131,35 @@ TEST(Join, AClaimThatOutlivesItsProcessReplacesNobody) {
   EXPECT_TRUE(job.view().is_up(Member{{8}}));
 }
 
-TEST(Join, WithNoRecordOfRestartsIsForcedOnlyOnTheOldKernelsWord) {
+TEST(Join, IsForcedOnlyOnTheOldKernelsWord) {
+  for (const bool restarts_on_record : {false, true}) {
+    WarmTroupe job(2, 1, 0);
+    job.actor({1}).context.settings.restarts_on_record = restarts_on_record;
+    job.set({{0}}, State::kKilled);
+    Join join = claim_on(job.view(), {{0}}, 1);
+    join.address.ip = job.view().state({0}).address.ip;
+    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kUnavailable);
+    join.exited = true;
+    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
+  }
+}
+
+TEST(Join, DoesNotReplaceOneSeatOfTwoThatIsBehindAFirewall) {
   WarmTroupe job(2, 1, 0);
-  job.actor({1}).context.settings.restarts_on_record = false;
+  job.reject([](const Letter&) { return true; });
+  EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1))).status, Status::kUnavailable);
+  job.fate = nullptr;
+  job.run(5s);
+  EXPECT_TRUE(job.view().is_up(Member{{0}}));
+}
+
+TEST(Join, OfOneSeatOfTwoOnAnotherMachineFollowsRecover) {
+  WarmTroupe job(2, 1, 0);
+  job.one_machine = false;
   job.set({{0}}, State::kKilled);
-  Join join = claim_on(job.view(), {{0}}, 1);
-  join.address.ip = job.view().state({0}).address.ip;
-  EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kUnavailable);
-  join.exited = true;
-  EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
+  EXPECT_EQ(job.restart({0}, {1}), Status::kUnavailable);
+  ASSERT_EQ(recover(job, {1}, {{{0}}}).status, Status::kOk);
+  EXPECT_EQ(job.restart({0}, {1}), Status::kOk);
 }
 
 }  // namespace

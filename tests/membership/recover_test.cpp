@@ -20,18 +20,16 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
   }
 }
 
-// The dead seat could have forced a join, and run the job with the new process.
-TEST(Recover, TakesOneDeadSeatOfTwoForAMajority) {
+// The dead seat decided nothing alone: it could have replaced the other only once that had exited.
+TEST(Recover, NeedsNoFlagForOneDeadSeatOfTwo) {
   for (const bool restarts_on_record : {true, false}) {
     WarmTroupe job(2, 1, 0);
     job.actor({1}).context.settings.restarts_on_record = restarts_on_record;
+    job.reject([](const Letter&) { return true; });
+    EXPECT_NE(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 1))).status, Status::kOk);
+    ASSERT_EQ(job.view().epoch(), Epoch{0});
     job.set({{0}}, State::kSilent);
-    Recovery recovery{.dead = {{0}}};
-    if (restarts_on_record) recovery.restarts = {{{{1}, {1}}, true}};
-    EXPECT_EQ(recover(job, {1}, recovery).status, Status::kCancelled);
-    recovery.accept_old_values = true;
-    EXPECT_EQ(recover(job, {1}, recovery).status, Status::kOk);
-    EXPECT_EQ(job.view().epoch().era.count, 1U);
+    EXPECT_EQ(recover(job, {1}, {{{0}}}).status, Status::kOk);
   }
 }
 

@@ -111,20 +111,10 @@ TEST(Restart, IsOnRecordWithItsNode) {
   ranks[1].reset();
   ranks[1] = open_rank(job.config(1));
   const auto restarts = restarts_in(job.dir(), Directory(job.dir()).read_job()->secret);
-  ASSERT_THAT(restarts, testing::SizeIs(2));
+  ASSERT_THAT(restarts, testing::SizeIs(1));
   EXPECT_EQ(restarts[0].member, ranks[1]->self());
   EXPECT_EQ(restarts[0].node, "node1");
   EXPECT_TRUE(has_ip(restarts[0].address));
-}
-
-// The note stands for a restart behind a firewall that refuses connections, as a dead port does.
-TEST(Restart, InAJobOfTwoDoesNotJoinASeatThatHasBeenReplaced) {
-  const TestJob job(2);
-  Ranks ranks = job.open();
-  note_restart(job.dir(), Directory(job.dir()).read_job()->secret,
-               {{{1}, {1}}, true, "spare", {}, true});
-  ranks[0].reset();
-  EXPECT_THAT(error_of(job.start(0, within(2s))), HasSubstr("by a restart on \"spare\""));
 }
 
 TEST(Restart, InAJobOfTwoIsNotHeldUpByOneThatNeverJoined) {

@@ -24,8 +24,7 @@ void Joins::on_call(CallId id, const Call& call) {
   council_client_.request({.joins = {*join}});
   on_view();
   const View& view = *context_.view;
-  if (needs_force(join->replaces, view) && !is_settled(*join, view) &&
-      may_force(*join, context_.settings.restarts_on_record)) {
+  if (join->exited && needs_force(join->replaces, view) && !is_settled(*join, view)) {
     recoveries_.force_join(*join);
   }
 }

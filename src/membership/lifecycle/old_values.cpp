@@ -30,19 +30,10 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
   return dead.size() >= needed || std::ranges::includes(dead, staying);
 }
 
-size_t declared_seats(const Recovery& recovery, const View& view) {
-  return std::ranges::count_if(view.council(),
-                               [&](Member seat) { return is_declared(seat.rank, recovery); });
-}
-
 }  // namespace
 
 bool needs_force(Member old, const View& view) {
   return view.council().size() == 2 && view.is_seated(old);
-}
-
-bool may_force(const Join& join, bool restarts_on_record) {
-  return restarts_on_record || join.exited;
 }
 
 bool is_unseen(const Restart& restart, const View& view) {
@@ -51,24 +42,10 @@ bool is_unseen(const Restart& restart, const View& view) {
          incarnation > view.state(rank).incarnation;
 }
 
-std::optional<Restart> replaced_seat(std::span<const Restart> restarts, const View& view,
-                                     Rank own) {
-  for (const Restart& restart : restarts) {
-    const Rank rank = restart.member.rank;
-    if (restart.joined && rank != own && is_unseen(restart, view) &&
-        view.is_seated(view.member(rank)))
-      return restart;
-  }
-  return std::nullopt;
-}
-
-bool dead_held_majority(const Recovery& recovery, const View& view) {
-  return declared_seats(recovery, view) >= majority_of(view.council().size());
-}
-
 bool dead_could_have_decided(const Recovery& recovery, const View& view) {
-  return dead_held_majority(recovery, view) ||
-         (view.council().size() == 2 && declared_seats(recovery, view) == 1);
+  const size_t seats = std::ranges::count_if(
+      view.council(), [&](Member seat) { return is_declared(seat.rank, recovery); });
+  return seats >= majority_of(view.council().size());
 }
 
 bool dead_could_have_written(const Recovery& recovery, const View& view, bool restarts_on_record) {

@@ -6,19 +6,14 @@
 namespace holdfast::core {
 
 // Whether `old` is one seat of two. A majority would take both, so the other replaces it alone.
+// That takes the word of the old process's kernel (Join::exited): a firewall refuses connections as
+// a dead process's host does, so on a refusal each seat could replace the other.
 bool needs_force(Member old, const View& view);
-// A firewall refuses connections as a dead process's host does, so each seat could replace the
-// other. That takes a record of restarts to rule out, or the word of the old process's kernel.
-bool may_force(const Join& join, bool restarts_on_record);
 
 // Whether `restart` is on record for this era, but is not in `view`.
 bool is_unseen(const Restart& restart, const View& view);
-// An unseen restart that has replaced a seat other than `own`.
-std::optional<Restart> replaced_seat(std::span<const Restart> restarts, const View& view, Rank own);
 
-// Whether the ranks that `recovery` declares dead hold most seats.
-bool dead_held_majority(const Recovery& recovery, const View& view);
-// Whether they could have decided views by themselves: as a majority, or by forcing a join.
+// Whether the ranks that `recovery` declares dead hold most seats, and so could have decided views.
 bool dead_could_have_decided(const Recovery& recovery, const View& view);
 
 // Whether they could also have taken writes in those views that no survivor has. Without

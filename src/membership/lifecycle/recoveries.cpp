@@ -37,7 +37,6 @@ void Recoveries::on_call(CallId id, const Call& call) {
 
 void Recoveries::force_join(const Join& join) {
   Change change{.joins = {join, join}};
-  change.joins.front().gone = true;
   change.joins.front().confirmed = false;
   change.joins.back().confirmed = true;
   if (!attempt_) begin(std::nullopt, std::move(change), {{join.replaces.rank}});
@@ -114,7 +113,7 @@ Recovery Recoveries::all_gone() const {
   return gone;
 }
 
-// A forced join has no flag to ask for. may_force() keeps it safe.
+// A forced join has no flag to ask for. It rests on proof that the old process has ended.
 bool Recoveries::risks_old_values() const {
   return attempt_->id && !attempt_->request.accept_old_values &&
          dead_could_have_written(all_gone(), *context_.view, context_.settings.restarts_on_record);
@@ -135,10 +134,6 @@ void Recoveries::on_later_view(Member from, Epoch epoch) {
   if (!attempt_ || !attempt_->id || std::ranges::binary_search(attempt_->request.dead, from.rank))
     return;
   attempt_->heard_of = std::max(attempt_->heard_of, epoch);
-}
-
-void Recoveries::on_refused(Member peer) {
-  if (attempt_ && !attempt_->id && peer == to_probe_.front()) attempt_->refused = true;
 }
 
 void Recoveries::on_view() {
@@ -214,7 +209,7 @@ Time Recoveries::tick() {
 }
 
 bool Recoveries::may_propose() const {
-  if (!attempt_->id) return attempt_->refused;
+  if (!attempt_->id) return true;
   const bool probed =
       attempt_->probes >= kProbeRounds || (to_probe_.empty() && unseen_restarts().empty());
   return probed && context_.view->epoch() >= attempt_->heard_of;
@@ -256,8 +251,7 @@ void Recoveries::propose() {
   Electorate electorate = council_electorate(view);
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
-    electorate = {.forks = attempt_->id ? dead_could_have_decided(gone, view)
-                                        : dead_held_majority(gone, view)};
+    electorate = {.forks = dead_could_have_decided(gone, view)};
     if (electorate.forks) {
       const auto tag = static_cast<uint32_t>(context_.random());
       change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};

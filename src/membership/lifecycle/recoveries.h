@@ -24,12 +24,11 @@ class Recoveries {
   Recoveries(const Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
 
   void on_call(CallId id, const Call& call);
-  // The same for a restart that would need the vote of the seat that it replaces. No user has
-  // declared the old process dead, so silence is not enough: its port must refuse connections.
+  // The same for a restart that would need the vote of the seat that it replaces. The old
+  // process's kernel has said that it has ended, so it is not probed.
   void force_join(const Join& join);
   void on_probe_answer(Member from, Time sent);
   void on_later_view(Member from, Epoch epoch);
-  void on_refused(Member peer);
   void on_view();
   void on_own_pause();
   void end_all(Status status);
@@ -51,7 +50,6 @@ class Recoveries {
     Time due;
     size_t probes = 0;
     bool proposing = false;
-    bool refused = false;
   };
 
   void begin(std::optional<CallId> id, Change change, Recovery request);
