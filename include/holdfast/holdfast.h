@@ -197,8 +197,8 @@ HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* ke
                                            uint64_t newer_than, double timeout);
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
  * CANCELLED. UNKNOWN again, and never UNAVAILABLE, means that nobody can tell yet; ask again.
- * INVALID_ARGUMENT is final: the ticket is another store's, or too old (docs/guarantees.md). Only
- * the key can tell then. */
+ * INVALID_ARGUMENT is final: the ticket is another store's, too old, or from before a reset of its
+ * key (docs/guarantees.md). Only the key can tell then. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
 
 /* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */

@@ -128,8 +128,8 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
   if (outcome.status == Status::kInvalid) {
     result.message =
         shape.op == HOLDFAST_SETTLE
-            ? "this write's outcome can no longer be known (the ticket is too old, or not this "
-              "store's), or it was an invalid add; read the key"
+            ? "this write's outcome can no longer be known (the ticket is too old, not this "
+              "store's, or from before a reset of its key), or it was an invalid add; read the key"
             : "add needs a value of 8 bytes and a sum that fits 64 bits; nothing changed";
   }
   if (outcome.status != Status::kOk) return result;

@@ -68,8 +68,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   } else if (std::holds_alternative<Echo>(packet)) {
     answer(guest, packet);
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
-    take_grant_from(*guest);
-    answer(guest, guest->grant.emplace(write_ids_.issue(self_)));
+    renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
     // Its sender has missed the launch, or is a restart on a host that has no record of the job.
     answer(guest, Progress{.stage = Progress::Stage::kLaunched, .contacts = contacts_()});
@@ -156,6 +155,7 @@ void Gateway::note_transfers(const ClientPtr& guest) {
 }
 
 bool Gateway::advance() {
+  if (!guests_.empty()) review_grants();
   bool has_work = !held_.empty() && review_held();
   due_ = held_.empty() ? kNever : held_.begin()->first;
   for (; !waiting_.empty(); waiting_.pop_front()) {
@@ -302,6 +302,25 @@ void Gateway::release(Client& guest, uint64_t number) {
   if (!held) return;
   guest.moving_bytes -= held.mapped();
   large_bytes_ -= held.mapped();
+}
+
+void Gateway::renew_grant(const ClientPtr& guest) {
+  take_grant_from(*guest);
+  guest->grant = {write_ids_.issue(self_).first, view_().epoch()};
+  answer(guest, *guest->grant);
+}
+
+// A range that has been reset takes no write under an earlier grant.
+void Gateway::review_grants() {
+  const View& view = view_();
+  if (std::exchange(grants_reviewed_in_, view.epoch()) == view.epoch()) return;
+  Epoch last_reset;
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    last_reset = std::max(last_reset, view.range(id).reset_in.value_or(Epoch{}));
+  }
+  for (const ClientPtr& guest : std::vector(guests_.begin(), guests_.end())) {
+    if (guest->grant && guest->grant->granted_in < last_reset) renew_grant(guest);
+  }
 }
 
 void Gateway::take_grant_from(Client& guest) {

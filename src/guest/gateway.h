@@ -83,6 +83,8 @@ class Gateway {
   void answer(const ClientPtr& guest, const Packet& packet);
   void hold(Client& guest, uint64_t number, uint64_t bytes);
   void release(Client& guest, uint64_t number);
+  void renew_grant(const ClientPtr& guest);
+  void review_grants();
   void take_grant_from(Client& guest);
   void dismiss(ClientPtr guest);
 
@@ -93,6 +95,7 @@ class Gateway {
   std::function<std::vector<Contact>()> contacts_;
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;
+  Epoch grants_reviewed_in_;
   std::list<ClientPtr> guests_;
   std::deque<Waiting> waiting_;
   std::multimap<Time, Waiting> held_;  // By deadline.

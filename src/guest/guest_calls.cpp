@@ -160,7 +160,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
 
   GuestCall request{id, call, now - pending.began, answer_bytes};
   if (pending.is_settling) {
-    request.call = {.op = Op::kSettle, .key = call.key, .author = Authorship{call.author->id}};
+    request.call = settle_call(*call.author, call.key);
   } else if (has_own_timeout(call)) {
     // A wait that is asked again has had its answer. It must not keep room if the key has gone.
     const Duration left = answer_bytes > 0 ? 0s : call.timeout - request.waited;
@@ -319,7 +319,7 @@ void Guest::give_up(CallId id) {
   if (call.op == Op::kSettle) {
     finish(id, {.status = Status::kUnknown, .ticket = call.argument});
   } else if (call.author && may_have_happened(id)) {
-    finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(call.author->id, call.key)});
+    finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(*call.author, call.key)});
   } else {
     finish(id, {.status = job_ended_ ? Status::kClosed : Status::kUnavailable});
   }

@@ -7,9 +7,16 @@ constexpr size_t kMaxDoubts = size_t{1} << 18;
 
 }  // namespace
 
+Call settle_call(const Authorship& author, const std::string& key) {
+  return {.op = Op::kSettle,
+          .key = key,
+          .author = Authorship{.id = author.id, .granted_in = author.granted_in}};
+}
+
 void GuestWrites::take(const WriteIdGrant& grant) {
   drop_grant();
   next_ = grant.first;
+  granted_in_ = grant.granted_in;
 }
 
 void GuestWrites::drop_grant() {
@@ -20,7 +27,7 @@ void GuestWrites::drop_grant() {
 Authorship GuestWrites::name_next() {
   const WriteId id = next_.value_or(WriteId{});
   open_.insert(id);
-  const Authorship author{id, open_.begin()->number};
+  const Authorship author{id, open_.begin()->number, granted_in_};
   next_ = {id.origin, id.number + 1};
   if (next_->number % WriteIdGrant::kWrites == 0) drop_grant();
   return author;
@@ -28,17 +35,17 @@ Authorship GuestWrites::name_next() {
 
 void GuestWrites::release(const WriteId& id) { open_.erase(id); }
 
-uint64_t GuestWrites::doubt(const WriteId& id, std::string key) {
-  if (open_.contains(id)) drop_grant();
+uint64_t GuestWrites::doubt(const Authorship& author, std::string key) {
+  if (open_.contains(author.id)) drop_grant();
   if (doubts_.size() >= kMaxDoubts) doubts_.erase(doubts_.begin());
-  doubts_[++last_ticket_] = {id, std::move(key)};
+  doubts_[++last_ticket_] = {author, std::move(key)};
   return last_ticket_;
 }
 
 std::optional<Call> GuestWrites::settlement(uint64_t ticket) const {
   const auto found = doubts_.find(ticket);
   if (found == doubts_.end()) return std::nullopt;
-  return Call{.op = Op::kSettle, .key = found->second.key, .author = Authorship{found->second.id}};
+  return settle_call(found->second.author, found->second.key);
 }
 
 }  // namespace holdfast::core

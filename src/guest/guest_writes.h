@@ -8,6 +8,9 @@
 
 namespace holdfast::core {
 
+// The call that settles a guest's write.
+Call settle_call(const Authorship& author, const std::string& key);
+
 // Names a guest's writes, and remembers those that ended `unknown`. The ranges keep the results
 // under these names, so any rank can settle a write, and not only the gateway that passed it on.
 class GuestWrites {
@@ -20,17 +23,18 @@ class GuestWrites {
   // The write's outcome has been heard, so its range may forget it.
   void release(const WriteId& id);
   // Returns a ticket. The grant is dropped, as its next write would release this one's result.
-  uint64_t doubt(const WriteId& id, std::string key);
+  uint64_t doubt(const Authorship& author, std::string key);
   // The call that settles a ticket, unless that is another process's or long forgotten.
   [[nodiscard]] std::optional<Call> settlement(uint64_t ticket) const;
 
  private:
   struct Doubt {
-    WriteId id;
+    Authorship author;
     std::string key;
   };
 
   std::optional<WriteId> next_;
+  Epoch granted_in_;
   absl::btree_set<WriteId> open_;  // Of the current grant.
   absl::btree_map<uint64_t, Doubt> doubts_;
   uint64_t last_ticket_ = random_number() >> 2;  // Apart from those of other processes.

@@ -52,6 +52,9 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const Time deadline = began + time_allowed(call);
   Pending pending{id, std::move(call), range, began, deadline};
   if (is_lost(pending)) return report(pending, {.status = Status::kUnavailable, .is_lost = true});
+  if (predates_reset(pending)) {
+    return report(pending, {op == Op::kSettle ? Status::kInvalid : Status::kUnavailable});
+  }
   if (!is_write(op)) {
     pending.key_kind = AnswerSizes::kind_of(pending.call.key);
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
@@ -125,6 +128,16 @@ void Origin::stop_awaiting(Pending& pending) {
 bool Origin::is_lost(const Pending& pending) const {
   const Op op = pending.call.op;
   return (is_user_call(op) || op == Op::kScan) && context_.view->is_lost(pending.range);
+}
+
+// A reset loses the range's records of writes. So an earlier write must not be sent again, or it
+// could happen twice, and a settle can no longer learn whether it happened.
+bool Origin::predates_reset(const Pending& pending) const {
+  const Call& call = pending.call;
+  if (!is_write(call.op) || call.op == Op::kRestore) return false;
+  const RangeState& range = context_.view->range(pending.range);
+  return call.author ? range.was_reset_after(call.author->granted_in)
+                     : pending.attempts > 0 && pending.generation < range.born;
 }
 
 size_t Origin::pending_like(Op op) const {

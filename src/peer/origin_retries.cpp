@@ -90,13 +90,17 @@ void Origin::end_lost_calls() {
   std::vector<uint64_t> lost;
   for (const auto* calls : {&sent_, &unsent_}) {
     for (const auto& [number, pending] : *calls) {
-      if (is_lost(pending)) lost.push_back(number);
+      if (is_lost(pending) || predates_reset(pending)) lost.push_back(number);
     }
   }
   std::ranges::sort(lost);
   for (const uint64_t number : lost) {
     Pending& pending = find(number);
-    if (is_write(pending.call.op) && sent_.contains(number) && !withdraw_block(pending)) {
+    if (predates_reset(pending)) {
+      context_.count("write_forgotten_by_reset");
+      if (pending.call.op != Op::kSettle) expire(number, pending);
+      if (sent_.contains(number) || unsent_.contains(number)) finish(number, {Status::kInvalid});
+    } else if (is_write(pending.call.op) && sent_.contains(number) && !withdraw_block(pending)) {
       expire(number, pending);
     } else {
       finish(number, {.status = Status::kUnavailable, .is_lost = true});

@@ -86,7 +86,7 @@ bool Writes::is_new(const Request& request) const {
 }
 
 // The records were lost with the range, so this may be a late copy of a write that has been
-// answered. An origin that still waits sends it again in the new generation.
+// answered. An origin that still waits gives it up once it has the view.
 bool Writes::predates_reset(const Request& request) const {
   return request.generation < services_.context.view->range(request.range).born;
 }

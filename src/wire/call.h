@@ -80,7 +80,8 @@ enum class Status : uint8_t {
 struct Authorship {
   WriteId id;
   uint64_t released = 0;  // As in Request.
-  HOLDFAST_FIELDS(id, released)
+  Epoch granted_in;       // As in WriteIdGrant.
+  HOLDFAST_FIELDS(id, released, granted_in)
 };
 
 using CallId = uint64_t;

@@ -64,7 +64,8 @@ struct WriteIdGrant {
   static constexpr uint64_t kWrites = uint64_t{1} << 32;
 
   WriteId first;
-  HOLDFAST_FIELDS(first)
+  Epoch granted_in;  // A range that is reset in a later view has forgotten these writes.
+  HOLDFAST_FIELDS(first, granted_in)
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,

@@ -101,6 +101,8 @@ TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
     dead += " --dead " + holder["node"].get<std::string>();
   }
   Store& survivor = ranks[std::ranges::find(lives, true) - lives.begin()];
+  const auto guest = core::attach({dir, core::Rank{static_cast<uint32_t>(survivor.rank())}});
+  ASSERT_NE(core::put(*guest, "0", "takes a grant").status, core::Status::kOk);
   const Ran declared = recover("--json" + dead);
   ASSERT_EQ(declared.code, 0) << declared.output;
   const int lost = declared.json()["lost_ranges"];
@@ -109,6 +111,8 @@ TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
   EXPECT_EQ(recover("--json --reset-lost").json()["reset_ranges"], lost);
   EXPECT_EQ(survivor.get("0").status(), Status::kNotFound);
   EXPECT_GT(keys_found(survivor), 0);
+  EXPECT_EQ(core::fetch(*guest, "0"), "(no value)");
+  EXPECT_EQ(core::put(*guest, "0", "under a new grant").status, core::Status::kOk);
 }
 
 }  // namespace

@@ -7,11 +7,6 @@
 #include <iostream>
 
 namespace holdfast::sim {
-namespace {
-
-constexpr const char* kKey = "key";
-
-}  // namespace
 
 Job Script::job(uint32_t nodes, uint32_t copies) {
   return {.sites = uniform_sites(nodes, 1, 1),

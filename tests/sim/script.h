@@ -14,6 +14,8 @@ namespace holdfast::sim {
 // end. All calls are on one key. Set HOLDFAST_TRACE to see the messages.
 class Script : Observer {
  public:
+  static constexpr const char* kKey = "key";
+
   explicit Script(const Job& job);
   ~Script() override;
   // Single-rank nodes, each its own domain, with no wait before repair.

@@ -25,6 +25,12 @@ size_t entries_in(const Change& change) {
          change.loads.size() + change.leaves.size() + change.exited.size();
 }
 
+// For a list that meets the floor.
+void set_full_list(RangeState& range, Members holders) {
+  range.holders = std::move(holders);
+  range.thin = range.waived = false;
+}
+
 }  // namespace
 
 void View::apply(const Change& change) {
@@ -162,7 +168,7 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
 bool View::drop_suspended(RangeState& range) const {
   Members up = those_up(range.holders);
   if (up.size() == range.holders.size() || !meets_floor(up)) return false;
-  range = {range.generation, range.born, std::move(up)};
+  set_full_list(range, std::move(up));
   return true;
 }
 
@@ -189,7 +195,7 @@ void View::apply_promotion(const Promotion& promotion) {
   std::ranges::sort(wanted, {},
                     [&](Member who) { return distance(layout_->id_of(who.rank), target); });
   wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
-  if (meets_floor(wanted)) range = {range.generation, range.born, std::move(wanted)};
+  if (meets_floor(wanted)) set_full_list(range, std::move(wanted));
 }
 
 void View::lower_floor() {
@@ -232,7 +238,10 @@ void View::reset_lost() {
     }
     if (!meets_floor(holders)) continue;
     const Generation generation = ranges_[index].generation.next();
-    ranges_[index] = {generation, generation, std::move(holders)};
+    ranges_[index] = {.generation = generation,
+                      .born = generation,
+                      .holders = std::move(holders),
+                      .reset_in = epoch_};
   }
 }
 
