@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
+#include "bootstrap/all_gather.h"
 #include "bootstrap/bootstrap_member.h"
 #include "bootstrap/bootstrap_root.h"
 #include "bootstrap/rejoining.h"
@@ -48,6 +47,17 @@ class Startup {
   ViewPtr launch(Meeting meeting);
 
  private:
+  // Where a start through the directory stands. The job's record and the search decide it anew
+  // before each step, so any state may follow any other.
+  enum class State : uint8_t {
+    kRejoining,       // A rank of the job on record has answered, so this process is a restart.
+    kAwaitingOldJob,  // Rank 0: that job has not answered, and is not yet proved dead.
+    kLaunching,       // Rank 0: the directory is free, so it gathers the ranks of a new job.
+    kRegistering,     // Any other rank: it offers itself to rank 0, while the search goes on.
+  };
+
+  [[nodiscard]] State state() const;
+  ViewPtr take_step();
   void exchange_collectors();
   void review_record();
   ViewPtr rejoin();
@@ -69,10 +79,10 @@ class Startup {
   std::optional<JobSearch> search_;  // For the job on record, unless that has finished.
   ChannelPtr gateway_;               // What the search has found.
   Time search_began_;
-  Secret recorded_{};
-  Secret closing_{};
+  Secret recorded_{};  // Of the job on record, if there is one.
+  Secret closing_{};   // Of a job that has answered that it is closing, and so counts as ended.
   std::optional<JobRecord> dead_;  // What the search had proved dead when this start began.
-  uint32_t guesses_ = 0;
+  uint32_t guesses_ = 0;           // At the run of a requeued job; see rendezvous_meeting.
   struct FailedRejoin {
     std::string reason;
     Time when;
@@ -88,14 +98,33 @@ ViewPtr Startup::through_directory() {
   while (true) {
     start_.looks.note_look();
     review_record();
-    ViewPtr view = gateway_                  ? rejoin()
-                   : start_.config.rank == 0 ? start_as_root()
-                                             : start_as_member();
-    if (view) return view;
+    if (ViewPtr view = take_step()) return view;
     back_off();
   }
 }
 
+Startup::State Startup::state() const {
+  if (gateway_) return State::kRejoining;
+  if (start_.config.rank != 0) return State::kRegistering;
+  return directory_is_free() ? State::kLaunching : State::kAwaitingOldJob;
+}
+
+// Returns the view to run in, or null to look at the directory again.
+ViewPtr Startup::take_step() {
+  switch (state()) {
+    case State::kRejoining:
+      return rejoin();
+    case State::kLaunching:
+      return start_as_root();
+    case State::kRegistering:
+      return start_as_member();
+    case State::kAwaitingOldJob:
+      break;
+  }
+  return nullptr;
+}
+
+// Reads the job's record, and searches for that job's ranks unless it has ended.
 void Startup::review_record() {
   const auto job = start_.directory.read_job();
   recorded_ = job ? job->secret : Secret{};
@@ -115,7 +144,7 @@ bool Startup::has_ended(const JobRecord& job) const {
 
 bool Startup::may_replace(const JobRecord& job) const { return has_ended(job) || job == dead_; }
 
-// It follows review_record.
+// Call this only after review_record, whose read has refreshed the directory's cached names.
 std::optional<Meeting> Startup::read_meeting() const {
   auto meeting = start_.directory.read_meeting(Directory::Names::kAreFresh);
   if (meeting && start_.config.batch_job.supersedes(meeting->batch_job)) meeting.reset();
@@ -138,7 +167,6 @@ ViewPtr Startup::rejoin() {
 }
 
 ViewPtr Startup::start_as_root() {
-  if (!directory_is_free()) return nullptr;
   if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
     for (const Address& address : rival->addresses) {
       if (start_.probe(rival->secret, Member{}, address) == StartContext::Presence::kAlive) {
@@ -324,44 +352,14 @@ ViewPtr Startup::launch(Meeting meeting) {
   }
 }
 
-// Gives every rank the bytes of rank `owner`, in pieces so that a large job needs little memory.
-std::string broadcast(const RankConfig& config, uint32_t owner, std::string bytes, size_t size) {
-  constexpr size_t kPieceBytes = 128;
-  bytes.resize((size + kPieceBytes - 1) / kPieceBytes * kPieceBytes);
-  std::vector<char> all(config.size * kPieceBytes);
-  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
-    config.all_gather(&bytes[offset], all.data(), kPieceBytes);
-    std::memcpy(&bytes[offset], &all[owner * kPieceBytes], kPieceBytes);
-  }
-  bytes.resize(size);
-  return bytes;
-}
-
-// The all-gather stands in for the meeting file. A rank that has failed still takes part in it, so
-// that the others get its error instead of waiting for ever.
 ViewPtr through_all_gather(const RankConfig& config, Networking& net) {
   std::optional<Startup> startup;
-  std::string payload;
-  int32_t length = 0;  // Negative for an error.
-  try {
+  Meeting meeting = share_meeting(config, [&] {
     check(config);
     startup.emplace(config, net);
-    if (config.rank == 0) payload = encode(startup->open_meeting());
-    length = static_cast<int32_t>(payload.size());
-  } catch (const StartError& error) {
-    if (config.rank >= config.size) throw;
-    payload = fmt::format("rank {}: {}", config.rank, error.what());
-    length = -static_cast<int32_t>(payload.size());
-  }
-  std::vector<int32_t> lengths(config.size);
-  config.all_gather(&length, lengths.data(), sizeof length);
-  const auto failed = std::ranges::find_if(lengths, [](int32_t each) { return each < 0; });
-  const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
-  payload = broadcast(config, owner, payload, std::abs(lengths[owner]));
-  if (failed != lengths.end()) throw StartError(payload);
-  auto meeting = decode<Meeting>(payload);
-  if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
-  return startup->launch(std::move(*meeting));
+    return config.rank == 0 ? startup->open_meeting() : Meeting{};
+  });
+  return startup->launch(std::move(meeting));
 }
 
 }  // namespace

@@ -1,0 +1,52 @@
+#include "bootstrap/all_gather.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+// Gives every rank the bytes of rank `owner`, in pieces so that a large job needs little memory.
+std::string broadcast(const RankConfig& config, uint32_t owner, std::string bytes, size_t size) {
+  constexpr size_t kPieceBytes = 128;
+  bytes.resize((size + kPieceBytes - 1) / kPieceBytes * kPieceBytes);
+  std::vector<char> all(config.size * kPieceBytes);
+  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
+    config.all_gather(&bytes[offset], all.data(), kPieceBytes);
+    std::memcpy(&bytes[offset], &all[owner * kPieceBytes], kPieceBytes);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+}  // namespace
+
+Meeting share_meeting(const RankConfig& config, absl::FunctionRef<Meeting()> prepare) {
+  std::string payload;
+  int32_t length = 0;  // Negative for an error.
+  try {
+    const Meeting own = prepare();
+    if (config.rank == 0) payload = encode(own);
+    length = static_cast<int32_t>(payload.size());
+  } catch (const StartError& error) {
+    if (config.rank >= config.size) throw;
+    payload = fmt::format("rank {}: {}", config.rank, error.what());
+    length = -static_cast<int32_t>(payload.size());
+  }
+  std::vector<int32_t> lengths(config.size);
+  config.all_gather(&length, lengths.data(), sizeof length);
+  const auto failed = std::ranges::find_if(lengths, [](int32_t each) { return each < 0; });
+  const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
+  payload = broadcast(config, owner, payload, std::abs(lengths[owner]));
+  if (failed != lengths.end()) throw StartError(payload);
+  auto meeting = decode<Meeting>(payload);
+  if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
+  return std::move(*meeting);
+}
+
+}  // namespace holdfast::core
