@@ -10,7 +10,8 @@
 namespace holdfast::core {
 namespace {
 
-// Results are taken after each slice, so that a value for a buffer is not kept twice for long.
+// Takes results after each slice, so that values are copied to the caller's buffers and freed
+// early.
 void collect(Queue& queue, std::span<holdfast_result> results) {
   const auto finished = [&](Duration slice) {
     queue.wait_for(queue.uncollected(), slice);

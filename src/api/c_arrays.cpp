@@ -60,7 +60,7 @@ holdfast_result found_at(Version version) {
   return result;
 }
 
-// Small pages would fault at a tenth of the speed at which the elements arrive.
+// Asks for huge pages, as faulting in small ones is ten times slower than the elements arrive.
 char* allocate_elements(uint64_t bytes) {
   constexpr size_t kHugePage = size_t{2} << 20;
   void* room = nullptr;

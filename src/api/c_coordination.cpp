@@ -50,7 +50,7 @@ holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_cl
   });
 }
 
-// A claim is used up only by an answer, so that a finish that failed can be repeated.
+// After an error the claim stays valid, so that the caller can finish it again.
 holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                        const void* result, size_t result_size) {
   return guarded([&] {

@@ -8,7 +8,8 @@ namespace holdfast::core {
 namespace {
 
 constexpr std::chrono::seconds kCaretakerRest{10};
-// Far longer than a chunk takes on the slowest link, as a writer that is given up begins again.
+// A writer that shows no progress for so long is taken for dead, and must start its array again. So
+// this is far longer than a chunk takes on the slowest link.
 constexpr std::chrono::seconds kPatienceWithWriters{60};
 
 }  // namespace

@@ -16,9 +16,8 @@ namespace {
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
 
-// What `recover` would have to be told is dead: all that does not answer and is not taken for dead,
-// and those that are, if keys would be lost with them.
-// Each part is named by the largest unit in which nothing answers.
+// The hardware to name to `recover`: ranks that are silent, and ranks that refuse connections and
+// hold last copies. A whole domain or node is named if none of its ranks answers.
 HealthReport silent_hardware(const Reading& now) {
   const Layout& layout = now.view->layout();
   std::vector<bool> node_answers(layout.node_count());

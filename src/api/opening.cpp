@@ -88,7 +88,7 @@ std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& rest
   try {
     rank = open_rank(config);
   } catch (const StartError&) {
-    // A rank that cannot read the snapshot disagrees with the others, which is only the symptom.
+    // An unreadable snapshot makes the start fail with a mismatch of settings. Report the cause.
     if (restore.problem().empty()) throw;
     throw StartError(restore.problem());
   }

@@ -18,7 +18,8 @@ constexpr const char* kNotStarted =
     "time ran out before this call started, as too many others were under way; repeat it, or set "
     "retry_for";
 
-// A conversion can overrun only by its last call. That one must still get its chance.
+// The time that a binding spent converting these calls, which counts against their deadline. It is
+// capped, so that one slow conversion leaves its call time to run.
 Duration time_of(holdfast_conversion conversion) {
   return checked_timeout(std::min(conversion.seconds, HOLDFAST_LONGEST_CONVERSION));
 }
@@ -130,7 +131,8 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     }
   }
   mailbox_->waits += group->members.size() - group->busy;
-  // Waiting for room must not keep the caller from earlier calls' results beyond their deadlines.
+  // Wait for room only until the oldest call's deadline, so that the caller gets its result in
+  // time.
   const auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
   if (group->busy == 0) group->work.reset();
 

@@ -73,7 +73,7 @@ void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
       kStepTimeout);
   for (const auto& [position, outcome] : arrived) {
     --asked_;
-    // The reserve has room for one page. The others are read again.
+    // While memory is short, keep one page, and drop the others to read them again later.
     if (!pages.empty() && reserve::is_drawn_on()) {
       unread_.push_back(position);
       continue;

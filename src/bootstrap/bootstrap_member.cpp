@@ -46,8 +46,8 @@ bool BootstrapMember::is_on_rank_zeros_host() const {
   return meeting_.addresses.empty() || start_.is_on_this_host(meeting_.addresses.front());
 }
 
-// On rank 0's host a collector would spare that host nothing, and hide from rank 0 that the job
-// has other hosts.
+// A rank on rank 0's host does not collect. That would take no load off the host, and rank 0 would
+// see only local callers and take the job for one of a single host.
 std::optional<Address> BootstrapMember::open_for_others() {
   if (!own_collector_ || is_on_rank_zeros_host()) return std::nullopt;
   Identity& identity = start_.net.identity;
@@ -106,7 +106,8 @@ std::optional<Progress> BootstrapMember::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
-      // A collector is early, and the other ranks of its host may have yet to get theirs.
+      // Wake this host's waiting ranks. A collector does not: it registers early, when their own
+      // collectors may not be ready.
       if (!own_collector_) start_.looks.tell_host();
       // Rank 0 has moved on to another network. The last one may have failed before the parent's
       // hang-up arrived, so the listener may still be paused.

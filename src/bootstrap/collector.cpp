@@ -31,8 +31,7 @@ void Collector::publish(const std::optional<Address>& address) {
     start_.directory.write_collector(start_.launch_self.rank, meeting);
     published_ = true;
   } catch (const StartError& error) {
-    // The launch needs only rank 0 to write there. The others go to it when they have waited
-    // enough.
+    // Not fatal: ranks that find no file of their collector register with rank 0 after a while.
     if (start_.config.log) start_.config.log(error.what());
   }
 }

@@ -15,8 +15,8 @@ constexpr uint64_t kFanOut = 16;
 constexpr Duration kRedialInterval = 100ms;
 // A rank that has registered and then cannot be dialed for this long has a wrong address.
 constexpr Duration kReachTimeout = 10s;
-// While there is another network to try. An outage must last this long to cost the job a better
-// one.
+// The shorter timeout while another network is left to try. It is long enough that a brief outage
+// does not move the job to a worse network.
 constexpr Duration kFallbackTimeout = 5s;
 
 }  // namespace
@@ -47,7 +47,7 @@ Progress LaunchTree::prepare() {
   for (uint64_t rank = first; rank < first + kFanOut && rank < start_.config.size; ++rank) {
     children_.push_back({.member = {{static_cast<uint32_t>(rank)}, {}}});
   }
-  // The tree alone proves little: in a small job, all of its parents are on one host.
+  // Each host also dials other hosts, as in a small job all of the tree's parents are on one host.
   std::optional<ReachCheck> check;
   if (is_first_on_host()) {
     check.emplace(start_, start_.net.identity.secret, *view_, view_->state(self).address);

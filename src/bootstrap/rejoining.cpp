@@ -139,7 +139,7 @@ Site Rejoining::site_in(const View& view, std::string node) const {
 // A join discards the rank's copies, so a job launched twice by mistake must not get that far.
 bool Rejoining::old_process_is_gone(const Secret& secret, const View& view) {
   const RankState& state = view.state(rank_);
-  if (state.standing == Standing::kDead) return false;  // The view needs no telling.
+  if (state.standing == Standing::kDead) return false;  // The view already says so.
   const auto presence = start_.probe(secret, view.member(rank_), state.address);
   if (presence == StartContext::Presence::kAlive) start_.reject_duplicate(state.address);
   return presence == StartContext::Presence::kGone;

@@ -6,7 +6,7 @@
 namespace holdfast::core {
 namespace {
 
-// No view tells of the exit of a rank that is already taken for dead.
+// The kernel is polled, as nothing announces the exit of a rank that is already taken for dead.
 constexpr Duration kExitCheckPeriod = seconds(1);
 
 }  // namespace

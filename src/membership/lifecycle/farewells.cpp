@@ -33,7 +33,8 @@ void Farewells::advance(Walk& walk, bool forward) {
     const Rank self = context_.self.rank;
     const Member next = view.member(forward ? view.ring().after(self, walk.steps)
                                             : view.ring().before(self, walk.steps));
-    // A paused rank finds this in its socket when it wakes, however long the others are gone.
+    // Tell the nearest suspended ranks too. A paused one reads this when it wakes, even if all
+    // others have exited by then.
     if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) {
       context_.send(next, Farewell{});
     }
