@@ -70,10 +70,9 @@ same thing behind a firewall as after a death, and with no shared directory noth
 spare, new writes, and then the death of that half. The old half's `recover` demands `--accept-old-values`, and its gets end `Unavailable`. With a directory the restart needs no `recover`, and the old half
 serves nothing either.
 
+The job with a directory has since been given the same rule: [review.md](review.md#two-seats).
+
 ## Still weak
 
-- In a job of two ranks with a shared directory, a forced join still acts on a refusal, so it can replace a process that runs behind a firewall (seed 7100148, one
-  of 20,000 in another search). The record of restarts keeps that process from serving, and the other seat has every copy. Demanding the kernel's word there too would end the case and
-  remove `has_rival_half`, but every restart on a spare would then need `recover` first. The search still reports it as a violation.
 - At first the simulated user gave its word only once every range served. Seed 703627 needed the waiting restart for that, so a real job that has lost both
   a range and its floor also stands still until `recover`.

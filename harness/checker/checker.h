@@ -47,7 +47,6 @@ struct Verdict {
   // The longest that one key was unusable to healthy ranks: from the start of a call until it
   // succeeded or, if it failed, until another on that key did. Retry failures to measure it.
   Duration stall{};
-  std::string stalled_key;
 
   [[nodiscard]] uint64_t count(Flaw flaw) const { return counts[static_cast<size_t>(flaw)]; }
   [[nodiscard]] bool kept(int promise) const;  // 1 to 5.

@@ -96,10 +96,7 @@ void check_stalls(const std::string& key, std::span<const Record> calls,
   const auto [longest, culprit] = longest_outage(healthy);
   const auto audit = std::find_if(healthy.rbegin(), healthy.rend(),
                                   [](const Record* call) { return call->request.audit; });
-  if (longest > verdict.stall) {
-    verdict.stall = longest;
-    verdict.stalled_key = key;
-  }
+  verdict.stall = std::max(verdict.stall, longest);
   if (longest > limits.recovery) {
     verdict.report(Flaw::kUnusable, key,
                    fmt::format("unusable for {} from {}", to_text(longest), describe(*culprit)));

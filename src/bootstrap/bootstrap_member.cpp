@@ -217,9 +217,9 @@ Progress BootstrapMember::still_waiting() const {
 // Another process has registered as this rank. Returns whether it is dead and can be replaced.
 bool BootstrapMember::may_replace(const Progress& holder) {
   switch (start_.probe(secret(), start_.launch_self, holder.address)) {
-    case StartContext::Presence::kAlive:
+    case StartContext::ProbeResult::kAnswers:
       start_.reject_duplicate(holder.address);
-    case StartContext::Presence::kGone:
+    case StartContext::ProbeResult::kRefuses:
       registration_.replaces = holder.process;
       return !start_.expired();
     default:

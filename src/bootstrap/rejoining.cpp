@@ -41,7 +41,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   if (includes_us(*view)) return view;
   old_site_ = view->layout().site_of(rank_);
 
-  const bool gone = old_process_is_gone(secret, *view);
+  const bool refuses = old_process_refuses(secret, *view);
   const std::optional<Address> address = checks.address(reached);
   if (!address || !checks.suits_restore()) return nullptr;
   const Address& old_address = view->state(rank_).address;
@@ -50,7 +50,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
             .address = *address,
             .site = site_in(*view, checks.node(*address)),
             .nonce = nonce_,
-            .gone = gone,
+            .refuses = refuses,
             .epoch = view->epoch(),
             .kernel = kernel_of(kernel_id()),
             .named_by_user = !start_.config.node_is_default,
@@ -137,12 +137,12 @@ Site Rejoining::site_in(const View& view, std::string node) const {
 }
 
 // A join discards the rank's copies, so a job launched twice by mistake must not get that far.
-bool Rejoining::old_process_is_gone(const Secret& secret, const View& view) {
+bool Rejoining::old_process_refuses(const Secret& secret, const View& view) {
   const RankState& state = view.state(rank_);
   if (state.standing == Standing::kDead) return false;  // The view already says so.
-  const auto presence = start_.probe(secret, view.member(rank_), state.address);
-  if (presence == StartContext::Presence::kAlive) start_.reject_duplicate(state.address);
-  return presence == StartContext::Presence::kGone;
+  const auto result = start_.probe(secret, view.member(rank_), state.address);
+  if (result == StartContext::ProbeResult::kAnswers) start_.reject_duplicate(state.address);
+  return result == StartContext::ProbeResult::kRefuses;
 }
 
 }  // namespace holdfast::core

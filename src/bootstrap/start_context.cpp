@@ -113,17 +113,18 @@ ChannelPtr StartContext::dial(const Secret& secret, Purpose purpose, Member to,
   return std::make_unique<Channel>(Connection::dial(net.reactor, identity, purpose, to, address));
 }
 
-StartContext::Presence StartContext::probe(const Secret& secret, Member who,
-                                           const Address& address) {
+StartContext::ProbeResult StartContext::probe(const Secret& secret, Member who,
+                                              const Address& address) {
   if (address.port == net.listener->port()) {
     // This process may have been given the very port of the one that it replaces.
     const Address& source = net.identity.source;
-    if (has_ip(source) ? source.ip == address.ip : is_on_this_host(address)) return Presence::kGone;
+    if (has_ip(source) ? source.ip == address.ip : is_on_this_host(address))
+      return ProbeResult::kRefuses;
   }
   const ChannelPtr channel = dial(secret, Purpose::kProbe, who, address);
   wait([&] { return channel->is_open() || channel->ended(); }, kProbeTimeout);
-  if (channel->is_open()) return Presence::kAlive;
-  return channel->refused() ? Presence::kGone : Presence::kSilent;
+  if (channel->is_open()) return ProbeResult::kAnswers;
+  return channel->refused() ? ProbeResult::kRefuses : ProbeResult::kSilent;
 }
 
 void StartContext::reject_duplicate(const Address& other) const {

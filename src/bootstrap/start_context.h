@@ -58,9 +58,9 @@ class StartContext {
 
   ChannelPtr dial(const Secret& secret, Purpose purpose, Member to, const Address& address);
 
-  enum class Presence : uint8_t { kAlive, kSilent, kGone };
+  enum class ProbeResult : uint8_t { kAnswers, kSilent, kRefuses };
   // Whether another process that is `who` listens at `address`.
-  Presence probe(const Secret& secret, Member who, const Address& address);
+  ProbeResult probe(const Secret& secret, Member who, const Address& address);
   [[noreturn]] void reject_duplicate(const Address& other) const;
 
   // This rank's address: the setting, or else the IP from which `channel` got through.

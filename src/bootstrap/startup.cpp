@@ -169,7 +169,7 @@ ViewPtr Startup::rejoin() {
 ViewPtr Startup::start_as_root() {
   if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
     for (const Address& address : rival->addresses) {
-      if (start_.probe(rival->secret, Member{}, address) == StartContext::Presence::kAlive) {
+      if (start_.probe(rival->secret, Member{}, address) == StartContext::ProbeResult::kAnswers) {
         start_.reject_duplicate(address);
       }
     }

@@ -128,14 +128,14 @@ struct Join {
   Address address;
   Site site;
   uint32_t nonce = 0;      // Not 0.
-  bool gone = false;       // The old process's port refuses connections.
+  bool refuses = false;    // The old process's port refuses connections.
   bool confirmed = false;  // The claim has been granted.
   Epoch epoch;             // Of the rank that passed the request on.
   Kernel kernel;
   bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
   bool exited = false;         // The new process's own kernel says that the old one has ended.
   bool operator==(const Join&) const = default;
-  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, gone, confirmed, epoch, kernel,
+  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, refuses, confirmed, epoch, kernel,
                   named_by_user, exited)
 };
 

@@ -47,10 +47,10 @@ TEST(Join, KeepsUpWithSeatsThatRestartInQuickSuccession) {
 TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
   WarmTroupe job(2, 1, 0);
   job.drop([](const Letter&) { return true; });
-  for (const bool gone : {false, true}) {
-    const Status refusal = gone ? Status::kUnavailable : Status::kConflict;
-    EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1, gone))).status, refusal);
-    EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 2, gone))).status, refusal);
+  for (const bool refuses : {false, true}) {
+    const Status refusal = refuses ? Status::kUnavailable : Status::kConflict;
+    EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1, refuses))).status, refusal);
+    EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 2, refuses))).status, refusal);
   }
   EXPECT_EQ(job.view().epoch(), Epoch{0});
 }

@@ -5,10 +5,10 @@
 namespace holdfast::core {
 
 // The claim of a process that is started for `old`'s rank, by default at the same site.
-inline Join claim_on(const View& view, Member old, uint32_t nonce, bool gone = true) {
+inline Join claim_on(const View& view, Member old, uint32_t nonce, bool refuses = true) {
   return {old,         view.next_incarnation(old.rank),
           {.port = 1}, view.layout().site_of(old.rank),
-          nonce,       gone,
+          nonce,       refuses,
           false,       view.epoch()};
 }
 

@@ -154,10 +154,10 @@ CallId Troupe::ask(Rank sponsor, const Join& join) {
 }
 
 Status Troupe::restart(Rank rank, Rank sponsor) {
-  const bool gone = actor(rank).state == State::kKilled;
-  if (!gone) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
-  Join claim = claim_on(view(), view().member(rank), last_call_ + 1, gone);
-  claim.exited = gone && one_machine;
+  const bool refuses = actor(rank).state == State::kKilled;
+  if (!refuses) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
+  Join claim = claim_on(view(), view().member(rank), last_call_ + 1, refuses);
+  claim.exited = refuses && one_machine;
   Outcome outcome = await(ask(sponsor, claim));
   if (outcome.status == Status::kOk) outcome = await(ask(sponsor, confirmed(claim)));
   if (outcome.status == Status::kOk) {

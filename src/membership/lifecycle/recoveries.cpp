@@ -73,11 +73,11 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
 // larger job's voters are reached through canvassers.
 void Recoveries::greet_voters() const {
   const View& view = *context_.view;
-  const Recovery gone = all_gone();
-  if (!dead_could_have_decided(gone, view)) return;
-  if (view.layout().size() - gone.dead.size() > 2 * kProbesInRound) return;
+  const Recovery all = all_dead();
+  if (!dead_could_have_decided(all, view)) return;
+  if (view.layout().size() - all.dead.size() > 2 * kProbesInRound) return;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    if (!std::ranges::binary_search(gone.dead, rank)) context_.send(rank, Nudge{});
+    if (!std::ranges::binary_search(all.dead, rank)) context_.send(rank, Nudge{});
   }
 }
 
@@ -103,20 +103,20 @@ void Recoveries::find_known_dead() {
     }
   }
   // A council that still decides asks nobody else.
-  if (!dead_could_have_decided(all_gone(), view)) attempt_->known_dead.clear();
+  if (!dead_could_have_decided(all_dead(), view)) attempt_->known_dead.clear();
 }
 
-Recovery Recoveries::all_gone() const {
-  Recovery gone = attempt_->request;
-  for (const Member who : attempt_->known_dead) gone.dead.push_back(who.rank);
-  std::ranges::sort(gone.dead);
-  return gone;
+Recovery Recoveries::all_dead() const {
+  Recovery all = attempt_->request;
+  for (const Member who : attempt_->known_dead) all.dead.push_back(who.rank);
+  std::ranges::sort(all.dead);
+  return all;
 }
 
 // A forced join has no flag to ask for. It rests on proof that the old process has ended.
 bool Recoveries::risks_old_values() const {
   return attempt_->id && !attempt_->request.accept_old_values &&
-         dead_could_have_written(all_gone(), *context_.view, context_.settings.restarts_on_record);
+         dead_could_have_written(all_dead(), *context_.view, context_.settings.restarts_on_record);
 }
 
 void Recoveries::on_probe_answer(Member from, Time sent) {
@@ -236,8 +236,8 @@ void Recoveries::propose() {
   const View& view = *context_.view;
   attempt_->proposing = true;
   attempt_->due = kNever;
-  const Recovery gone = all_gone();
-  const auto declared = [&](Rank rank) { return std::ranges::binary_search(gone.dead, rank); };
+  const Recovery all = all_dead();
+  const auto declared = [&](Rank rank) { return std::ranges::binary_search(all.dead, rank); };
   const auto survives = [&](Member who) {
     return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
   };
@@ -251,7 +251,7 @@ void Recoveries::propose() {
   Electorate electorate = council_electorate(view);
   if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
     context_.count("recovery_without_council");
-    electorate = {.forks = dead_could_have_decided(gone, view)};
+    electorate = {.forks = dead_could_have_decided(all, view)};
     if (electorate.forks) {
       const auto tag = static_cast<uint32_t>(context_.random());
       change.fork = {view.epoch(), {view.epoch().era.count + 1, tag}};

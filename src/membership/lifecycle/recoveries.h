@@ -57,7 +57,7 @@ class Recoveries {
   void find_known_dead();
   void greet_voters() const;
   // The request, with the known dead declared too.
-  [[nodiscard]] Recovery all_gone() const;
+  [[nodiscard]] Recovery all_dead() const;
   [[nodiscard]] bool risks_old_values() const;
   [[nodiscard]] bool may_propose() const;
   void probe();

@@ -149,7 +149,7 @@ Admission View::admission_of(const Join& join) const {
   }
   if (is_gone(old) || join.exited) return Admission::kAllowed;
   // A process that has come back since has outlived the word that its port refuses connections.
-  const bool is_refusing = join.gone && !join.confirmed && state(old.rank).since <= join.epoch;
+  const bool is_refusing = join.refuses && !join.confirmed && state(old.rank).since <= join.epoch;
   if (is_up(old) && !is_refusing) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
 }

@@ -129,7 +129,7 @@ void View::apply_joins(const Change& change,
   std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
   for (const Join& join : change.joins) {
     if (admission_of(join) != Admission::kAllowed) continue;
-    if (join.gone || join.exited || join.confirmed) set_dead(join.replaces, join.exited);
+    if (join.refuses || join.exited || join.confirmed) set_dead(join.replaces, join.exited);
     ranks_[join.replaces.rank.value].claimant = join.nonce;
     if (join.confirmed) admit(join, moves);
   }
