@@ -289,11 +289,6 @@ Time Suspicions::judge(Suspicion& suspicion) {
   if (suspicion.accused) return kNever;
   const std::optional<NodeCheck>& node = suspicion.node;
   Duration wait = kWitnessWait;
-  // A verdict that rests on a few probes allows for all of them waiting for TCP to resend a packet.
-  // Where several ranks listen for a node's heartbeats, it waits for no answer.
-  Duration slack = node && node->is_silent() && node->is_broad()
-                       ? timeouts_.slack(heartbeats_.slack_asked_by(suspicion.suspect))
-                       : kAnswersAllowed * slack_for_answer(suspicion.suspect);
   // A rank that only holds up a range has a watcher, which would be the first to find it silent.
   if (suspicion.only_blocks() || suspicion.may_run) wait = kRunningRankWait;
   // Once a sibling has answered, it has the last word. And a deaf node is heard too.
@@ -303,11 +298,13 @@ Time Suspicions::judge(Suspicion& suspicion) {
     // The witnesses' next reports say whether it is still sending.
     if (heard > node->began()) {
       wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);
-      slack = std::max(slack, slack_for_answer(suspicion.suspect));
     }
   }
+  // Where few probes vouch for the silence, they may all be waiting for TCP to resend a packet.
+  const bool many_probes = node && node->is_silent() && node->is_broad();
+  wait += (many_probes ? 1 : kAnswersAllowed) * slack_for_answer(suspicion.suspect);
   const Time began = node ? node->began() : suspicion.first_asked;
-  const Time due = began + wait + slack;
+  const Time due = began + wait;
   if (context_.now < due) return due;
   accuse(suspicion, suspicion.suspect, false, node && node->is_silent());
   return kNever;
