@@ -100,8 +100,7 @@ bool CallGate::has_time(const Demand& demand) const {
   }
   const Time deadline = demand.deadline == kNever ? kNever : demand.deadline - margin_;
   return demand.must_try ||
-         triage_.has_time({demand.began, deadline, needs, (kCallDeadline - margin_) / 2},
-                          context_.now);
+         triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {
@@ -216,11 +215,16 @@ void CallGate::abandon(Permit& permit) {
   permit.share.abandon(context_.now);
 }
 
-bool CallGate::is_backed_up() const {
+// A burst may queue whole. But under a lasting overload a queue only costs cache misses, and copies
+// of values that are then turned away. So callers then wait while the window is full.
+Intake CallGate::intake() const {
   const bool stands =
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
-  const size_t most = lacks_room_for_small_ ? 1 : kShortQueueCalls;
-  return deadlines_.size() >= held_calls_ + most && (stands || is_overloaded());
+  if (!stands && !is_overloaded()) return {};
+  return {
+      .takes_small = !was_full_[kSmallLane] && deadlines_.size() < held_calls_ + kShortQueueCalls,
+      .takes_large = !was_full_[kPulledWrites],
+      .longest_wait = is_overloaded() ? ample_time() : kCallDeadline};
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {
@@ -229,7 +233,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
   margin_ = margin += grace_;
   due_at_ = kNever;
   held_calls_ = 0;
-  lacks_room_for_small_ = false;
+  was_full_ = {};
   while (!deadlines_.empty() && (deadlines_.begin()->first <= now + margin || context_.closed())) {
     caller.on_waited_out(deadlines_.begin()->second);
   }
@@ -244,7 +248,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     if (next == nullptr) break;
     serve(*next, pass, caller);
   }
-  lacks_room_for_small_ = pass.is_full[kSmallLane];
+  was_full_ = pass.is_full;
   if (deadlines_.size() > held_calls_) {
     if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;

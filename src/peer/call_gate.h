@@ -8,6 +8,7 @@
 
 #include "flow/answer_sizes.h"
 #include "flow/block_window.h"
+#include "flow/intake.h"
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
@@ -80,10 +81,7 @@ class CallGate {
   void start_afresh() { window_.start_afresh(); }
 
   [[nodiscard]] bool is_overloaded() const { return triage_.is_overloaded(context_.now); }
-  // A burst may queue whole, but a long queue under a lasting overload only costs cache misses. So
-  // while the queue stands, a short one counts as full. If light calls have filled the window, any
-  // does: the next ones then find room without queueing, which costs much less.
-  [[nodiscard]] bool is_backed_up() const;
+  [[nodiscard]] Intake intake() const;
 
   [[nodiscard]] bool expects_light_answer(AnswerSizes::Kind key_kind) const;
   [[nodiscard]] NodeWindows& node_windows() { return node_windows_; }
@@ -127,6 +125,7 @@ class CallGate {
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
+  [[nodiscard]] Duration ample_time() const { return (kCallDeadline - margin_) / 2; }
   [[nodiscard]] bool has_time(const Demand& demand) const;
   bool is_scout(const Demand& demand);
   bool is_ready(Time ready_at);
@@ -151,7 +150,7 @@ class CallGate {
   std::array<absl::btree_set<Head>, kClasses> heads_;
   absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
   size_t held_calls_ = 0;                                 // Those whose range is down.
-  bool lacks_room_for_small_ = false;                     // In the last pass.
+  std::array<bool, kLimits> was_full_{};                  // In the last pass.
   bool is_turn_ahead_ = true;
   Run run_;
   // The class whose call last found no room. It keeps the turn if that call is turned away, or

@@ -44,7 +44,7 @@ class Origin : private CallGate::Caller {
 
   void add_to(Stats& stats) const;
   [[nodiscard]] bool has_open_writes() const { return !open_writes_.empty(); }
-  [[nodiscard]] bool is_backed_up() const { return gate_.is_backed_up(); }
+  [[nodiscard]] Intake intake() const { return gate_.intake(); }
 
   [[nodiscard]] NodeWindows& node_windows() { return gate_.node_windows(); }
 

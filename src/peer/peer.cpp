@@ -50,7 +50,7 @@ class Peer::Parts final : private RouterHost {
   }
 
   [[nodiscard]] bool has_open_writes() const { return origin_.has_open_writes(); }
-  [[nodiscard]] bool is_backed_up() const { return origin_.is_backed_up(); }
+  [[nodiscard]] Intake intake() const { return origin_.intake(); }
   void cancel(CallId id) { origin_.cancel(id); }
 
   void receive(Member from, Envelope&& envelope) {
@@ -413,7 +413,7 @@ bool Peer::has_exited(Member who) const { return parts_->context.has_exited(who)
 const View& Peer::view() const { return *parts_->context.view; }
 const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 bool Peer::has_open_writes() const { return parts_->has_open_writes(); }
-bool Peer::is_backed_up() const { return parts_->is_backed_up(); }
+Intake Peer::intake() const { return parts_->intake(); }
 Stats Peer::stats() const { return parts_->stats(); }
 uint64_t Peer::free_budget() const {
   const uint64_t budget = parts_->context.settings.memory_budget;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "flow/intake.h"
 #include "membership/context.h"
 #include "membership/membership.h"
 
@@ -46,8 +47,7 @@ class Peer {
   [[nodiscard]] uint64_t free_budget() const;
   // Whether a write that was sent has yet to be answered or settled.
   [[nodiscard]] bool has_open_writes() const;
-  // Whether callers that can wait should, before they copy more small calls.
-  [[nodiscard]] bool is_backed_up() const;
+  [[nodiscard]] Intake intake() const;
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.

@@ -83,7 +83,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] Member self() const { return net_.identity.self; }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
-  [[nodiscard]] bool is_backed_up() const override { return peer_->is_backed_up(); }
+  [[nodiscard]] Intake intake() const override { return peer_->intake(); }
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
     if (call.op == Op::kHome) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "flow/intake.h"
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
 #include "runtime/call_source.h"
@@ -25,7 +26,7 @@ class Machine {
   virtual void cancel(CallId id) = 0;                                // Likewise.
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
-  [[nodiscard]] virtual bool is_backed_up() const { return false; }  // As in Peer.
+  [[nodiscard]] virtual Intake intake() const { return {}; }
   virtual Time flush() = 0;  // Returns when to call it again at the latest.
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;

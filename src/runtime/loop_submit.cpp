@@ -68,6 +68,12 @@ bool is_slow_to_copy(CallSource::Pace pace, size_t first_bytes, size_t all_bytes
          (first_bytes >= kLargeValueBytes || all_bytes >= kBytesPerTurn);
 }
 
+// Whether to ask the rank if a call has time, before its value is copied.
+bool is_worth_sparing(const CallSource& source, size_t charge) {
+  return source.pace != CallSource::Pace::kAtOnce && charge >= kLargeValueBytes &&
+         !is_patient(source.retry_for);
+}
+
 bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
   return pace == CallSource::Pace::kAsNeeded &&
          (group.charged_calls >= kEnoughCalls || group.charged_bytes >= kMaxValueBytes);
@@ -87,6 +93,11 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() >= latest) break;
+    if (is_worth_sparing(source, charge) &&
+        reactor_.now() - began > machine_.intake().longest_wait) {
+      group->done(next++, {.status = Status::kUnavailable});
+      continue;
+    }
 
     const auto [end, bytes] = charge_turn(source, *group, next);
     // Meanwhile other threads drive the machine, and their calls end on time.
@@ -119,7 +130,8 @@ bool Loop::has_room(size_t charge, uint64_t room) const {
   const PendingCalls::Account account = PendingCalls::account_of(charge);
   // Ending more small calls than this at once would hold up the rank.
   if (account == PendingCalls::kSmall) room = std::min(room, kMaxValueBytes);
-  if (account == PendingCalls::kSmall && machine_.is_backed_up()) return false;
+  const Intake intake = machine_.intake();
+  if (!(account == PendingCalls::kSmall ? intake.takes_small : intake.takes_large)) return false;
   return machine_.calls.charged(account) < room;
 }
 

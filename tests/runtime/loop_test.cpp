@@ -22,10 +22,12 @@ class FaultyMachine : public Machine {
   }
   void cancel(CallId id) override { calls.complete(id, {Status::kCancelled}); }
   [[nodiscard]] uint64_t room() const override { return room_bytes; }
+  [[nodiscard]] Intake intake() const override { return taken; }
   Time flush() override { return kNever; }
   void stop(std::string_view reason) override { failure = reason; }
 
   bool refuses = false;
+  Intake taken;
   uint64_t room_bytes = 1 << 20;
   std::string failure;
 };
@@ -191,6 +193,17 @@ class Room : public testing::Test {
   FaultyMachine machine;
   Loop loop{reactor, machine};
 };
+
+TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankTakesNoneOrWouldTurnItAway) {
+  patience = 10ms;
+  loop.locked([&] { machine.taken = {.takes_large = false}; });
+  EXPECT_EQ(start(3, kLargeValueBytes), 0);
+  loop.locked([&] { machine.taken = {.longest_wait = -1s}; });
+  EXPECT_EQ(start(3, kLargeValueBytes), 0);
+  EXPECT_EQ(ended[Status::kUnavailable], 6);
+  EXPECT_EQ(start(3, 100), 3);
+  end_all();
+}
 
 TEST_F(Room, CallsThatFindNoneAreNotCopiedAndEndUnavailable) {
   EXPECT_EQ(start(100, 256 << 10), 4);
