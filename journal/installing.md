@@ -61,3 +61,9 @@ four cores each and mostly wait; ASan's took 8, and its build 6,100 processor-se
   The release build still compiles each file alone.
 - The longest tests, and those that run alone, start first. pip's build runs on idle cycles instead of alone.
 - The simulated ensemble hands a baton between threads. Its 20 seeds took 186 s in that run, and take under 20 on one core.
+- Tidewater's arithmetic is not instrumented under TSan, which takes a fifth off its time. On checkpoints it copies each block once more, which takes that back.
+
+## Old programs
+
+Against this tree, the examples of ebc0968 and of b7aa303 build and run: the rings in four languages, the ledger, Tidewater, and the MPI programs under MPICH. Their rings also run
+unrebuilt. The three Tidewaters print the same forecast. A snapshot of 3,000 keys from each restores whole, and opens whole with `open_snapshot`. Their Slurm script was not run.
