@@ -154,7 +154,7 @@ That scenario demands that one value above 32 MiB gets through links of 2 Gbit/s
 What runs out is the processor. The shaper cuts traffic into packets of 18 KB behind one lock, sending through it is half of the scenario's profile, and the scenario needs 1.7 cores.
 The failing runs had `--jobs 4` on four cores. With seeds 61 to 64 on four cores:
 
-| | Before this page | After |
+| | With pages copied | With all of this page |
 |---|---|---|
 | One scenario at a time | 2 of 2 kept | 4 of 4 kept, each with 4 or more such values written |
 | Four at a time | 0 of 4 | 0 of 4 |
