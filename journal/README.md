@@ -72,7 +72,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | [proof-of-loss](proof-of-loss.md): a rendezvous |
 | [closing-and-recovery](closing-and-recovery.md) | Ending a job, and rescuing one | [one-way-out](one-way-out.md): the roll call, and refusals |
 | [one-way-out](one-way-out.md) | One gate for every ending of a process | [proof-of-loss](proof-of-loss.md): exits on other machines |
-| [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | |
+| [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | [review](review.md): two seats |
 | [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
 | [launch](launch.md) | One step, spares and requeues | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
@@ -104,6 +104,6 @@ The last column names the entries that supersede a part of one. Read those first
 | [many-machines](many-machines.md) | The stall on 2,048 and 8,192 real ranks | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
 | [promises](promises.md) | The promises, checked from outside | |
-| [review](review.md) | Outside readings of the code, and of changed tests | |
+| [review](review.md) | Outside readings of the code, and of changed tests; two seats; what a reset forgets | |
 | [first-use](first-use.md) | A newcomer's first use | |
 | [caveats](caveats.md) | The manual's warnings, each tried as a fault | |

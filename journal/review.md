@@ -1,6 +1,6 @@
 # An outside reading of the code
 
-There were two readings, each by a model that had written none of the code.
+There were two readings before b7aa303, each by a model that had written none of the code. A [later one](#the-reading-after-the-new-designs) is at the end.
 
 | Reading | What it read |
 |---|---|
@@ -226,3 +226,50 @@ No setting was removed: each is documented and read.
 - `chaos --blocks 8G` means 8,000,000,000 bytes, where `HOLDFAST_MEMORY` and `plan` mean 8 GiB.
   Changing it could change recorded workloads.
 - The demo and the chaos run each turn public calls and results back into the rank's own.
+
+## The reading after the new designs
+
+This was by another model that had written none of the code. It supersedes "Two ranks and a rendezvous" in [proof-of-loss.md](proof-of-loss.md).
+[promises.md](promises.md) says which of the eased tests above are back at full strength.
+
+| Path | Read whole |
+|---|---|
+| A start-up | `bootstrap/{startup,rejoining,restart_checks}`, `rank/`, `lifecycle/{joins,recoveries,old_values}` |
+| An ending | `api/{session,way_out,process_exit}`, `lifecycle/{closer,roll_call,exit_reports}`, `council/last_call` |
+| A failover | `membership.cpp`, `detector/suspicions`, `council/requests`, `view/view_rules`, `replication/range` |
+| A put | `peer/{peer,origin,origin_retries,tickets}`, `flow/window`, `replication/{primary,writes,decide,records,pipeline,chain_policy,follower}` |
+| A large put | `replication/staging`, its dispatch in `peer/peer`, `guest/guest_calls` and most of `guest/gateway` |
+
+Of the rest of `api/`, `bootstrap/`, `flow/`, `peer/` and `transfer/` it read the comments, and the code only where one was unclear. It did not read `runtime/`, `storage/`,
+`snapshot/`, `recipes/`, `config/`, `kademlia/`, the proposer or the tests of paths.
+
+### Two seats
+
+In a council of two, a restart of one seat is decided by the other alone. With a shared directory it did so on a refused connection, and so could replace
+a process that ran behind a firewall (about one seed in 20,000). A note in the directory then had to keep the two halves from both serving.
+
+| Option | A user gains | A user pays |
+|---|---|---|
+| Leave it | A killed rank restarts on a spare unaided, if its old host still answers | A running rank can be replaced. `recover` may want `--accept-old-values`, as one seat could have run the job alone |
+| **Force a join only on the old kernel's word** | Neither of those | `recover --dead-ranks N` before that restart |
+
+The case that pays is narrow. A rank moves to a spare because its host is down, and a silent host needed `recover` already. A restart on the old host is as before.
+And a seat can now replace the other only once that has exited, so one seat of two decides nothing behind the other's back. That removed the search for a rival half, the second note of each restart, the wait
+for a refusal, and the special case in `recover`: 57 lines less in `src/`.
+
+### What a reset forgets
+
+`recover --reset-lost` empties a range, and with it the records that make a write happen once. Only a late copy in the network had been thought of. Three more cases gave wrong answers,
+each shown by a test in `tests/sim/lost_test.cpp` that fails with the rule switched off:
+
+| Case | Was | Is |
+|---|---|---|
+| A write is read, its answer is lost, and it is settled after the reset | "Never happened" | `InvalidArgument`: the outcome can no longer be known |
+| It has `retry_for`, and one view both finds the holders gone and resets the range | It happened again | `Unknown`, and then as above |
+| A guest's write lies with a paused gateway during the whole loss and reset | It happened, though it may have been settled as cancelled | It is refused |
+
+A rank knows the generation in which it last sent a write. A guest has no view, so its grant of write IDs now carries the gateway's epoch, and a range the epoch of its last reset.
+Gateways renew all grants after a reset, so a guest's later writes need no second try. `Lost` was weighed as the settle's answer, but it is a kind of `Unavailable`, which
+tells a caller that the write did not happen. `InvalidArgument` already meant "too old to know", and every caller handles it.
+
+The search could not find these: it resets only after its history has been checked. That is still so.
