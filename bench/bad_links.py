@@ -69,8 +69,8 @@ class Run:
         self._errors.unlink()
         return report
 
-    def drop(self, rules: list[str]) -> None:
-        body = "".join(f"{rule} drop\n" for rule in rules)
+    def drop(self, rules: list[str], fate: str = "drop") -> None:
+        body = "".join(f"{rule} {fate}\n" for rule in rules)
         chain = f"chain faults {{\ntype filter hook forward priority 1;\n{body}}}"
         table = f"table ip bad\nflush table ip bad\ntable ip bad {{\n{chain}\n}}\n"
         self._do(self._router, "nft -f -", table)
@@ -192,6 +192,24 @@ def narrow_link(run: Run) -> Report:
     return for_12_seconds(run, LARGE, apply)
 
 
+def resets(run: Run) -> Report:
+    """Seven bursts of 3 s. The figure is the longest wait that ended in the 5 s after each."""
+    starts = range(1, 57, 8)
+    run.start("--blocks 0 --block-rate 0", 57)
+    for second in starts:
+        run.at(second)
+        run.drop(["tcp flags & rst == 0 numgen random mod 100 < 2"], "reject with tcp reset")
+        run.at(second + 3)
+        run.drop([])
+    report = run.finish()
+    stalls = [(n * report["tick_ms"] / 1000, each) for n, each in enumerate(report["ticks"])]
+    longest = [
+        round(max(each["small_stall_ms"] for at, each in stalls if second + 3 <= at < second + 8))
+        for second in starts
+    ]
+    return {"stalls_ms": longest} | verdict(report)
+
+
 ROWS: dict[str, Callable[[Run], Report]] = {
     "chassis-returns": chassis_returns,
     "half-speed": half_speed,
@@ -200,6 +218,7 @@ ROWS: dict[str, Callable[[Run], Report]] = {
     "large-packets": large_packets,
     "large-packets-at-once": lambda run: large_packets(run, 0),
     "narrow-link": narrow_link,
+    "resets": resets,
 }
 
 
