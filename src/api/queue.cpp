@@ -14,6 +14,8 @@
 namespace holdfast::core {
 namespace {
 
+constexpr Duration kFarOff = std::chrono::hours(24 * 365);  // Added to a clock, it still fits.
+
 constexpr const char* kNotStarted =
     "time ran out before this call started, as too many others were under way; repeat it, or set "
     "retry_for";
@@ -59,8 +61,22 @@ struct Queue::Mailbox {
     busy.erase(busy.find(began));
   }
 
+  void add_wait(Clock::time_point timeout) {
+    const std::scoped_lock lock(mutex);
+    timeouts.insert(timeout);
+  }
+  void remove_wait(Clock::time_point timeout) {
+    const std::scoped_lock lock(mutex);
+    timeouts.erase(timeouts.find(timeout));
+  }
+  Clock::time_point first_timeout() {
+    const std::scoped_lock lock(mutex);
+    return timeouts.empty() ? Clock::time_point::max() : *timeouts.begin();
+  }
+
   std::mutex mutex;
-  absl::btree_multiset<Clock::time_point> busy;  // When those groups began.
+  absl::btree_multiset<Clock::time_point> busy;      // When those groups began.
+  absl::btree_multiset<Clock::time_point> timeouts;  // Of the waits that have not finished.
   std::deque<Finished> finished;
   std::atomic<size_t> count = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
@@ -72,11 +88,13 @@ struct Queue::Group {
     Shape shape;
     uint32_t index;
     bool started = false;
+    Clock::time_point timeout;  // Of a wait.
   };
 
   void finish(const Member& member, Outcome&& outcome) {
     mailbox->post({member.shape, member.index, member.started, std::move(outcome)});
     if (member.shape.op == HOLDFAST_WAIT) {
+      mailbox->remove_wait(member.timeout);
       --mailbox->waits;
     } else if (--busy == 0) {
       mailbox->remove_busy(began);
@@ -127,13 +145,19 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
       mailbox_->post({.shape = Shape(call), .index = index, .fault = fault});
     } else {
       group->members.push_back({Shape(call), index});
-      group->busy += call.op != HOLDFAST_WAIT ? 1 : 0;
+      if (call.op == HOLDFAST_WAIT) {
+        const auto timeout = began + std::min<Duration>(checked_timeout(call.timeout), kFarOff);
+        mailbox_->add_wait(group->members.back().timeout = timeout);
+      } else {
+        ++group->busy;
+      }
     }
   }
   mailbox_->waits += group->members.size() - group->busy;
   // Wait for room only until the oldest call's deadline, so that the caller gets its result in
-  // time.
-  const auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
+  // time. A wait's time counts from its timeout.
+  auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
+  if (mailbox_->waits > 0) oldest = std::min(oldest, mailbox_->first_timeout());
   if (group->busy == 0) group->work.reset();
 
   const auto charge = [&](size_t place) { return charge_of(calls[group->members[place].index]); };

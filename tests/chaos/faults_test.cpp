@@ -95,6 +95,15 @@ TEST_F(DroppedPackets, ANodeIsolatedForLongerThanEveryTimerFindsItsWayBack) {
   EXPECT_EQ(report.timeline.views.back().suspended, 0) << to_text(report);
 }
 
+// The submits of its other calls wait for room meanwhile.
+TEST_F(DroppedPackets, TheWaitsOfACutOffDomainEndInTime) {
+  Plan plan = small_plan({"partition:domain=1@1+6"}, 8);
+  plan.shape = {.nodes = 16, .ranks_per_node = 1, .nodes_per_domain = 4};
+  plan.rate = 8;
+  plan.probe_rate = 2;
+  survive(plan);
+}
+
 TEST_F(DroppedPackets, NoStepEscapesTheDeadlineWhenLinksWorkOneWay) {
   expect_failover_and_repair(survive(small_plan({"mute:node=2@1+3", "deafen:node=7@1+3"}, 12)));
 }
