@@ -46,3 +46,13 @@ Each was replayed at its own commit, and then again with the change that its ver
 | 91000810 | The check's. An accusation from the storm arrived 4.7 s after healing, and suspended a rank for 132 ms | If the view changed during the last rest, the run demands full copies and rest once more |
 
 Our mistake had been to stop at a story that fitted the trace's last lines.
+
+## A roll from an older view
+
+204,800 fresh seeds at `ffb429c` gave no wrong or lost value, but in 120152073 and 120155102 **a job ended under a rank that was at work**. Its council was dead, so the roll went round the ring.
+A rank that had been paused passed the roll over a process that had exited, and did not know of its restart. A rank that did know took the roll as proof, in one case 18 views later.
+A roll now counts only in the view in which it was sent, and one from an older view brings its sender the newer one. `Close.ARollFromAnOlderView…` scripts it, and fails without the rule.
+
+The search needed about 100,000 seeds for each of these. On 256 cores it takes a minute, so it is worth running after every change.
+
+In 120164226 the council died with a domain. A node had come back 28 ms before, and had yet to get its seat again, so the check came too early.

@@ -244,7 +244,7 @@ class Membership::Roles {
     closer_.on_farewell(from, farewell);
   }
 
-  void handle(Member /*from*/, Epoch /*epoch*/, Roll&& /*roll*/) { closer_.on_roll(); }
+  void handle(Member from, Epoch epoch, Roll&& /*roll*/) { closer_.on_roll(from, epoch); }
 
   [[nodiscard]] bool trusts(Member from, Epoch epoch) const {
     return epoch.era != context_.view->epoch().era || acceptor_.listens_to(from, *context_.view);

@@ -229,6 +229,29 @@ TEST(Close, MakesNoRankHearFromAllWithOrWithoutACouncil) {
   }
 }
 
+// The first rank of the ring knows only of a process that has exited, and passes the roll over it.
+TEST(Close, ARollFromAnOlderViewDoesNotEndTheJobUnderARestartedRank) {
+  WarmTroupe job(7, 1, 1);
+  std::vector<Rank> ring = job.ranks_where([](Rank) { return true; });
+  std::ranges::sort(ring, {}, [&](Rank rank) { return job.view().ring().position(rank); });
+  const Rank behind = ring.front();
+  const Rank worker = ring[3];
+  const Rank last = ring.back();
+  job.drop([&](const Letter& letter) { return letter.to.rank == behind; });
+  job.set({worker}, State::kKilled);
+  job.run(2s);
+  ASSERT_EQ(job.restart(worker, last), Status::kOk);
+  job.run(2s);
+  job.set({ring[1], ring[2], ring[4], ring[5]}, State::kKilled);
+  for (const Rank rank : {behind, last}) job.call(rank, {.op = Op::kClose, .timeout = 50s});
+  job.run(10s);
+  ASSERT_GT(job.count("roll_called"), 0U);
+  EXPECT_FALSE(job.actor(worker).context.closed());
+
+  job.fate = nullptr;
+  EXPECT_LT(time_to_succeed(job, {job.call(worker, {.op = Op::kClose, .timeout = 50s})}), 10s);
+}
+
 TEST(Close, EndsInALargeJobForARankThatFindsEveryPortClosed) {
   WarmTroupe job(100, 2, 25, 8);
   job.set(job.ranks_where([](Rank rank) { return rank != Rank{1}; }), State::kKilled);

@@ -26,7 +26,7 @@ class Closer {
   void on_call(CallId id, const Call& call);
   void on_view();
   void on_heard(Member from) { record_check_.on_heard(from); }
-  void on_roll() { roll_call_.on_roll(); }
+  void on_roll(Member from, Epoch epoch) { roll_call_.on_roll(from, epoch); }
   void on_farewell(Member from, const Farewell& farewell);
   void on_link_lost(Member peer) { farewells_.on_link_lost(peer); }
   void end_all(Status status);

@@ -13,8 +13,9 @@ constexpr Duration kRound = seconds(1);
 
 void RollCall::on_finished() { due_ = std::min(due_, context_.now + kFirstRoundAfter); }
 
-void RollCall::on_roll() {
-  if (!std::exchange(has_roll_, true) && due_ != kNever) due_ = context_.now;
+void RollCall::on_roll(Member from, Epoch epoch) {
+  if (epoch < context_.view->epoch()) return context_.send(from, Nudge{});
+  if (std::exchange(roll_of_, epoch) != epoch && due_ != kNever) due_ = context_.now;
 }
 
 bool RollCall::council_is_gone() const {
@@ -53,7 +54,7 @@ void RollCall::pass_on() {
 // The roll is passed on again in every round, as the next rank may have exited with it.
 Time RollCall::tick() {
   if (context_.now < due_) return due_;
-  if (council_is_gone() && (has_roll_ || is_first())) pass_on();
+  if (council_is_gone() && (roll_of_ == context_.view->epoch() || is_first())) pass_on();
   return due_ = context_.now + kRound;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "membership/context.h"
 
 namespace holdfast::core {
@@ -9,13 +11,14 @@ namespace holdfast::core {
 // rank hears from more than its neighbour. If it gets all the way, nobody is left to serve.
 //
 // Neither silence nor a refusal lets it pass a rank. That rank may be at work behind a cut cable or
-// a firewall, and those that have finished may hold its last copies.
+// a firewall, and those that have finished may hold its last copies. And a roll counts only within
+// one view, since a rank that has exited in an older view may be at work again in a newer one.
 class RollCall {
  public:
   explicit RollCall(const Context& context) : context_(context) {}
 
   void on_finished();
-  void on_roll();
+  void on_roll(Member from, Epoch epoch);
   Time tick();
 
   [[nodiscard]] bool everyone_is_done() const { return everyone_is_done_; }
@@ -27,8 +30,8 @@ class RollCall {
   void pass_on();
 
   const Context& context_;
-  Time due_ = kNever;  // Until this rank has finished.
-  bool has_roll_ = false;
+  Time due_ = kNever;             // Until this rank has finished.
+  std::optional<Epoch> roll_of_;  // The view of the last roll that came.
   bool everyone_is_done_ = false;
 };
 
