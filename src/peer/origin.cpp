@@ -247,6 +247,10 @@ void Origin::send(uint64_t number, Pending& pending) {
   if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + backstop(pending));
 
+  hand_on(std::move(request), pending);
+}
+
+void Origin::hand_on(Request&& request, Pending& pending) {
   const bool is_own = pending.target == context_.self.rank;
   pending.first_hop = is_own || (pending.is_block() && pending.detours == 0)
                           ? pending.target
@@ -254,11 +258,11 @@ void Origin::send(uint64_t number, Pending& pending) {
   if (is_own) {
     if (pending.is_block()) *pending.has_left = true;
     own.push_back(std::move(request));
-  } else if (call.value.large()) {
+  } else if (pending.call.value.large()) {
     const Time expires = request.expires;
-    blocks_.send(view.member(pending.first_hop), std::move(request), pending.permit.credit,
-                 expires);
-    if (pending.is_block()) blocks_.watch(call.value, pending.has_left);
+    blocks_.send(context_.view->member(pending.first_hop), std::move(request),
+                 pending.permit.credit, expires);
+    if (pending.is_block()) blocks_.watch(pending.call.value, pending.has_left);
   } else {
     context_.send(pending.first_hop, std::move(request));
   }

@@ -114,6 +114,7 @@ class Origin : private CallGate::Caller {
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
   void send(uint64_t number, Pending& pending);
+  void hand_on(Request&& request, Pending& pending);
   static void note_attempt(Pending& pending);
   void on_held(Pending& pending);
   void renew_wait(uint64_t number, Pending& pending);

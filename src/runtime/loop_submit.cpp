@@ -68,10 +68,11 @@ bool is_slow_to_copy(CallSource::Pace pace, size_t first_bytes, size_t all_bytes
          (first_bytes >= kLargeValueBytes || all_bytes >= kBytesPerTurn);
 }
 
-// Whether to ask the rank if a call has time, before its value is copied.
-bool is_worth_sparing(const CallSource& source, size_t charge) {
+// Whether the rank would turn a large call away, so that its value need not be copied.
+bool would_be_turned_away(const Machine& machine, const CallSource& source, size_t charge,
+                          Duration waited) {
   return source.pace != CallSource::Pace::kAtOnce && charge >= kLargeValueBytes &&
-         !is_patient(source.retry_for);
+         !is_patient(source.retry_for) && waited > machine.intake().longest_wait;
 }
 
 bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
@@ -93,8 +94,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() >= latest) break;
-    if (is_worth_sparing(source, charge) &&
-        reactor_.now() - began > machine_.intake().longest_wait) {
+    if (would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
       group->done(next++, {.status = Status::kUnavailable});
       continue;
     }
