@@ -57,7 +57,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [who-is-refused](who-is-refused.md) | Who is refused under overload, and `retry_for` | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
 | [io-loop](io-loop.md) | Which thread does the I/O | |
-| [packets](packets.md) | Fewer packets and less work for each call | |
+| [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds |
+| [chain](chain.md) | Rounds that pass from follower to follower | |
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
 
