@@ -78,5 +78,14 @@ class Cables:
             ]
         _run("tc", "-batch", "-", text="\n".join(lines) + "\n")
 
+    def narrow(self, node: int, megabits: float, queue_ms: int = 20) -> None:
+        """Changes the rate and the queue of one node that was shaped."""
+        port, rate = f"1:{node + 1:x}", f"{int(megabits * 1000)}kbit"
+        lines = [
+            f"class change dev lo classid {port} htb rate {rate} burst 64k quantum 9000",
+            f"qdisc replace dev lo parent {port} bfifo limit {int(megabits * 125 * queue_ms)}",
+        ]
+        _run("tc", "-batch", "-", text="\n".join(lines) + "\n")
+
     def unshape(self) -> None:
         _run("tc", "qdisc", "delete", "dev", "lo", "root")

@@ -174,6 +174,8 @@ class Checks:
                 allowed |= {"conflict", "cancelled"}
             if call.op in ("erase", "erase_if"):
                 allowed.remove("full")
+            if call.key.startswith("careless/"):
+                allowed.add("interrupted")
             if call.process in self._left_behind:
                 allowed.add("closed")
             if call.op in ("put_part", "barrier"):

@@ -235,6 +235,17 @@ class Job:
         self.alive[alias].facts.left_behind = True
         return alias
 
+    def try_to_replace(self, ranks: list[int], spare: int, seconds: float) -> list[int]:
+        """Starts ranks that still run again, for so long. Returns those whose `open` ended."""
+        old = {rank: self.alive.pop(rank) for rank in ranks}
+        self.start(ranks, spare)
+        time.sleep(seconds)
+        opened = self.drop_unanswered(ranks)
+        self.kill(opened)
+        del self.record.processes[-len(ranks) :]
+        self.alive.update(old)
+        return opened
+
     def calls(self) -> list[Call]:
         return [call for path in sorted(self.folder.glob("*.calls")) for call in load_calls(path)]
 

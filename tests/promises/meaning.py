@@ -30,6 +30,8 @@ def settled(calls: list[Call]) -> list[Call]:
     }
 
     def resolve(call: Call) -> Call:
+        if call.status == "interrupted":
+            return replace(call, status="open", end=NEVER)
         if call.status != "unknown" or call.op not in WRITES:
             return call
         if (last := results.get((call.process, call.id))) is None:

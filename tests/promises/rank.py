@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 import holdfast
+from careless import Careless, lock_memory
 from client import Client, Fields, name_of
 from member import Member
 from workload import Workload
@@ -163,6 +164,14 @@ class Rank:
         """Plays a part in an ensemble, beside the load."""
         play = partial(getattr(Member(self.client, self._stop), role), **arguments)
         play() if wait else self._spawn(play)
+
+    def be_careless(self, rest: float, seconds: float, locked: bool) -> None:
+        """One thread goes on until the load stops, and this one for so many seconds."""
+        if locked:
+            lock_memory()
+        label = self.client.label
+        self._spawn(Careless(self.client, f"{label}.thread").run, rest, self._stop)
+        Careless(self.client, label).run_with_signals(rest, seconds)
 
     def exit(self, code: int) -> None:
         sys.exit(code)

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from client import LABEL_BYTES, Client
+from client import LABEL_BYTES, Client, name_of
 from record import LEDGER_KEYS, MIB
 
 HOT_KEYS = 3
@@ -137,6 +137,23 @@ class Workload:
         if self.client.put(key, self._block_size(8))["status"] == "ok":
             self.client.call("get", key)
             self.client.call("erase", key)
+
+    def twins(self) -> None:
+        """The same bytes under two new keys, so that one may be refused while the other moves."""
+        value = self.client.value(self.dice.choice([0, 33_000, 70_000, 130_000, 140_000, MIB]))
+        pairs = [(self._new_key("twin"), value) for _ in range(2)]
+        asks = [{"op": "put", "key": key, "sent": name_of(value)} for key, _ in pairs]
+        self.client.record(asks, lambda: self.client.store.put_many(pairs))
+
+    def light(self) -> None:
+        """Small enough for a round that passes from follower to follower."""
+        key = f"light/{self.dice.randrange(40)}"
+        if self.dice.random() < 0.2:
+            self.client.put(self._new_key("cold"), 100)
+        elif self.dice.random() < 0.6:
+            self.client.call("get", key)
+        else:
+            self._read_and_change(key, 100)
 
     def middle(self) -> None:
         """Of 32 to 128 KiB. Half are within a byte of either end, where the path changes."""

@@ -5,6 +5,7 @@ from trial import SCENARIOS as ALL
 from . import (
     absences,
     blocks,
+    buffers,
     crashes,
     endings,
     ensembles,
@@ -15,13 +16,16 @@ from . import (
     operators,
     overload,
     patience,
+    rounds,
     series,
+    snapshots,
 )
 
 __all__ = [
     "ALL",
     "absences",
     "blocks",
+    "buffers",
     "crashes",
     "endings",
     "ensembles",
@@ -32,5 +36,7 @@ __all__ = [
     "operators",
     "overload",
     "patience",
+    "rounds",
     "series",
+    "snapshots",
 ]

@@ -129,6 +129,30 @@ def arrays_repeated(trial: Trial) -> None:
     trial.end()
 
 
+@scenario
+def arrays_of_sleepers(trial: Trial) -> None:
+    """Writers of large arrays are away until the job has freed their chunks, and then go on."""
+    cables = Cables()
+    cables.shape(8, 1000)
+    job = trial.launch(Shape(nodes=8, nodes_per_domain=2))
+    trial.load(LIGHT, threads=1, steps_a_second=50)
+    keys = [f"array/{rank}" for rank in range(3)]
+    for rank, key in enumerate(keys):
+        job.ask([rank], "act", role="arrays", keys=keys, written=[key], sizes=5, rest=0.001)
+    job.ask([3], "act", role="arrays", keys=keys, written=[], sizes=5, rest=0.2)
+    for _ in range(3):
+        trial.nap(2, 3)
+        job.pause([0, 1])
+        cables.cut([2], trial.others([2]))
+        trial.nap(8, 12)
+        cables.mend()
+        job.resume([0, 1])
+    trial.nap(3)
+    _demand_some(trial, "get_array")
+    cables.unshape()
+    trial.end()
+
+
 def _rerun(trial: Trial, gangs: list[list[int]]) -> None:
     """Each gang takes the model over from the last, whose members are paused, killed or left on."""
     job = trial.job

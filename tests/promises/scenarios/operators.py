@@ -106,3 +106,28 @@ def absent_holders(trial: Trial) -> None:
         trial.demand_recovery()
         job.await_safety()
     trial.end()
+
+
+@scenario
+def hasty_operator(trial: Trial) -> None:
+    """A key's last holders are behind a firewall. Neither a reset nor a restart may cost it."""
+    cables = Cables()
+    job = trial.launch(Shape(nodes=16, nodes_per_domain=4, settings={"COPIES": "3"}))
+    trial.stock(800, 100)
+    trial.load({"cold": 1, "warm": 2, "count": 1}, threads=1, steps_a_second=200)
+    for deaths in (0, 2):
+        key = f"stock/100/{trial.dice.randrange(800)}"
+        holders = trial.dice.sample(_holders(job, key), 3)
+        dead, hidden = holders[:deaths], holders[deaths:]
+        cables.cut(holders, trial.others(holders), RESET)
+        job.kill(dead)
+        job.ask(trial.others(holders)[:1], "read", keys=[key], seconds=2)
+        job.command("recover", "--reset-lost", exit_codes=(0, 1, 2))
+        opened = job.try_to_replace(hidden, spare=16, seconds=4)
+        trial.demand(not opened, f"restarts replaced {opened}, the last holders of {key}")
+        job.command("recover", "--reset-lost", exit_codes=(0, 1, 2))
+        cables.mend()
+        trial.demand_recovery()
+        trial.restart(dead)
+        job.await_safety()
+    trial.end()

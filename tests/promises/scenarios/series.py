@@ -13,7 +13,7 @@ from trial import EVERYTHING, Trial, scenario
 
 @scenario
 def loss_after_pauses(trial: Trial) -> None:
-    """Eight pauses make the job wary. Then a node that had paused, and another, lose power."""
+    """Eight nodes pause in turn. Then one of them, and another, lose power."""
     cables = Cables()
     job = trial.launch(Shape(nodes=12, nodes_per_domain=3, ranks_per_node=2, settings=FORWARDING))
     trial.load({**EVERYTHING, "block": 0}, threads=2, steps_a_second=500)
@@ -126,4 +126,36 @@ def prefixes_erased(trial: Trial) -> None:
         trial.demand(task.number == 4000, f"of 4000 keys, {show(task)}")
         erases = (replace(task, op="erase", key=f"{task.key}{index}") for index in range(4000))
         job.record.calls += erases
+    trial.end()
+
+
+@scenario
+def flappers_needed(trial: Trial) -> None:
+    """Three of 7 nodes pause until the job keeps them out. Then two others die."""
+    job = trial.launch(Shape(nodes=7, nodes_per_domain=1))
+    trial.load({"light": 3, "count": 1}, threads=2, steps_a_second=300)
+    nodes = trial.dice.sample(range(7), 5)
+    for _ in range(12):
+        job.pause(nodes[:3])
+        trial.nap(0.7)
+        job.resume(nodes[:3])
+        trial.nap(1, 2)
+    job.kill(nodes[3:])
+    trial.demand_recovery()
+    trial.end()
+
+
+@scenario
+def slow_node_needed(trial: Trial) -> None:
+    """One of 5 nodes cannot carry its load for 70 s. As its link is mended, two others die."""
+    cables = Cables()
+    cables.shape(5, 1000)
+    job = trial.launch(Shape(nodes=5, nodes_per_domain=1))
+    trial.load({"light": 3, "warm": 1}, threads=8, steps_a_second=500)
+    slow, *victims = trial.dice.sample(range(5), 3)
+    cables.narrow(slow, 0.3, queue_ms=1500)
+    trial.nap(70)
+    cables.unshape()
+    job.kill(victims)
+    trial.demand_recovery()
     trial.end()
