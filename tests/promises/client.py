@@ -49,7 +49,8 @@ class Client:
         self.store = store
         self.label = label
         self.phase = "load"
-        self.unsettled: queue.SimpleQueue[tuple[int, int]] = queue.SimpleQueue()
+        # Not a SimpleQueue, whose timed get can hang in Python 3.11 under signals and forks.
+        self.unsettled: queue.Queue[tuple[int, int]] = queue.Queue()
         # Unbuffered, so that SIGKILL loses nothing.
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self._ids = itertools.count(1)
