@@ -15,6 +15,8 @@ from meaning import ANSWERED, UNDECIDED, by_key, settled, show, steps_of, value_
 from record import NEVER, READS, WRITES, Call, Record
 
 CALL_SECONDS = 2.0
+# The manual gives a guest 0.3 s beyond `retry_for`. The rest is for waking the caller.
+RETRY_SLACK = 0.4
 RECOVERY_SECONDS = 30.0
 CLOSE_SECONDS = 45.0
 # No document gives this figure. It is for messages in flight and for the workload's own values.
@@ -42,6 +44,13 @@ class Checks:
     @cached_property
     def keys(self) -> dict[str, list[Call]]:
         return by_key(self.calls)
+
+    @cached_property
+    def _written(self) -> dict[tuple[str, int], str]:
+        return {(call.process, call.id): call.key for call in self.calls if call.op in WRITES}
+
+    def _key_of(self, call: Call) -> str:
+        return self._written.get((call.process, call.about), call.key)
 
     def saved(self) -> Breaches:
         """A key that had one write, which was acknowledged, has that value ever after."""
@@ -117,7 +126,8 @@ class Checks:
         """Once the job is well again, a live process learns what became of its writes."""
         gone = {p.name for p in self.record.processes if p.killed_at < NEVER or p.left_behind}
         for call in settled(self.calls) if self.record.must_recover else ():
-            if call.op in WRITES and call.status == "unknown" and call.process not in gone:
+            is_excused = call.process in gone or call.key in self.record.lost
+            if call.op in WRITES and call.status == "unknown" and not is_excused:
                 yield f"{show(call)} was never settled"
 
     def scans(self) -> Breaches:
@@ -149,15 +159,18 @@ class Checks:
             if call.op not in UNTIMED:
                 end = min(call.end, killed.get(call.process, NEVER))
                 asked = call.timeout if call.timeout > CALL_SECONDS else 0
-                asked += self.record.retry_for
-                if (took := self.running_time(call, end)) > asked + CALL_SECONDS:
+                limit = asked + CALL_SECONDS
+                if self.record.retry_for:
+                    limit = call.timeout + self.record.retry_for + RETRY_SLACK
+                if (took := self.running_time(call, end)) > limit:
                     yield f"{show(call)} took {took:.3f} s"
 
     def patient(self) -> Breaches:
         """With `retry_for`, a call fails only when that time is up."""
         for call in self.calls:
             is_early = call.end - call.begin < self.record.retry_for - 1
-            if call.status in ("unavailable", "unknown") and is_early:
+            is_lost = call.status == "unknown" and self._key_of(call) in self.record.lost
+            if call.status in ("unavailable", "unknown") and is_early and not is_lost:
                 yield show(call)
 
     def ensembles(self) -> Breaches:
@@ -182,6 +195,8 @@ class Checks:
                 allowed.add("conflict" if call.op == "put_part" else "timeout")
             if self.record.may_lose:
                 allowed.add("lost")
+            if self._key_of(call) in self.record.lost:
+                allowed.add("invalidargument" if call.op == "settle" else "lost")
             if call.op == "too_many":
                 allowed = {"invalidargument"}
             if call.op == "settle":

@@ -96,6 +96,16 @@ def two_instants(record: Record) -> None:
     del record.calls[42].items["probe/0"]
 
 
+def another_key_lost(record: Record) -> None:
+    record.lost = {"elsewhere"}
+    record.calls[5].status = "lost"
+
+
+def overrun(record: Record) -> None:
+    record.retry_for = 3
+    record.calls[5].end = record.calls[5].begin + 3.5
+
+
 FORGERIES: dict[str, tuple[str, Forgery]] = {
     "an acknowledged put is gone": ("saved", call(17, status="none", seen=None, version=0)),
     "a key stays unreadable": ("audited", call(17, status="unavailable", seen=None)),
@@ -142,6 +152,8 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "close fails": ("closes", call(25, status="timeout")),
     "close does not wait": ("closes", call(23, op="close")),
     "a key is Lost in a job that lost none": ("explicit", call(5, status="lost")),
+    "a key is Lost beside the one that was": ("explicit", another_key_lost),
+    "retry_for overruns": ("prompt", overrun),
     "retry_for gives up early": ("patient", lambda record: setattr(record, "retry_for", 9)),
     "an older array": ("ensembles", call(31, seen="A")),
     "a torn array": ("ensembles", call(31, seen="AB")),

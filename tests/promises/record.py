@@ -10,6 +10,7 @@ from pathlib import Path
 NEVER = math.inf
 MIB = 1 << 20
 LEDGER_KEYS = 6000
+COUNTERS = 4
 WRITES = ("put", "put_if", "erase", "erase_if", "add")
 READS = ("get", "get_into", "wait", "loaded")
 
@@ -74,8 +75,10 @@ class Record:
     blows: list[float] = field(default_factory=list)
     # False if the job was hurt beyond the promises, and so may refuse for ever.
     must_recover: bool = True
-    # True if every holder of some key was killed, or refused connections.
+    # True if so many were killed that any key may have lost every holder.
     may_lose: bool = False
+    # The keys whose holders were all killed, and which were then reset.
+    lost: set[str] = field(default_factory=set)
     memory_budget: int = 0
     retry_for: float = 0.0
 

@@ -9,11 +9,10 @@ import time
 from collections.abc import Callable
 
 from client import LABEL_BYTES, Client, name_of
-from record import LEDGER_KEYS, MIB
+from record import COUNTERS, LEDGER_KEYS, MIB
 
 HOT_KEYS = 3
 WARM_KEYS = 200
-COUNTERS = 4
 BLOCKS = 24
 
 

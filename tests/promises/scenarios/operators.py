@@ -7,7 +7,7 @@ import time
 
 from cables import RESET, Cables
 from job import Job, Shape
-from record import Call
+from record import COUNTERS, Call
 from trial import EVERYTHING, Trial, scenario
 
 
@@ -38,6 +38,13 @@ def _holders(job: Job, key: str) -> list[int]:
     return [each["rank"] for each in json.loads(job.command("locate", key, "--json"))["holders"]]
 
 
+def _reset(job: Job, lost: set[str]) -> None:
+    began = time.monotonic()
+    job.command("recover", "--reset-lost")
+    job.record.lost |= lost
+    job.record.calls += [Call("erase", key, began, time.monotonic(), "ok") for key in lost]
+
+
 @scenario
 def reset_lost(trial: Trial) -> None:
     """Every holder of a key dies. It is Lost until it is reset, and no other key is."""
@@ -50,7 +57,6 @@ def reset_lost(trial: Trial) -> None:
     holders = _holders(job, key)
     job.pause(holders)
     job.kill(holders)
-    job.record.may_lose = True
     reader = trial.dice.choice(list(job.alive))
     job.ask([reader], "read", keys=keys, seconds=4)
     trial.demand(job.verdict() == "lost", "status does not say that keys are lost")
@@ -58,15 +64,42 @@ def reset_lost(trial: Trial) -> None:
     trial.demand(key in lost, f"{key} was read after the death of its holders {holders}")
     told = {call.key for call in job.calls() if call.status == "lost"}
     trial.demand(told == lost, f"{sorted(told ^ lost)} are either unreadable or Lost, but not both")
-    began = time.monotonic()
-    job.command("recover", "--reset-lost")
-    job.record.calls += [Call("erase", key, began, time.monotonic(), "ok") for key in lost]
+    _reset(job, lost)
     job.ask([reader], "read", keys=keys, seconds=10)
     # The versions of the new values must still be above those of the lost ones.
     job.ask([reader], "claim", keys=keys)
     trial.demand_recovery()
     trial.demand(job.verdict() in ("safe", "degraded"), "status says that keys are unusable")
     trial.end()
+
+
+@scenario
+def reset_under_writes(trial: Trial) -> None:
+    """A counter's holders die with answers unsent. No add may happen again after the reset."""
+    cables = Cables()
+    counters = [f"count/{index}" for index in range(COUNTERS)]
+    for settings in ({}, {"RETRY_FOR": "20"}):
+        job = trial.launch(Shape(12, 3, settings={"COPIES": "3", **settings}))
+        trial.load({"count": 1}, threads=4, steps_a_second=1000)
+        guests = [-1, -2, -3]
+        trial.restart(guests)
+        holders = _holders(job, counters[0])
+        reader, *others = trial.dice.sample(trial.others(holders), 9)
+        trial.nap(1)
+        cables.cut_one_way(holders, others[:4])
+        trial.nap(0.1)
+        job.pause(holders)
+        job.kill(holders)
+        trial.nap(0.5)
+        job.ask([reader], "read", keys=counters, seconds=2)
+        _reset(job, {call.key for call in job.calls() if call.status == "lost"})
+        trial.demand(counters[0] in job.record.lost, f"{counters[0]} outlived {holders}")
+        cables.mend()
+        trial.demand_recovery(hurt=guests)
+        trial.nap(2)
+        job.ask(guests, "rest", seconds=10)
+        job.dismiss(guests)
+        trial.end()
 
 
 @scenario

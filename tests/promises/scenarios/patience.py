@@ -62,3 +62,22 @@ def patient_on_thin_links(trial: Trial) -> None:
     job.dismiss(guests)
     cables.unshape()
     trial.end()
+
+
+@scenario
+def patience_runs_out(trial: Trial) -> None:
+    """Stalls outlast a `retry_for` of 3 s. Calls must end then, and no sooner."""
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2, settings={"RETRY_FOR": "3"}))
+    trial.load({**COUNTED, "twins": 2}, threads=6, steps_a_second=100)
+    guests = [-1, -2, -3]
+    trial.restart(guests)
+    for seconds in (2.8, 3.0, 3.2, 7):
+        trial.nap(1.5)
+        job.pause(sleepers := trial.dice.sample(range(6), 4))
+        trial.nap(seconds)
+        job.resume(sleepers)
+    trial.demand_recovery(hurt=guests)
+    job.ask(guests, "rest", seconds=10)
+    job.dismiss(guests)
+    trial.demand(any(call.status == "unknown" for call in job.calls()), "no time ran out")
+    trial.end()
