@@ -91,6 +91,7 @@ def reset_under_writes(trial: Trial) -> None:
         job.pause(holders)
         job.kill(holders)
         trial.nap(0.5)
+        job.declare_dead(holders)  # The cut hides their deaths from some ranks.
         job.ask([reader], "read", keys=counters, seconds=2)
         _reset(job, {call.key for call in job.calls() if call.status == "lost"})
         trial.demand(counters[0] in job.record.lost, f"{counters[0]} outlived {holders}")
