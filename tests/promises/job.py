@@ -50,6 +50,8 @@ class Life:
     owed: int = 1
 
     def memory(self, kind: str) -> int:
+        if self.child.returncode is not None:
+            return 0
         status = Path(f"/proc/{self.child.pid}/status").read_text()
         found = re.search(kind + r":\s*(\d+) kB", status)
         return int(found[1]) << 10 if found else 0

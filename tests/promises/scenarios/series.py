@@ -135,11 +135,11 @@ def flappers_needed(trial: Trial) -> None:
     job = trial.launch(Shape(nodes=7, nodes_per_domain=1))
     trial.load({"light": 3, "count": 1}, threads=2, steps_a_second=300)
     nodes = trial.dice.sample(range(7), 5)
-    for _ in range(12):
+    for _ in range(4):
         job.pause(nodes[:3])
-        trial.nap(0.7)
+        trial.nap(2.5)
         job.resume(nodes[:3])
-        trial.nap(1, 2)
+        trial.nap(3, 4)
     job.kill(nodes[3:])
     trial.demand_recovery()
     trial.end()
