@@ -105,8 +105,8 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 
 | | Promise | Check | Scenarios |
 |---|---|---|---|
-| 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors` |
-| 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `exported` |
+| 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors`, `broken_chains` |
+| 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `overlapping_pauses`, `broken_long_chains`, `exported` |
 | 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
 | 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22). **Broken on overloaded machines at 16,000 ranks** (F11) |
 | 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11), and in the authors' later [runs of 8,192](scale.md) |
@@ -115,7 +115,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 8 | Five nodes in three domains, three of them outside the largest, carry on by themselves; smaller jobs keep their data | `recovers` | `lopsided`, `tiny_jobs` |
 | 9 | A restarted rank rejoins, rank 0 too; a process that it replaced does no harm | `recovers`, `linearizable` | `each_domain`, `two_of_one_rank` |
 | 10 | Versions are above 0, rise, even across an erase, a reset or a restore, and never repeat; `Conflict` carries the current one | `versions`, `linearizable` | All |
-| 11 | After `Unavailable`, `Full`, `Conflict` or `Closed`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory`, `starved_bursts`, `refused_blocks` |
+| 11 | After `Unavailable`, `Full`, `Conflict` or `Closed`, the write never happens | `refusals`, `linearizable` | `partitions`, `full_memory`, `starved_bursts`, `refused_blocks`, `last_moments` |
 | 12 | `settle` tells the truth, never ends `Unavailable`, and in the end does tell | `settles`, `refusals`, `explicit` | `stale_survivors`, `partitions`, `paused_in_a_flood` |
 | 13 | A guest's ticket outlives the rank that its write went through | The same | `guest_tickets`, `paused_guests` |
 | 14 | `add`, and any write that is resent, happens once | `linearizable` | `short_pauses`, `bad_cables`, `guest_tickets` |
@@ -138,8 +138,8 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 31 | `recover --reset-lost` empties the lost ranges and no others; `status` says `safe` and `lost` truly; `locate` names the holders | `saved`, and the scenario's own | `reset_lost` |
 | 32 | If ranks were only paused or cut off, however many, everything comes back when they do | `recovers`, `audited` | `partitions`, `short_pauses`, `starved_halves` |
 | 33 | `leave` hands over, and a rank can be restarted on a spare node | `saved`, `explicit` | `leaving_blocks`, `shaped_blocks` |
-| 34 | With `retry_for` a write happens once, from a rank or a guest, and no call fails before its time is up | `linearizable`, `patient` | `patient_calls`, `patient_on_thin_links` |
-| 35 | `Lost` means that every copy is gone | `explicit` | `reset_lost`, `absent_holders`. Also behind a firewall that rejects connections, since F19 was fixed |
+| 34 | With `retry_for` a write happens once, from a rank or a guest. A call fails when its time is up, no sooner and no later | `linearizable`, `patient`, `prompt` | `patient_calls`, `patient_on_thin_links`, `patience_runs_out` |
+| 35 | `Lost` means that every copy is known to be gone. A firewall that rejects connections is no proof, for a reset or a restart either | `explicit`, `saved` | `reset_lost`, `absent_holders`, `hasty_operator` |
 | 36 | A snapshot is one instant of the whole store, also through failovers | `one_instant` | `snapshot_instants` |
 | 37 | Readers see all of an array, and never an older one | `whole_arrays` | `arrays_under_fire`, `arrays_repeated` |
 | 38 | A checkpoint's parts are of one run, and `latest` is never below a whole step | `unmixed` | `checkpoints_under_fire` |
@@ -149,6 +149,12 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 42 | Restarts in numbers and on spares do not weaken the job; once `status` says safe, promise 1 holds | `saved`, `recovers` | `crowded_spares`, `recovered_twice` |
 | 43 | Values of 32 to 128 KiB, and erases of a prefix, reach a node that is being filled | `linearizable`, `intact` | `middle_values`, `prefixes_erased` |
 | 44 | Promises 4 and 5 hold in a flood, and after a series of pauses | `prompt`, `recovers` | `repair_in_a_flood` (0.2 to 5.2 s), `loss_after_pauses` (F21) |
+| 45 | A caller may reuse its buffer once a call has returned, timed out or been interrupted, or its task is dropped. A value that was read stays as it is, also in a forked child | `intact`, `explicit` | `reused_buffers`, `locked_buffers` |
+| 46 | The library raises no signal, and works under signals, forks and `mlockall` | `good_guest`, `prompt` | The same |
+| 47 | No write from before `--reset-lost` happens after it, and `settle` does not deny one that was read | `linearizable`, `explicit` | `reset_under_writes` (F25) |
+| 48 | A job that is slow but serves can be saved | `one_instant`, and the scenario's own | `snapshots_in_a_flood`, `snapshots_under_a_quota` (F24) |
+| 49 | A node that is kept out, for relapses or a bad link, returns when its ranges need it | `recovers` | `flappers_needed`, `slow_node_needed` |
+| 50 | A writer of an array that was only paused begins again, though the job has freed its chunks | `whole_arrays` | `arrays_of_sleepers` |
 
 ### Promised, but not checked here
 
@@ -159,7 +165,12 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | The odds at 5%, and the default number of copies | `Odds` |
 | A write is on three nodes in two domains when it is acknowledged. Only the effect is checked here | The simulator |
 | A paused node whose clock stops | `Race.APrimaryThatWakesWithAStoppedClockServesNoOldValue` |
-| `fork`, signals and damaged snapshots | `Process`, `RealSnapshot` |
+| Calls in a forked child, and damaged snapshots | `Process`, `RealSnapshot` |
+| Proof of a death on another machine. Here all ranks share one kernel, which can always give it | The simulator; `Join`, `Recover` and `Close` |
+| A snapshot holds writes for 200 ms, or 1.3 s in a job that is always slower. Only the 2 s are checked here | `tests/sim/cut_test.cpp` |
+| A dead writer's chunks are freed within 10 s, or 80 s for a guest | The simulator, which checks that they are freed but not when |
+| The order in which an overloaded rank serves and turns away calls, and memory beyond the budget to the MiB | [overload](../docs/overload.md), `tests/users/test_memory_limits.py` |
+| Slurm's spares, takeovers and requeues; `drain`; installing | `tests/users` |
 | Another process's ticket is refused | `GuestOfRankZero` |
 | The C, C++ and Fortran layers, launchers, topology files and the secret | `tests/users`, and the suites of those parts |
 | The times in which ranks are suspended, and the table of when a call gives up | [faults](../docs/faults.md), `Unanswered` |
@@ -169,7 +180,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 
 ## Findings
 
-None was a wrong value or a lost write; F19 is an error that says too much. F1 to F8 were found before 0.1.0.
+None was a wrong value or a lost write. F19 is an error that says too much, and F25 a wrong answer from `settle`. F1 to F8 were found before 0.1.0.
 
 | | Promise | What happened | Fate |
 |---|---|---|---|
@@ -196,6 +207,8 @@ None was a wrong value or a lost write; F19 is an error that says too much. F1 t
 | F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
 | F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
 | F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
+| F24 | 48 | With the hold fixed at 200 ms (be9ab7d), a job under a quota of CPU time had not saved after 60 s, in 2 of 2 runs. Its median call took 0.2 s, and 22 of 14,128 failed. b7aa303, whose snapshots are not one instant, took 0.7 s. A flood on 100 Mbit/s did not show it | Fixed in 2c86d75: after four slow attempts the hold grows |
+| F25 | 12, 47 | After `--reset-lost`, `settle` said "never" of adds that other ranks had read. The [review](review.md) found it by reading; `reset_under_writes` showed it on real processes at 4f82058 | Fixed in 77d66f6 |
 
 ### F9: full queues on a crowded core
 
@@ -217,7 +230,7 @@ guess was that the lock alone was to blame. Releasing it every 1,024 calls still
 
 ## Can the checks fail?
 
-`doctored.py` forges an honest record in 63 ways, and each check must reject its own. It also
+`doctored.py` forges an honest record in 65 ways, and each check must reject its own. It also
 compares the search with trying every order, on 2,000 random histories. That caught a real bug: a
 shortcut in the search let a write through whose condition was false.
 
@@ -234,6 +247,16 @@ Forged records say nothing about whether the *scenarios* reach a bug. So the new
 | Planted: a copy leaves out the last 20 writes before it began | `copies_interrupted` | `linearizable`, on 65 keys |
 | Planted: a learner that has some rows is sent none | `copies_interrupted` | `saved`, `linearizable` |
 | Planted: a killed rank's silent neighbours are declared dead | `neighbours` | Nothing, rightly: the log shows that they came back by themselves |
+
+Five bugs were planted at 05e6a03, one at a time:
+
+| Planted bug | Caught in | By |
+|---|---|---|
+| A chain's first follower answers for all | `broken_chains`, `broken_long_chains` | `linearizable` in the first; `recovers` in both |
+| A block that has left its origin is still called `Unavailable` | `last_moments` | `refusals`, 8 times |
+| A refused connection is proof of loss | `hasty_operator` | `saved`, on 158 reads; `explicit` |
+| `SIGPIPE` from `splice` reaches the program | `reused_buffers` | `good_guest` |
+| Pages that a socket still reads are used again | **Nothing**, in one run | The receiver's checksum would turn that into a transfer that is repeated, so no wrong value can show |
 
 Eight bugs were planted at 1242084, one at a time, for the newest scenarios:
 
@@ -344,3 +367,47 @@ No other test of 0.1.0 had a limit, timing, workload or seed eased.
 | `test_skipped_calls_count_as_in_flight` | It no longer checks the tag's value, as a refused submit now uses up tags. The manual never promised them in sequence |
 | The bound on `LinkCredit`'s queue | A new test. It fails with the rejected horizon (87 ms) and with a doubled one (78 ms). On the long path it allows 100 ms where 36 ms is measured, and catches neither there |
 | `test_every_option_on_every_page_exists`, `test_memory_limits.py` | The first looked in the wrong help. The second only gained a test |
+
+### From b5b4b07 to FINAL
+
+Every changed or removed test and simulator check was read. None of the checks of safety was weakened.
+
+| Change | Verdict |
+|---|---|
+| `BadLinks.AMachineThatQueuesAndDrops…` allows 800 ms to find a silent chassis | **Eased**, from 350 ms, within an hour of being written. The verdict allows for slow answers again (ee90cbd), so one weak machine delays it elsewhere. The test now records that price |
+| `Detector.PacketsLostAllOverTheJob…` | **A lighter fault**: messages within the victim's node are no longer held. That is how a network loses packets, and it now allows no suspension where it allowed 4. No test has a series of lone ranks that are silent even to their own node |
+| `BadLinks.RandomLoss…` | **Slightly eased.** It demanded that no dispute be settled, and now forbids two of the three reasons. A lossy node may go for its queue. It has also failed when only the heartbeats' phase moved |
+| `RefusedMemory.AValueThatGoesInTheLog…` first opens its origin's window | Fair: without that, such a value now goes as a block, which the test beside it covers |
+| `Race.AWriteThatOnlyAFollowerHas…` puts 8 KiB | Fair. It needs a direct round, and still demands that a tail was truncated. The same fault in a chain is left to the search |
+| `Admission.ARepeatedCall…` offers 12,000 calls a second, not 8,000 | A heavier load, as the job now serves more |
+| `Congestion.LearnsFromAFewSlowAnswers…` | Follows a new curve. The peak must now be gone after 3.2 s, not 7 |
+| Three tests of the brake on suspensions | Went with it. Their successors ask for 350 ms where they allowed 1,300 |
+| `Recover.TakesOneDeadSeatOfTwo…`, `Restart.InAJobOfTwoDoesNotJoin…` | Went with the forced join on a refusal. The new tests demand that it never happens, which is why `recover` needs no flag |
+| The simulator waits up to 30 s for writes to be settled before it checks for rest, and lets a late suspension end | More patient, but the wait is itself a new demand. A rank that is suspended after the storm is over goes unremarked |
+| The simulated operator gives `recover --dead` when a restart waits for it | The manual now asks that of users. It is a step more than before |
+| The simulator's storm has rejecting firewalls, overload alone, and a check that no running holder is called lost | Stricter |
+| `patient_store_test.cpp` | Went with its class. `retry_for` does that job, and `patient_calls` checks it |
+| `test_ledger.py`'s rank that wakes late | Ported. It no longer checks that an erased step stays erased, which `sim/ensemble` does for `retire` |
+| `test_slurm.py`'s batch node that is set down | From Slurm 25.11 it also accepts a job that goes on without a requeue |
+| `absent_holders` | Stricter: `Lost` is now a breach behind a firewall too |
+
+The rows that the [review](review.md#eased) had called eased:
+
+| Test | At full strength again? |
+|---|---|
+| `Search.OverloadAlone…` | Yes. It allows no failing seed of its 100. About 1 in 600 others still fails |
+| `Detector.MissesABusyRankSooner…` | Yes: 2 s |
+| `Detector.LearnsPatience…` | In part. Its last victim is again on a node that had the fault, after 2 s and not 31. But the fault is lighter, as above |
+| `Detector.ANodeThatWasSoonBack…` | Yes, as `ANodeThatKeepsPausing…`: pauses of 2.5 s, each found in 350 ms. No longer wait of a large job is left to test |
+| `Loop.ASlowSubmit…` | Yes: a new test times the whole submit against 2 s |
+| `Recover.DoesNotTrustAnOldView…` | Yes, with a record and without |
+| `Detector.ACutLinkCostsOneEnd…`, `Pace.ALargeJob…` | **No**, and unchanged. Each states what the design now costs |
+| MPICH's exit code, and the `nodes` case of `test_slurm.py` | Unchanged. Both were corrections |
+| `Search.AJoinThatCanNeverApply…` | **No.** It names two seeds whose schedules have moved again, so it no longer tests what its name says. The same holds for any script that names a seed |
+
+**This harness's own change for `Lost` and `retry_for`** (14d6aca) was right in kind, but too loose in two ways. Both are now closed.
+
+- It allowed `retry_for` and 2 s more, and no scenario let that time run out, so the upper bound was never tried.
+  The limit is now 0.4 s more, and `patience_runs_out` reaches it.
+- One flag allowed `Lost` for every key of a job, for the whole run. Only `too_much` still has it; the others name their keys.
+  For those keys alone a write may stay unsettled, or end `Unknown` early, as the manual now says.

@@ -78,8 +78,8 @@ def reset_under_writes(trial: Trial) -> None:
     """A counter's holders die with answers unsent. No add may happen again after the reset."""
     cables = Cables()
     counters = [f"count/{index}" for index in range(COUNTERS)]
-    for settings in ({}, {"RETRY_FOR": "20"}):
-        job = trial.launch(Shape(12, 3, settings={"COPIES": "3", **settings}))
+    for retry_for in ("0", "20"):
+        job = trial.launch(Shape(12, 3, settings={"COPIES": "3", "RETRY_FOR": retry_for}))
         trial.load({"count": 1}, threads=4, steps_a_second=1000)
         guests = [-1, -2, -3]
         trial.restart(guests)
