@@ -368,7 +368,7 @@ No other test of 0.1.0 had a limit, timing, workload or seed eased.
 | The bound on `LinkCredit`'s queue | A new test. It fails with the rejected horizon (87 ms) and with a doubled one (78 ms). On the long path it allows 100 ms where 36 ms is measured, and catches neither there |
 | `test_every_option_on_every_page_exists`, `test_memory_limits.py` | The first looked in the wrong help. The second only gained a test |
 
-### From b5b4b07 to FINAL
+### From b5b4b07 to b7ee1e5
 
 Every changed or removed test and simulator check was read. None of the checks of safety was weakened.
 
