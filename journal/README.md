@@ -40,7 +40,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [membership](membership.md) | One agreed view | [one-proposer](one-proposer.md): rotating seats, and the pace of views |
 | [one-proposer](one-proposer.md) | One proposer, few views, and one copy of each for a node | |
 | [detector](detector.md) | Heartbeats and witnesses | [slow-or-silent](slow-or-silent.md): patience. [bad-paths](bad-paths.md): cut links and returns |
-| [slow-or-silent](slow-or-silent.md) | Telling a slow node from a silent one, and the brake on suspensions | |
+| [slow-or-silent](slow-or-silent.md) | Telling a slow node from a silent one, and the brake on suspensions | [heard-by-nobody](heard-by-nobody.md): the brake |
+| [heard-by-nobody](heard-by-nobody.md) | Starved machines without a job-wide brake, and where a silent chassis's stall goes | |
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
