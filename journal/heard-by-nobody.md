@@ -33,8 +33,10 @@ holdfast sim overload --nodes 64 --ranks-per-node 8 --domains 8 --gigabits 25 --
 | And rule 1 | 0; 0; 34,400 | 0; 0; 59,900 | 61; 48; 66,300 | |
 | And rule 2 | 0; 0; 28,300 | 57; 12; 54,300 | 73; 52; 49,200 | 80; 3; 13,600 |
 
-The last row has other work on calls too. At 2.5 times slower with no loss, the machines carry their load and stay, with no error. With rule 2 a single node at a sixth of
-its speed leaves in one view.
+The last row has other work on calls too. At 2.5 times slower with no loss, the machines carry their load and stay, with no error.
+
+**Rule 2 is late for one very weak node.** A node of 16 ranks at a sixth of its speed, under a skewed load, left after 3 to 4 s, with 6,000 errors in 120,000 calls. Since rounds go in chains it leaves
+after 6 to 8 s, with 13,000 to 17,000. We suppose that its ranks learn of their queue later, as only a direct round has a first answer. Without the wait of 1.6 s it had left after 1 to 2 s.
 
 **The wrong guess was that fewer suspensions are better.** Rule 1 does what it was built for, and the errors rise two to five times: the false verdicts had been removing machines that were
 better out. Rule 2 was written in answer. It removes a machine that queues, but not one that mostly drops, as the windows then keep its queue short. So **a very lossy machine now costs more errors than it did.**
@@ -99,10 +101,17 @@ Keeping small writes too would spare a quarter as many again. The target of 0.5 
 A dialer whose hello has been acknowledged has nothing in flight, so if the listener's end is reset, nothing tells it. Shortening the wait would give up on paused peers, and TCP's own keep-alive starts at a second.
 The dialer now sends 32 zero bytes after 200 ms, and as its wait doubles. A paused peer's kernel acknowledges them, and one that has lost the connection resets it. A goodbye that is lost in the same way still waits its 2 s.
 
+Real, 21 bursts of resets on 16 nodes (`bench/bad_links.py resets`): four stalled 5 s before, with 2,955 errors in all. Now the longest stalls 2.0 s, with 65.
+
 ## A narrow link
 
 Over 120 seeds, a node at 20 Mbit/s was readmitted while still slow in 12. The test of its return passed when its port never looked idle, and its old blocks were still queued. That test now waits for the backlog, and 80 of 80 seeds
 keep the node out and bring it back. It is out after 3.8 to 12.3 s (median 5.3), so **3 s is still missed**: the blocks that were under way queue for one to two seconds, and a verdict needs two or three round trips through them.
+
+## The table on real processes
+
+[docs/faults.md](../docs/faults.md#bad-links-and-repair-under-load) has it. The links' rows are from 7f7569b. The repair rows are from an earlier build, without the last two fixes, and shared their cores with test suites.
+Keys still return 1.2 to 1.4 times later in a flood than without; nothing here worked on that. Of the two sets of runs of twelve cut pairs, the earlier (ee90cbd) had the one that stalled 10 s, which two repeats of its seed did not show.
 
 ## Not found: the tail on 512 ranks
 

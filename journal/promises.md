@@ -203,8 +203,8 @@ None was a wrong value or a lost write. F19 is an error that says too much, and 
 | F17 | 39 | If the lowest rank arrived at a barrier, timed out and went on, nobody gathered, and the others waited for ever | Fixed in 1242084. Found by reading; `barrier_timeouts` showed it |
 | F18 | 5, 28 | In about one run of six, a program that had set its own `new` handler and used up its memory lost the rank that logged a view, without a word, and a sixth of the keys stayed unavailable. The log copied a `std::filesystem::path`, which allocates inside the C++ library and so runs the program's handler | Fixed in 7b9a439; 24 of 24 runs pass at e434cff |
 | F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | Fixed: [proof-of-loss](proof-of-loss.md). `absent_holders` no longer allows it |
-| F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | **Open**, within promises 4 and 5. With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
-| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. From 8,000 ranks the longer wait remains, by design |
+| F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | Fixed in 60c74ec ([heard-by-nobody.md](heard-by-nobody.md#a-dial-that-waited-5-s)). With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
+| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. Since f262c56 earlier failures delay no verdict |
 | F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
 | F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
 | F24 | 48 | With the hold fixed at 200 ms (be9ab7d), a job under a quota of CPU time had not saved after 60 s, in 2 of 2 runs. Its median call took 0.2 s, and 22 of 14,128 failed. b7aa303, whose snapshots are not one instant, took 0.7 s. A flood on 100 Mbit/s did not show it | Fixed in 2c86d75: after four slow attempts the hold grows |
