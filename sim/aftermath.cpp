@@ -100,14 +100,16 @@ bool Aftermath::dead_were_too_few(const Ranks& dead) const {
 // The flag is given only when it is asked for, so a wrong answer without it fails the run.
 void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
   bool accept_old_values = false;
+  bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts()};
     Ranks gone;
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
     }
-    // Half the time the user leaves out those that `status` already lists as dead.
-    const bool names_all = dice_.below(2) == 0;
+    // Half the time the user leaves out those that `status` already lists as dead, unless the
+    // last try has asked for them.
+    const bool names_all = dice_.below(2) == 0 || was_told_of_others;
     std::ranges::copy_if(gone, std::back_inserter(recovery.dead), [&](Rank rank) {
       return names_all || !cluster_.view().is_dead(cluster_.view().member(rank));
     });
@@ -117,6 +119,7 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
         [answer](const auto& outcome) { *answer = outcome.value_or(Outcome{Status::kClosed}); });
     cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
     const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
+    was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
     if (outcome.status == Status::kCancelled) {
       if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
       if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
