@@ -39,7 +39,7 @@ void BlockWindow::on_done(Flight& flight, Time now) {
   if (flight.charge == 0) return;
   const Duration delay = std::max(now - flight.began, Duration(1));
   const double ratio = std::min(std::chrono::duration<double>(kBlockTarget) / delay, kMostGrowth);
-  // A window that is not filled proves nothing.
+  // Grow only a window that was in use, as room that is never used is untested.
   if (ratio < 1 || kMostGrowth * most_used_ >= size_) {
     const double size = static_cast<double>(size_) + flight.charge * (ratio - 1);
     size_ = static_cast<uint64_t>(std::clamp<double>(size, kLeastBlockBytes, kMostBlockBytes));

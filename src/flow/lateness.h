@@ -9,7 +9,7 @@ class Lateness {
  public:
   void note(Duration late, Time now) {
     // A longer gap says that the rank was stopped, not that it is short of processor time.
-    late = std::min(late, kResendBackstop);
+    late = std::min(late, kCallDeadline / 2);
     usual_ += (std::min(late, 2 * usual_ + kLeastQueueDelay) - usual_) / 8;
     if (late <= at(now)) return;
     worst_ = late;

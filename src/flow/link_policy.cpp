@@ -245,7 +245,7 @@ void LinkPolicy::on_ended(LinkId id, const Stream& stream, Ending ending) {
       dials_.on_unanswered();
     }
     // A dying process closes its listener last, which resets the dials that wait there. The next
-    // one is refused, and that is the proof of death that everyone is waiting for.
+    // one is refused, which gets the rank suspended without a timeout.
     const bool first_dial_broke = ending == Ending::kBroken && link.dials == 1;
     if (opened) link.dials = 0;
     if (opened || first_dial_broke) link.next_dial = now_;

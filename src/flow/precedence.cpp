@@ -48,7 +48,7 @@ Duration Precedence::add_to(Time& debt_ends, uint64_t bytes, Time now) {
 }
 
 bool Precedence::is_share_spent(Time now) const {
-  return served_until_ > now + kLongestRest - kResendBackstop;
+  return served_until_ > now + kLongestRest - kRestCheckPeriod;
 }
 
 Time Precedence::ready_at(Traffic call, Time now) {
@@ -59,7 +59,7 @@ Time Precedence::ready_at(Traffic call, Time now) {
   Rest& rest = found->second;
   if (now >= rest.check_at) {
     checks_.push_back(call);
-    rest.check_at = now + kResendBackstop;
+    rest.check_at = now + kRestCheckPeriod;
   }
   return std::min(rest.until, rest.check_at);
 }
@@ -69,7 +69,7 @@ void Precedence::on_call(Traffic call, Time now) {
   if (is_copying()) add_to(called_until_, call.bytes, now);
   // After a rest, one call finds out whether there is to be another.
   const auto rest = rests_.find({call.range, call.is_write});
-  if (rest != rests_.end()) rest->second = {now + kWayBack, now + kResendBackstop};
+  if (rest != rests_.end()) rest->second = {now + kWayBack, now + kRestCheckPeriod};
 }
 
 // Light calls start no rest, or a steady flow of them would keep the heavy ones out for good.
@@ -78,7 +78,7 @@ void Precedence::on_reply(Traffic call, Duration rest, Time now) {
     if (!rests_.empty()) rests_.erase({call.range, call.is_write});
   } else if (call.bytes >= kLeastHeldBytes) {
     rests_[{call.range, call.is_write}] = {now + std::min(rest, kLongestRest),
-                                           now + kResendBackstop};
+                                           now + kRestCheckPeriod};
   } else if (const auto found = rests_.find({call.range, call.is_write}); found != rests_.end()) {
     found->second.until = std::min(found->second.until, now + rest);
   }

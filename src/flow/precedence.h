@@ -74,7 +74,7 @@ class Precedence {
   };
   // When to ask again, if the call may not be sent now.
   [[nodiscard]] Time ready_at(Traffic call, Time now);
-  // The rests that hold a call, and of which nothing has been heard for a backstop.
+  // The rests that hold a call, and of which nothing has been heard for kRestCheckPeriod.
   std::vector<Traffic> take_checks() { return std::exchange(checks_, {}); }
   void on_call(Traffic call, Time now);
   void on_reply(Traffic call, Duration rest, Time now);

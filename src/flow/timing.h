@@ -32,6 +32,8 @@ inline constexpr Duration kExpectedBack = seconds(30);
 inline constexpr Duration kResendBackstop = kCallDeadline / 2;
 // The ends of a transfer ask after each other once a backstop, and give it up after so many.
 inline constexpr int kSilentBackstops = 4;
+// An origin that rests from a range for repair asks so often whether it still must.
+inline constexpr Duration kRestCheckPeriod = kCallDeadline / 2;
 // What has waited this long for a connection is no longer wanted: its sender has tried again.
 inline constexpr Duration kLongestWaitForLink = seconds(1);
 // Both ends keep a block that ran out of time for so long, for a repeated get to go on from.

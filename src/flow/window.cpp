@@ -12,7 +12,7 @@ constexpr Duration kShortPath = milliseconds(2);
 constexpr double kMostInitialBytes = 32 << 20;
 // TCP delays a burst by so many round trips, while it dials and while its own window opens.
 constexpr int kRampRoundTrips = 8;
-// A call through a hop makes so many.
+// The round trips of a call that goes through a hop.
 constexpr int kMostRoundTrips = 3;
 constexpr uint64_t kLeastBytes = 32;
 // A window of this size or more aims for the least delay.
@@ -22,8 +22,9 @@ constexpr double kAmpleBytes = 2 << 20;
 // calls of up to a packet, of which a few add little to any queue.
 constexpr Duration kMostDelayOfTinyCalls = 2 * kMostQueueDelay;
 constexpr uint64_t kPacketBytes = 1448;
-// A window that is not filled proves nothing, so it stays within this multiple of what is asked.
+// A window grows only to this multiple of the demand, as room that is never used is untested.
 constexpr uint64_t kHeadroom = 4;
+constexpr Duration kLongestGap = kCallDeadline / 2;  // Between two oversize messages.
 
 uint64_t total(Window::Cost cost) { return cost.small + cost.bulk; }
 
@@ -41,7 +42,8 @@ Window::Window(uint32_t ranks_per_node, int crossings, const Lateness& lateness,
   resize(initial());
 }
 
-// A longer path holds more, leaves fewer rounds to grow in, and spends longer on cold connections.
+// The first size grows with the cube of the round trip. A longer path holds more bytes, leaves
+// fewer rounds to grow in before a deadline, and spends longer on cold connections.
 uint64_t Window::initial() const {
   const double lengths = std::max(std::chrono::duration<double>(round_trip_) / kShortPath, 1.0);
   return static_cast<uint64_t>(std::min(
@@ -93,17 +95,18 @@ Time Window::review(Time now) {
   return flights_.empty() ? kNever : flights_.front().sent + overdue_after();
 }
 
-Time Window::room_at(Lane lane, uint64_t bytes) {
-  const auto index = static_cast<size_t>(lane);
+Time Window::room_at(Track track, uint64_t bytes) {
+  const auto index = static_cast<size_t>(track);
   round_.demand = std::max(round_.demand, used_[index] + bytes);
   if (used_[index] + bytes <= size_) return Time::min();
   if (used_[index] > 0) return kNever;
-  // More than a window goes alone, and takes as many round trips as it is windows. Such rounds are
-  // slow, so prompt answers close the gap at once, without waiting for the window to grow.
+  // Send an oversize message alone, then wait one round trip for each window's worth. The wait
+  // shrinks as soon as answers are prompt, as the window itself would take many such rounds to
+  // grow.
   const double strain = std::min(std::chrono::duration<double>(queueing_) / target_, 1.0);
   const auto gap =
       std::chrono::duration_cast<Duration>(delay() * last_bytes_[index] / size_ * strain * strain);
-  return last_sent_[index] + std::min(gap, kResendBackstop);
+  return last_sent_[index] + std::min(gap, kLongestGap);
 }
 
 // A few lost flights do not close a destination.
@@ -147,7 +150,7 @@ void Window::on_answer(Ticket& ticket, Time now) {
     if (is_prompt && is_cut_off(now)) start_afresh();
     answered_at_ = now;
   } else if (const auto late = overdue_.find(ticket); is_silent_ && late != overdue_.end()) {
-    // When nothing is on time, how late it is says how far too large the window was.
+    // While no answer is on time, shrink the window by how late this one was.
     const Flight& flight = late->second;
     const double ratio =
         std::sqrt(std::chrono::duration<double>(distance_ + target_for(flight.window)) /
@@ -200,8 +203,8 @@ void Window::land(Flight& flight) {
   used_[1] -= flight.cost.bulk;
 }
 
-// The new size follows from the one that the samples saw, so news that is a round old is not acted
-// on twice. The root damps the noise of a few samples.
+// Resizes the window at the end of a round. It scales the size that the samples were sent under,
+// not the present one, so that one delay is not acted on twice. The square root damps noise.
 void Window::retire(Time now) {
   for (; !flights_.empty() && !flights_.front().open; flights_.pop_front()) ++first_ticket_;
   if (first_ticket_ < round_.ends_before || round_.samples == 0) return;
@@ -213,7 +216,8 @@ void Window::retire(Time now) {
   const bool are_tiny = round.bytes <= round.samples * kPacketBytes;
   const std::chrono::duration<double> target =
       target_for(seen, are_tiny ? kMostDelayOfTinyCalls : kMostQueueDelay);
-  // Only doubling rests on the part of a base that the round trip does not explain.
+  // A base delay may hide a queue. So more than double the window only if the part of the delay
+  // that the kernel's round trip does not explain is short too.
   const Duration unexplained = std::max(delay() - kMostRoundTrips * round_trip_, Duration(1));
   const double ratio =
       std::min(std::sqrt(target / queueing_), std::max(std::sqrt(target / unexplained), 2.0));

@@ -12,6 +12,10 @@
 
 namespace holdfast::core {
 
+// A window counts what is in flight on two tracks. Each may fill it, so that a small message never
+// waits for a block's turn.
+enum class Track : uint8_t { kSmall, kBulk };
+
 // Bounds the bytes that a rank has caused to be in flight, so that the network's queues stay short.
 // It grows while answers are prompt and shrinks while they are not, if need be to less than one
 // message a round trip.
@@ -28,12 +32,11 @@ class Window {
   using Destination = uint64_t;
   static constexpr Ticket kNoTicket = 0;
 
-  // Each lane may fill the window, so that a small message never waits for a block's turn.
   struct Cost {
     uint64_t small = 0;
     uint64_t bulk = 0;
 
-    [[nodiscard]] Lane lane() const { return bulk > 0 ? Lane::kBulk : Lane::kSmall; }
+    [[nodiscard]] Track track() const { return bulk > 0 ? Track::kBulk : Track::kSmall; }
   };
 
   // The ranks of a node share its port, and each starts with its share of what any port can queue.
@@ -45,7 +48,7 @@ class Window {
   // Call before asking for room. Returns when the next flight becomes overdue.
   Time review(Time now);
   // When there is room, if no flight ends before: now or earlier, later, or kNever.
-  [[nodiscard]] Time room_at(Lane lane, uint64_t bytes);
+  [[nodiscard]] Time room_at(Track track, uint64_t bytes);
   // Whether a good part of a window is overdue there, and whether half a window is out there.
   [[nodiscard]] bool is_stuck(Destination destination) const;
   [[nodiscard]] bool has_its_share(Destination destination) const;
@@ -92,7 +95,7 @@ class Window {
     Duration bases{};      // Of the answers.
     uint64_t windows = 0;
     uint64_t bytes = 0;
-    uint64_t demand = 0;  // The most that a lane had in flight, or was asked for.
+    uint64_t demand = 0;  // The most that a track had in flight, or was asked for.
   };
 
   struct Out {
@@ -126,7 +129,7 @@ class Window {
   Time needed_at_;          // When the size was last put to use.
   Time now_;
   Time answered_at_;                // Before being overdue.
-  std::array<uint64_t, 2> used_{};  // By lane, like the next two.
+  std::array<uint64_t, 2> used_{};  // By track, like the next two.
   std::array<Time, 2> last_sent_{};
   std::array<uint64_t, 2> last_bytes_{};
   std::deque<Flight> flights_;  // Oldest first. The first is open.

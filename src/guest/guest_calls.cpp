@@ -134,9 +134,9 @@ bool Guest::has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_by
     return false;
   }
   if (value_bytes > kMostLoggedBytes) return true;  // Its receiver paces it.
-  const Lane lane = is_large ? Lane::kBulk : Lane::kSmall;
+  const Track track = is_large ? Track::kBulk : Track::kSmall;
   return !window_->is_stuck(0) &&
-         has_room(window_->room_at(lane, std::max(link_bytes, kBytesPerEcho)));
+         has_room(window_->room_at(track, std::max(link_bytes, kBytesPerEcho)));
 }
 
 // Returns false if the call has to wait.

@@ -6,7 +6,7 @@ namespace holdfast::core {
 
 // The messages of a call, without its key and value.
 inline constexpr uint64_t kMessageBytes = 256;
-// From this size on a value takes a window's bulk lane, and lighter calls pass it.
+// From this size on a value takes a window's bulk track, and lighter calls pass it.
 inline constexpr uint64_t kHeavyBytes = uint64_t{4} << 10;
 
 // What a call takes of a window, if its key and value cross the network `transfers` times.

@@ -61,7 +61,7 @@ Window::Cost CallGate::cost_of(const Demand& demand) const {
 
 CallGate::Limit CallGate::limit_of(const Demand& demand) const {
   if (kind_of(demand) == kBlock) return kPulledWrites;
-  return cost_of(demand).lane() == Lane::kSmall ? kSmallLane : kBulkLane;
+  return cost_of(demand).track() == Track::kSmall ? kSmallTrack : kBulkTrack;
 }
 
 Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
@@ -142,8 +142,8 @@ void CallGate::withdraw(const Demand& demand) {
   heads.emplace(line.begin()->first, id);
 }
 
-bool CallGate::has_room(Lane lane, uint64_t bytes) {
-  return is_ready(window_.room_at(lane, bytes));
+bool CallGate::has_room(Track track, uint64_t bytes) {
+  return is_ready(window_.room_at(track, bytes));
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
@@ -156,12 +156,12 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
 std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) {
   const Window::Cost cost = cost_of(demand);
   const bool scouts = is_scout(demand);
-  if (!scouts && !has_room(cost.lane(), cost.small + cost.bulk)) return std::nullopt;
+  if (!scouts && !has_room(cost.track(), cost.small + cost.bulk)) return std::nullopt;
   last_admitted_ = context_.now;
   Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
                 .is_scout = scouts};
-  // Nothing shows yet that the links could carry such a value in time, and once it is in the log it
-  // cannot be cancelled.
+  // Send a value of over half the window as a block, which can be cancelled if the links prove too
+  // slow for it. A value in the log cannot.
   const bool is_pulled = demand.is_write && demand.value_bytes >= kLargeValueBytes &&
                          demand.value_bytes > window_.size() / 2;
   if (is_pulled) permit.credit = 0;
@@ -183,7 +183,7 @@ std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
 }
 
 uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) const {
-  // These shares of the window add up to only a few windows, however many reads are out.
+  // The nth read that is out gets 1/n of half the window, so all together get only a few windows.
   const uint64_t share = window_.size() / 2 / (1 + window_.flights());
   const uint64_t expected = cost.small + cost.bulk - demand.key_bytes;
   const uint64_t credit =
@@ -222,7 +222,7 @@ Intake CallGate::intake() const {
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
   if (!stands && !is_overloaded()) return {};
   return {
-      .takes_small = !was_full_[kSmallLane] && deadlines_.size() < held_calls_ + kShortQueueCalls,
+      .takes_small = !was_full_[kSmallTrack] && deadlines_.size() < held_calls_ + kShortQueueCalls,
       .takes_large = !was_full_[kPulledWrites],
       .longest_wait = is_overloaded() ? ample_time() : kCallDeadline};
 }
@@ -308,7 +308,7 @@ void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
   // The oldest call begins a run, which lasts for a part of the window, whatever its kind.
   if (run_.line == line_of(demand) && run_.calls_left > 0) {
     --run_.calls_left;
-  } else if (!demand.goes_ahead && limit_of(demand) == kSmallLane) {
+  } else if (!demand.goes_ahead && limit_of(demand) == kSmallTrack) {
     run_ = {line_of(demand), window_.flights() / kRunsPerWindow};
   }
   withdraw(demand);

@@ -94,7 +94,7 @@ class CallGate {
   // Each kind can be stuck while the others move.
   enum Kind : uint8_t { kLightWrite, kLightRead, kOtherRead, kHeavyWrite, kBlock, kKinds };
   // What a call needs room in.
-  enum Limit : uint8_t { kSmallLane, kBulkLane, kPulledWrites, kLimits };
+  enum Limit : uint8_t { kSmallTrack, kBulkTrack, kPulledWrites, kLimits };
   // The calls of one kind that go ahead, or those that do not.
   static constexpr size_t kClasses = size_t{2} * kKinds;
 
@@ -129,7 +129,7 @@ class CallGate {
   [[nodiscard]] bool has_time(const Demand& demand) const;
   bool is_scout(const Demand& demand);
   bool is_ready(Time ready_at);
-  bool has_room(Lane lane, uint64_t bytes);
+  bool has_room(Track track, uint64_t bytes);
   std::optional<Permit> permit(const Demand& demand);
   std::optional<Permit> permit_windowed(const Demand& demand);
   std::optional<Permit> permit_pulled(const Demand& demand);

@@ -30,7 +30,7 @@ bool HopGate::admit(const Request& request) {
       is_write(request.op)
           ? cost_of_call(request.key.size(), request.value.size(), context_.layout().copies())
           : cost_of_read(request.key.size(), answer_sizes_.last(AnswerSizes::kind_of(request.key)));
-  const LineId id(request.range, cost.lane());
+  const LineId id(request.range, cost.track());
   if (!lines_.contains(id) &&
       windows_.room_at(request.range, cost, request.began) <= context_.now) {
     note_flight(request, windows_.take(request.range, cost, request.target), {});

@@ -29,7 +29,7 @@ class HopGate {
 
  private:
   using Name = std::pair<Member, uint64_t>;  // An origin and its number.
-  using LineId = std::pair<RangeId, Lane>;
+  using LineId = std::pair<RangeId, Track>;
 
   struct Waiting {
     Request request;

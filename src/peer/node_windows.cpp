@@ -23,7 +23,7 @@ void NodeWindows::Share::abandon(Time now) {
 }
 
 Window::Destination NodeWindows::destination_of(RangeId range, Window::Cost cost) {
-  return uint64_t{range.value} * 2 + (cost.lane() == Lane::kBulk ? 1 : 0);
+  return uint64_t{range.value} * 2 + (cost.track() == Track::kBulk ? 1 : 0);
 }
 
 NodeWindows::Entry* NodeWindows::find(RangeId range) {
@@ -38,16 +38,16 @@ Time NodeWindows::room_at(RangeId range, Window::Cost cost, Time began) {
   if (entry == nullptr) return Time::min();
   Window& window = *entry->window;
   const Time overdue_at = window.review(context_.now);
-  const Lane lane = cost.lane();
+  const Track track = cost.track();
   const uint64_t bytes = cost.small + cost.bulk;
   if (window.is_stuck(destination_of(range, cost))) return kNever;
-  const Time room_at = std::min(window.room_at(lane, bytes), overdue_at);
-  Claim& claim = entry->claims[static_cast<size_t>(lane)];
+  const Time room_at = std::min(window.room_at(track, bytes), overdue_at);
+  Claim& claim = entry->claims[static_cast<size_t>(track)];
   if (turn_ >= claim.lapses || began <= claim.began) {
     claim = {began, bytes, turn_ + 2};
     return room_at;
   }
-  const bool fit_both = window.room_at(lane, claim.bytes + bytes) == Time::min();
+  const bool fit_both = window.room_at(track, claim.bytes + bytes) == Time::min();
   return fit_both ? room_at : std::max(room_at, context_.now + kNextTurn);
 }
 
@@ -59,7 +59,7 @@ NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank prim
                                             context_.lateness, context_.now, bases_);
   }
   entry.used = context_.now;
-  entry.claims[static_cast<size_t>(cost.lane())] = {};
+  entry.claims[static_cast<size_t>(cost.track())] = {};
   Share share;
   share.window_ = entry.window;
   share.ticket_ = entry.window->take(cost, destination_of(range, cost), context_.now,

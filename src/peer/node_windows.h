@@ -49,7 +49,7 @@ class NodeWindows {
   struct Entry {
     std::shared_ptr<Window> window;
     Time used;
-    std::array<Claim, 2> claims;  // By lane.
+    std::array<Claim, 2> claims;  // By track.
   };
 
   static Window::Destination destination_of(RangeId range, Window::Cost cost);

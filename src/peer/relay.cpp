@@ -21,7 +21,7 @@ uint64_t share_of(const Request& request) {
   return (hash * kOdd + (request.op == Op::kWait ? 2 : 0) + (request.hold ? 4 : 0)) | 1;
 }
 
-// Shares are odd.
+// A merged read is known by its share, which is odd, and any other request by an even number.
 uint64_t key_of(const ReturnPath& path) {
   return path.share != 0 ? path.share : (path.number * kOdd + path.origin.rank.value) * 2;
 }

@@ -20,7 +20,7 @@ void RestChecks::send(std::vector<Request>& own) {
                     .range = range,
                     .generation = view.range(range).generation,
                     .op = is_write ? Op::kWait : Op::kGet,
-                    .expires = context_.now + kResendBackstop,
+                    .expires = context_.now + kRestCheckPeriod,
                     .began = context_.now};
     request.path.sharing = Sharing::kAlone;
     request.note_departure(context_.now);

@@ -110,21 +110,21 @@ Time Copy::tick() {
     return std::min(send_at, start_again_at_);
   }
 
-  // Urgent copies have a lane of the window to themselves, and each has a page under way however
+  // Urgent copies have a track of the window to themselves, and each has a page under way however
   // small the window is.
   Window& window = services_.repair.pages;
   window.abandon(page_);
   const Time review_at = window.review(context.now);
   const size_t limit = std::clamp<size_t>(window.size() / 2, kLeastPageBytes,
                                           is_urgent_ ? kUrgentPageBytes : kPacedPageBytes);
-  Time room_at = window.room_at(is_urgent_ ? Lane::kSmall : Lane::kBulk, limit);
+  Time room_at = window.room_at(is_urgent_ ? Track::kSmall : Track::kBulk, limit);
   if (room_at != kNever) room_at = std::min(room_at, overdue_at_);
   if (!is_urgent_ && room_at > context.now) {
     has_waited_for_rate_ = false;
     return std::min({room_at, review_at, start_again_at_});
   }
-  // The window swings in step with the copies, and would favour one of them. The range that came
-  // back first would then draw its calls onto the link that the others still need.
+  // Urgent copies use a smoothed page size, so that they end together. The window's own swings
+  // would favour one, whose range would then draw calls onto the link that the others still need.
   size_t& steady = services_.repair.page_bytes;
   steady = limit > 4 * steady || 4 * limit < steady ? limit : (7 * steady + limit) / 8;
   send_page(is_urgent_ ? steady : limit);

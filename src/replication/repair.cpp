@@ -269,7 +269,7 @@ Time Repair::drop_if_slow(const Copy& copy) {
     const auto tries = tries_.find(learner.rank);
     const uint32_t earlier = tries == tries_.end() ? 0 : tries->second;
     slow_at = after(pipeline_.waits_only_for(learner),
-                    doubled(kLearnerPatience, earlier, kResendBackstop) + context.slack());
+                    doubled(kLearnerPatience, earlier, kCallDeadline / 2) + context.slack());
   }
   if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");

@@ -158,7 +158,7 @@ class Loader {
         --results->left;
       });
     });
-    while (!endpoint_.drive([&] { return results->left == 0; }, kResendBackstop)) {
+    while (!endpoint_.drive([&] { return results->left == 0; }, kCallDeadline / 2)) {
       if (has_ended(ask())) throw Overtaken();
     }
     return std::move(results->outcomes);

@@ -41,7 +41,7 @@ struct Table::State {
   size_t memory_bytes = sizeof(State);
   uint64_t swept_position = 0;
   uint32_t swept_values = 0;  // Of the leaf there.
-  int32_t sweep_credit = 0;
+  int32_t sweep_allowance = 0;
 
   State() { adopt(0, std::make_unique<Leaf>(0, "")); }
 
@@ -80,18 +80,18 @@ struct Table::State {
   // What a table counts and answers does not depend on this, so a simulated run still replays.
   void defragment(size_t changed_bytes) {
     if (!BlockPool::shared(BlockPool::Use::kDense).is_fragmented()) return;
-    int64_t credit = std::min(sweep_credit + kSweepFactor * static_cast<int64_t>(changed_bytes),
-                              kLongestSweepBytes);
-    while (credit > 0) {
+    int64_t allowance = std::min(
+        sweep_allowance + kSweepFactor * static_cast<int64_t>(changed_bytes), kLongestSweepBytes);
+    while (allowance > 0) {
       auto leaf = leaf_of({swept_position});
       const std::optional<size_t> moved = leaf->second->defragment(swept_values++);
-      credit -= static_cast<int64_t>(std::max(moved.value_or(0), BlockPool::kLeastBlockBytes));
+      allowance -= static_cast<int64_t>(std::max(moved.value_or(0), BlockPool::kLeastBlockBytes));
       if (moved) continue;
       while (leaf != leaves.end() && leaf->first.position <= swept_position) ++leaf;
       swept_position = leaf != leaves.end() ? leaf->first.position : 0;
       swept_values = 0;
     }
-    sweep_credit = static_cast<int32_t>(credit);
+    sweep_allowance = static_cast<int32_t>(allowance);
   }
 
   void after_erasing(Leaves::iterator leaf, size_t bytes_before) {

@@ -261,10 +261,10 @@ bool BlockReceiver::advance(Block& block) {
   const bool is_early = block.asked >= handle.ready;
   const uint64_t piece = std::clamp<uint64_t>(window_for(block).size() / kPiecesPerWindow,
                                               kLargeValueBytes, kMostPieceBytes);
-  // A short rest is not worth a piece of its own.
+  // A short remainder joins this piece.
   const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-  if (const Time room_at = is_early ? now : window_for(block).room_at(Lane::kBulk, bytes);
+  if (const Time room_at = is_early ? now : window_for(block).room_at(Track::kBulk, bytes);
       room_at > now) {
     room_at_ = room_at;
     return false;
@@ -283,7 +283,8 @@ bool BlockReceiver::advance(Block& block) {
 // nothing of the network's delay, so they are counted apart, up to one more window.
 bool BlockReceiver::may_pull_early(const Block& block) const {
   const BlockHandle& handle = block.handle;
-  // Memory for a block whose source has yet to begin could be just what that source waits for.
+  // Do not pull early from a reader that has no bytes yet: the memory that this takes could be what
+  // that reader is waiting for.
   return block.asked < handle.size &&
          early_bytes_ < (block.is_near ? near_window_ : window_).size() &&
          (!handle.is_referral || handle.ready > 0);

@@ -40,7 +40,7 @@ struct Ready {
   HOLDFAST_FIELDS(block, ready, supply)
 };
 
-// Credit for one piece. With no bytes, it asks for a Ready.
+// Asks for one piece. With no bytes, it asks for a Ready.
 struct Pull {
   BlockId block;
   uint32_t offset = 0;

@@ -40,7 +40,7 @@ struct Port {
       }
       for (uint32_t index = 0; index < senders; ++index) {
         Window& window = windows[index];
-        for (window.review(now); window.room_at(Lane::kSmall, bytes) <= now;) {
+        for (window.review(now); window.room_at(Track::kSmall, bytes) <= now;) {
           free_at = std::max(free_at, now) + sending;
           answers.emplace(free_at + latency + 4 * wake_up, index, window.take({bytes}, 0, now));
         }
@@ -88,8 +88,8 @@ class OneWindow : public testing::Test {
 
 TEST_F(OneWindow, AFullBulkLaneLeavesRoomForSmallMessages) {
   window.take({.bulk = initial}, 0, {});
-  EXPECT_EQ(window.room_at(Lane::kBulk, 1), kNever);
-  EXPECT_LE(window.room_at(Lane::kSmall, initial), Time{});
+  EXPECT_EQ(window.room_at(Track::kBulk, 1), kNever);
+  EXPECT_LE(window.room_at(Track::kSmall, initial), Time{});
 }
 
 TEST_F(OneWindow, OverdueFlightsCountAgainstTheirDestinationAlone) {
@@ -97,7 +97,7 @@ TEST_F(OneWindow, OverdueFlightsCountAgainstTheirDestinationAlone) {
   const Time overdue = window.review({});
   EXPECT_FALSE(window.is_stuck(7));
   window.review(overdue);
-  EXPECT_LE(window.room_at(Lane::kSmall, 1), overdue);
+  EXPECT_LE(window.room_at(Track::kSmall, 1), overdue);
   EXPECT_TRUE(window.is_stuck(7));
   EXPECT_FALSE(window.is_stuck(8));
   window.on_answer(ticket, overdue);

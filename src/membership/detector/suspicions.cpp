@@ -121,7 +121,7 @@ void Suspicions::on_broken(Member peer) {
     suspicion = start(peer, 0);
   }
   if (suspicion == nullptr) return;
-  // A dying process closes its sockets one by one, so the first probe may still find a other.
+  // A dying process closes its sockets one by one, so the first probe may still reach its listener.
   const Duration pause = doubled(milliseconds(1), suspicion->breaks++, kHeartbeatPeriod);
   suspicion->probe_at = std::min(suspicion->probe_at, context_.now + pause);
 }
