@@ -69,9 +69,8 @@ class Session {
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
-  void set_call_options(const CallOptions& options) {
-    call_options_ = options;
-  }  // Before any call.
+  // Before any call.
+  void set_call_options(const CallOptions& options) { call_options_ = options; }
   [[nodiscard]] bool is_interrupted() const { return interrupted_ && interrupted_(); }
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] ViewPtr fetch_view();

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "peer/block_arrivals.h"
 #include "peer/origin.h"
 #include "peer/relay.h"
 #include "replication/ranges.h"
@@ -108,8 +109,6 @@ class Peer::Parts final : private RouterHost {
   Ranges ranges;
 
  private:
-  using Arrival = BlockReceiver::Arrival;
-
   // A message from a view that this rank has yet to get.
   struct Parked {
     Member from;
@@ -184,7 +183,7 @@ class Peer::Parts final : private RouterHost {
       if (source.incarnation > context.view->state(source.rank).incarnation) {
         return park(from, epoch, std::move(reply));
       }
-      return pull_answer(std::move(reply));
+      return arrivals_.pull_answer(std::move(reply));
     }
     if (reply.outcome.value.is_refused()) {
       context.count("answer_without_memory");
@@ -202,7 +201,7 @@ class Peer::Parts final : private RouterHost {
         if (epoch > context.view->epoch()) return park(from, epoch, std::move(message));
         request->note_arrival(context.now);
       }
-      pull_carried(from, epoch, std::move(*offer));
+      arrivals_.pull_carried(from, epoch, std::move(*offer));
     } else if (const auto* pull = std::get_if<Pull>(&message)) {
       sender.on(from, *pull);
       if (pull->bytes == 0) receiver.review(pull->block);
@@ -213,80 +212,6 @@ class Peer::Parts final : private RouterHost {
     } else {
       sender.on(from, std::get<Release>(message));
     }
-  }
-
-  void pull_answer(Reply&& reply) {
-    const BlockHandle block = *std::exchange(reply.block, {});
-    const uint64_t number = reply.path.number;
-    const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
-      if (how == Arrival::kBegun) return;
-      Reply whole = reply;
-      if (how == Arrival::kWhole) {
-        whole.outcome.value = value;
-      } else if (how == Arrival::kTooLate) {
-        whole.outcome = {Status::kUnavailable};
-      } else {
-        // Another reader's failure is no reason to pause before asking again.
-        whole.verdict = block.is_referral ? Verdict::kOversize : Verdict::kRefused;
-        whole.outcome = {.number = block.size};
-      }
-      handle({}, {}, std::move(whole));
-    };
-    if (!context.view->is_current(block.source) ||
-        (block.is_referral && !context.view->is_up(block.source))) {
-      return on_arrival({}, Arrival::kLost);
-    }
-    origin_.on_offered(number);
-    receiver.fetch(block,
-                   {.deadline = origin_.deadline_of(number),
-                    .may_resume = true,
-                    .is_wanted = [=, this] { return context.now < origin_.deadline_of(number); },
-                    .on_arrival = on_arrival});
-  }
-
-  static BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
-    using enum BlockReceiver::Priority;
-    if (const auto* page = std::get_if<CopyPage>(&carrier))
-      return page->is_urgent ? kUrgent : kCopy;
-    if (std::holds_alternative<Request>(carrier)) return kNew;
-    return deadline == kNever ? kUrgent : kUnderWay;  // The log waits for one with no deadline.
-  }
-
-  // The value of a write, of a write that is being staged, or of a page of a copy.
-  void pull_carried(Member from, Epoch epoch, Offer&& offer) {
-    if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
-    const Time deadline = offer.time_left.from(context.now);
-    const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
-    const auto on_arrival = [=, this](const Value& value, Arrival how) {
-      Carrier filled = *carrier;
-      *payload_of(filled) = value;
-      if (auto* stage = std::get_if<Stage>(&filled))
-        stage->time_left = TimeLeft::until(deadline, context.now);
-      on_carried(from, epoch, std::move(filled), how);
-    };
-    receiver.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
-                                  .deadline = deadline,
-                                  .is_wanted = [=, this] { return ranges.wants(*carrier); },
-                                  .on_arrival = on_arrival});
-  }
-
-  void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) {
-    if (arrival == Arrival::kWhole) {
-      return std::visit(
-          [&](auto& message) {
-            dispatch(from, {epoch, std::move(message)});
-          },
-          carrier);
-    }
-    if (epoch.era != context.view->epoch().era) return;
-    const bool is_lost = arrival == Arrival::kLost;
-    if (arrival == Arrival::kBegun) return ranges.on_filling(carrier);
-    ranges.on_missed(carrier, is_lost);
-    auto* request = std::get_if<Request>(&carrier);
-    if (request == nullptr || !is_rank(request->path.origin.rank)) return;
-    if (is_lost) return replier.pass_back({std::move(request->path), Verdict::kRefused});
-    request->cancel();
-    dispatch(from, {epoch, std::move(*request)});
   }
 
   void handle(Member from, Epoch epoch, Request&& request) {
@@ -381,6 +306,14 @@ class Peer::Parts final : private RouterHost {
 
   Origin origin_;
   Relay relay_;
+  BlockArrivals arrivals_{
+      context,
+      receiver,
+      ranges,
+      replier,
+      origin_,
+      [this](Member from, Envelope&& envelope) { dispatch(from, std::move(envelope)); },
+      [this](Reply&& reply) { handle({}, {}, std::move(reply)); }};
   std::deque<Parked> parked_;
   Time due_ = kNever;
   bool view_changed_ = false;

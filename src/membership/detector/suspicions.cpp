@@ -55,7 +55,7 @@ void Suspicions::open(Member suspect, Doubt doubt) {
 void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
   std::erase_if(suspicions_, [&](const Suspicion& suspicion) {
     if (!ends(suspicion)) return false;
-    if (suspicion.accused) council_client_.withdraw(*suspicion.accused);
+    if (suspicion.accused) council_client_.withdraw(suspicion.suspect);
     return true;
   });
 }
@@ -279,7 +279,7 @@ Time Suspicions::judge_death(Suspicion& suspicion) {
                      timeouts_.slack(heartbeats_.slack_asked_by(suspicion.suspect));
     if (context_.now < due) return due;
   }
-  accuse(suspicion, suspicion.suspect, true, node && node->is_silent() && node->has_lost_a_link());
+  accuse(suspicion, true, node && node->is_silent() && node->has_lost_a_link());
   return kNever;
 }
 
@@ -306,18 +306,17 @@ Time Suspicions::judge(Suspicion& suspicion) {
   const Time began = node ? node->began() : suspicion.first_asked;
   const Time due = began + wait;
   if (context_.now < due) return due;
-  accuse(suspicion, suspicion.suspect, false, node && node->is_silent());
+  accuse(suspicion, false, node && node->is_silent());
   return kNever;
 }
 
-void Suspicions::accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node) {
-  if (suspicion.accused == who && suspicion.accused_dead == dead) return;
-  if (suspicion.accused) council_client_.withdraw(*suspicion.accused);
-  suspicion.accused = who;
+void Suspicions::accuse(Suspicion& suspicion, bool dead, bool whole_node) {
+  if (suspicion.accused) council_client_.withdraw(suspicion.suspect);
+  suspicion.accused = true;
   suspicion.accused_dead = dead;
   context_.count(dead ? "accused_dead" : "accused_silent");
   if (whole_node) context_.count("accused_with_its_node");
-  council_client_.accuse(who, dead, whole_node);
+  council_client_.accuse(suspicion.suspect, dead, whole_node);
 }
 
 }  // namespace holdfast::core

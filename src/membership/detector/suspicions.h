@@ -69,7 +69,7 @@ class Suspicions {
     std::optional<NodeCheck> node;
     Time witness_heard_node = Time::min();
     bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
-    std::optional<Member> accused;
+    bool accused = false;
     bool accused_dead = false;
 
     [[nodiscard]] bool only_blocks() const { return needs_answer && !missed && !refused; }
@@ -86,7 +86,7 @@ class Suspicions {
   [[nodiscard]] Duration slack_for_answer(Member suspect) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
-  void accuse(Suspicion& suspicion, Member who, bool dead, bool whole_node);
+  void accuse(Suspicion& suspicion, bool dead, bool whole_node);
 
   const Context& context_;
   const DetectorTimeouts& timeouts_;

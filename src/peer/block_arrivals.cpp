@@ -1,0 +1,80 @@
+#include "peer/block_arrivals.h"
+
+namespace holdfast::core {
+namespace {
+
+BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
+  using enum BlockReceiver::Priority;
+  if (const auto* page = std::get_if<CopyPage>(&carrier)) return page->is_urgent ? kUrgent : kCopy;
+  if (std::holds_alternative<Request>(carrier)) return kNew;
+  return deadline == kNever ? kUrgent : kUnderWay;  // The log waits for one with no deadline.
+}
+
+}  // namespace
+
+void BlockArrivals::pull_answer(Reply&& reply) {
+  const BlockHandle block = *std::exchange(reply.block, {});
+  const uint64_t number = reply.path.number;
+  const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
+    if (how == Arrival::kBegun) return;
+    Reply whole = reply;
+    if (how == Arrival::kWhole) {
+      whole.outcome.value = value;
+    } else if (how == Arrival::kTooLate) {
+      whole.outcome = {Status::kUnavailable};
+    } else {
+      // Another reader's failure is no reason to pause before asking again.
+      whole.verdict = block.is_referral ? Verdict::kOversize : Verdict::kRefused;
+      whole.outcome = {.number = block.size};
+    }
+    on_reply_(std::move(whole));
+  };
+  if (!context_.view->is_current(block.source) ||
+      (block.is_referral && !context_.view->is_up(block.source))) {
+    return on_arrival({}, Arrival::kLost);
+  }
+  origin_.on_offered(number);
+  receiver_.fetch(block,
+                  {.deadline = origin_.deadline_of(number),
+                   .may_resume = true,
+                   .is_wanted = [=, this] { return context_.now < origin_.deadline_of(number); },
+                   .on_arrival = on_arrival});
+}
+
+void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
+  if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
+  const Time deadline = offer.time_left.from(context_.now);
+  const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
+  const auto on_arrival = [=, this](const Value& value, Arrival how) {
+    Carrier filled = *carrier;
+    *payload_of(filled) = value;
+    if (auto* stage = std::get_if<Stage>(&filled))
+      stage->time_left = TimeLeft::until(deadline, context_.now);
+    on_carried(from, epoch, std::move(filled), how);
+  };
+  receiver_.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
+                                 .deadline = deadline,
+                                 .is_wanted = [=, this] { return ranges_.wants(*carrier); },
+                                 .on_arrival = on_arrival});
+}
+
+void BlockArrivals::on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) {
+  if (arrival == Arrival::kWhole) {
+    return std::visit(
+        [&](auto& message) {
+          dispatch_(from, {epoch, std::move(message)});
+        },
+        carrier);
+  }
+  if (epoch.era != context_.view->epoch().era) return;
+  const bool is_lost = arrival == Arrival::kLost;
+  if (arrival == Arrival::kBegun) return ranges_.on_filling(carrier);
+  ranges_.on_missed(carrier, is_lost);
+  auto* request = std::get_if<Request>(&carrier);
+  if (request == nullptr || request->path.origin.rank.value >= context_.layout().size()) return;
+  if (is_lost) return replier_.pass_back({std::move(request->path), Verdict::kRefused});
+  request->cancel();
+  dispatch_(from, {epoch, std::move(*request)});
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "peer/origin.h"
+#include "replication/ranges.h"
+#include "transfer/block_receiver.h"
+
+namespace holdfast::core {
+
+// Pulls the block that a message has only offered, and then delivers that message as if it had come
+// whole. If the block is lost or too late, it tells whoever waits for it.
+class BlockArrivals {
+ public:
+  using Dispatch = std::function<void(Member from, Envelope&&)>;
+  using OnReply = std::function<void(Reply&&)>;
+
+  BlockArrivals(const Context& context, BlockReceiver& receiver, Ranges& ranges, Replier& replier,
+                Origin& origin, Dispatch dispatch, OnReply on_reply)
+      : context_(context),
+        receiver_(receiver),
+        ranges_(ranges),
+        replier_(replier),
+        origin_(origin),
+        dispatch_(std::move(dispatch)),
+        on_reply_(std::move(on_reply)) {}
+
+  // The answer to one of this rank's reads.
+  void pull_answer(Reply&& reply);
+  // The value of a write, of a write that is being staged, or of a page of a copy.
+  void pull_carried(Member from, Epoch epoch, Offer&& offer);
+
+ private:
+  using Arrival = BlockReceiver::Arrival;
+
+  void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival);
+
+  const Context& context_;
+  BlockReceiver& receiver_;
+  Ranges& ranges_;
+  Replier& replier_;
+  Origin& origin_;
+  Dispatch dispatch_;
+  OnReply on_reply_;
+};
+
+}  // namespace holdfast::core
