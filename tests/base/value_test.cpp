@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/checksum.h"
-#include "random_item.h"
+#include "tests/wire/random_item.h"
 
 namespace holdfast::core {
 namespace {
