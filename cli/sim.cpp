@@ -10,9 +10,9 @@
 
 #include "cli/command.h"
 #include "cli/sim_ensemble.h"
-#include "sim/overload.h"
-#include "sim/repair_run.h"
-#include "sim/scale.h"
+#include "sim/measures/overload.h"
+#include "sim/measures/repair_run.h"
+#include "sim/measures/scale.h"
 #include "sim/search.h"
 
 namespace holdfast::cli {

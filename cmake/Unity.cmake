@@ -6,6 +6,9 @@ function(holdfast_group_by_folder target)
   foreach(source IN LISTS sources)
     cmake_path(GET source PARENT_PATH folder)
     cmake_path(GET folder FILENAME group)
+    if(folder MATCHES "/sim/(checks|faults|load|measures|network)$")
+      set(group sim)  # They share all their templates, and two are named like folders of harness/.
+    endif()
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
   endforeach()
 endfunction()
@@ -16,5 +19,5 @@ set_source_files_properties(
   src/base/checksum.cpp src/base/hash_kernel_avx2.cpp
   src/api/erase_prefix.cpp src/membership/detector/witness.cpp
   src/membership/lifecycle/joins.cpp src/guest/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
-  src/api/health.cpp tools/status/health_text.cpp sim/scale.cpp
+  src/api/health.cpp tools/status/health_text.cpp sim/measures/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

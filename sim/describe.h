@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sim/model.h"
+#include "sim/network/model.h"
 #include "wire/message.h"
 
 namespace holdfast::sim {

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "sim/model.h"
+#include "sim/network/model.h"
 #include "wire/message.h"
 
 namespace holdfast::sim {

@@ -10,7 +10,7 @@
 
 #include "flow/link_policy.h"
 #include "peer/peer.h"
-#include "sim/network.h"
+#include "sim/network/network.h"
 #include "sim/system_memory.h"
 
 namespace holdfast::sim {

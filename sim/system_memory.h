@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "peer/peer.h"
-#include "sim/model.h"
+#include "sim/network/model.h"
 
 namespace holdfast::sim {
 

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "sim/finale.h"
-#include "sim/invariants.h"
-#include "sim/memory_faults.h"
-#include "sim/nemesis.h"
-#include "sim/overload_faults.h"
+#include "sim/checks/finale.h"
+#include "sim/checks/invariants.h"
+#include "sim/faults/memory_faults.h"
+#include "sim/faults/nemesis.h"
+#include "sim/faults/overload_faults.h"
 
 namespace holdfast::sim {
 namespace {

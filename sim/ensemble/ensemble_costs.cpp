@@ -7,7 +7,7 @@
 #include "recipes/barrier.h"
 #include "recipes/ledger.h"
 #include "sim/ensemble/program.h"
-#include "sim/hardware.h"
+#include "sim/network/hardware.h"
 
 namespace holdfast::sim {
 

@@ -11,7 +11,7 @@
 #include "recipes/ledger.h"
 #include "recipes/upload_notes.h"
 #include "sim/ensemble/program.h"
-#include "sim/injector.h"
+#include "sim/faults/injector.h"
 
 namespace holdfast::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/overload.h"
+#include "sim/measures/overload.h"
 
 namespace holdfast::sim {
 namespace {

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "sim/hardware.h"
-#include "sim/invariants.h"
-#include "sim/load.h"
-#include "sim/meter.h"
+#include "sim/checks/invariants.h"
+#include "sim/load/load.h"
+#include "sim/measures/meter.h"
+#include "sim/network/hardware.h"
 
 // Links that are full, cut, slow or half broken. Simulated time does not depend on the machine, so
 // these limits are safe in a test.

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "sim/cluster.h"
-#include "sim/hardware.h"
-#include "sim/load.h"
+#include "sim/load/load.h"
+#include "sim/network/hardware.h"
 
 namespace holdfast::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/injector.h"
-#include "sim/overload.h"
+#include "sim/faults/injector.h"
+#include "sim/measures/overload.h"
 
 namespace holdfast::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/overload.h"
+#include "sim/measures/overload.h"
 
 #include <gtest/gtest.h>
 

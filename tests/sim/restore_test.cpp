@@ -6,10 +6,10 @@
 #include <map>
 
 #include "membership/view/restoring.h"
-#include "sim/aftermath.h"
+#include "sim/checks/aftermath.h"
+#include "sim/checks/invariants.h"
 #include "sim/describe.h"
-#include "sim/invariants.h"
-#include "sim/nemesis.h"
+#include "sim/faults/nemesis.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {

@@ -1,4 +1,4 @@
-#include "sim/scale.h"
+#include "sim/measures/scale.h"
 
 #include <gtest/gtest.h>
 

@@ -2,10 +2,10 @@
 
 #include <string>
 
-#include "sim/clients.h"
+#include "sim/checks/invariants.h"
 #include "sim/describe.h"
-#include "sim/injector.h"
-#include "sim/invariants.h"
+#include "sim/faults/injector.h"
+#include "sim/load/clients.h"
 #include "sim/trace.h"
 
 namespace holdfast::sim {

@@ -1,0 +1,309 @@
+#include "sim/checks/aftermath.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "kademlia/placement.h"
+#include "sim/describe.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr Span kPromisedRecovery = 30s;
+constexpr Span kPatience = 2min;  // For what has no promised time.
+constexpr Span kPollInterval = 50ms;
+
+// Whether the range is listed, in full, where the placement rule wants it.
+bool is_in_place(const View& view, RangeId range) {
+  Members wanted;
+  for (const Rank rank : view.placement(range, [&](Rank rank) { return view.is_up(rank); })) {
+    wanted.push_back(view.member(rank));
+  }
+  const Members& holders = view.range(range).holders;
+  if (wanted.size() == view.layout().copies()) return holders == wanted;
+  // A holder that is not wanted stays while nobody takes its place.
+  return std::ranges::all_of(wanted, [&](Member who) { return contains(holders, who); }) &&
+         std::ranges::all_of(holders, [&](Member who) { return view.is_up(who); });
+}
+
+}  // namespace
+
+Aftermath::Aftermath(Cluster& cluster, Clients& clients, uint64_t seed)
+    : cluster_(cluster),
+      clients_(clients),
+      dice_(seed),
+      probes_(harness::find_probes(cluster.layout())) {}
+
+// `lack` says what is still missing, or nothing.
+void Aftermath::demand(std::string_view property, Span limit,
+                       const std::function<std::string()>& lack) {
+  cluster_.announce(fmt::format("demand: {}", property));
+  const Instant end = cluster_.now() + limit;
+  for (std::string missing = lack(); !missing.empty(); missing = lack()) {
+    stop_if_ended();
+    if (cluster_.now() >= end) {
+      throw Violation(property, fmt::format("{} after {:.0f} s", missing, seconds_of(limit)));
+    }
+    cluster_.agenda().run_for(kPollInterval);
+    // A view that was decided before the healing may show only now that the council is gone.
+    if (property != "recover" && council_is_lost()) recover_if_needed();
+  }
+}
+
+void Aftermath::stop_if_ended() const {
+  if (cluster_.ended()) throw BeyondRecovery("only ranks that had finished were left");
+}
+
+bool Aftermath::is_lost(RangeId range) {
+  return std::ranges::none_of(cluster_.view().range(range).holders,
+                              [&](Member holder) { return cluster_.find(holder) != nullptr; });
+}
+
+bool Aftermath::any_lost() {
+  for (RangeId id; id.value < probes_.size(); id = id.next()) {
+    if (is_lost(id)) return true;
+  }
+  return false;
+}
+
+bool Aftermath::council_is_lost() {
+  const View& view = cluster_.surviving_view();
+  const std::vector<Member>& council = view.council();
+  const auto alive = [&](Member member) { return cluster_.find(member, view) != nullptr; };
+  return static_cast<size_t>(std::ranges::count_if(council, alive)) * 2 <= council.size();
+}
+
+Process& Aftermath::any_survivor() {
+  const uint32_t size = cluster_.layout().size();
+  for (uint32_t first = dice_.below(size), step = 0; step < size; ++step) {
+    if (Process* process = cluster_.find(cluster_.view().member({(first + step) % size})))
+      return *process;
+  }
+  throw BeyondRecovery("every rank died");
+}
+
+// The plainest case in which the dead cannot have taken writes: they are under three whole nodes.
+bool Aftermath::dead_were_too_few(const Ranks& dead) const {
+  const Layout& layout = cluster_.layout();
+  std::set<NodeId> nodes;
+  for (const Rank rank : dead) nodes.insert(layout.node_of(rank));
+  size_t ranks_there = 0;
+  for (const NodeId node : nodes) ranks_there += layout.ranks_of(node).size();
+  const bool tidy = cluster_.restarts().empty() && cluster_.view().floor().nodes == 3 &&
+                    std::ranges::none_of(cluster_.processes(), &Process::leaving);
+  return tidy && nodes.size() < 3 && ranks_there == dead.size();
+}
+
+// The flag is given only when it is asked for, so a wrong answer without it fails the run.
+void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
+  bool accept_old_values = false;
+  bool was_told_of_others = false;
+  demand("recover", kPromisedRecovery, [&]() -> std::string {
+    Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts()};
+    Ranks gone;
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
+    }
+    // Half the time the user leaves out those that `status` already lists as dead, unless the
+    // last try has asked for them.
+    const bool names_all = dice_.below(2) == 0 || was_told_of_others;
+    std::ranges::copy_if(gone, std::back_inserter(recovery.dead), [&](Rank rank) {
+      return names_all || !cluster_.view().is_dead(cluster_.view().member(rank));
+    });
+    const auto answer = std::make_shared<std::optional<Outcome>>();
+    clients_.call(
+        any_survivor(), {.op = Op::kRecover, .value = encode_value(recovery)},
+        [answer](const auto& outcome) { *answer = outcome.value_or(Outcome{Status::kClosed}); });
+    cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
+    const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
+    was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
+    if (outcome.status == Status::kCancelled) {
+      if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
+      if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
+      accept_old_values = true;
+    }
+    return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
+  });
+}
+
+void Aftermath::recover_if_needed() {
+  stop_if_ended();
+  if (!council_is_lost()) return;
+  // As a user would, this stops the restarts first, and names every rank that has no process.
+  for (Process& process : cluster_.processes()) cluster_.give_up(process);
+  const ViewPtr latest = cluster_.shared_view();
+  const bool data_lost = any_lost();
+  cluster_.forget_lost_views();
+  // The survivors cannot know that their copies have been out of date since.
+  recover(false, !data_lost || cluster_.view().epoch() == latest->epoch());
+}
+
+bool Aftermath::survivors_span_floor() {
+  Members survivors;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    const Member member = cluster_.view().member(rank);
+    const Process* process = cluster_.find(member);
+    if (process != nullptr && !process->leaving()) survivors.push_back(member);
+  }
+  return cluster_.view().meets_floor(survivors);
+}
+
+void Aftermath::restart_the_dead() {
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    const bool joining = cluster_.process(rank).state() == Process::State::kJoining;
+    if (joining) {
+      cluster_.power_on(rank);
+    } else if (cluster_.find(cluster_.view().member(rank)) == nullptr) {
+      cluster_.restart(rank);
+    }
+  }
+}
+
+// A restart on another machine does not replace a last holder without the user's word.
+bool Aftermath::restart_awaits_word() {
+  const View& view = cluster_.view();
+  return std::ranges::any_of(view.suspended(), [&](Rank rank) {
+    Process& joiner = cluster_.process(rank);
+    const Member old = view.member(rank);
+    if (joiner.state() != Process::State::kJoining || !view.is_dead(old) || view.is_gone(old) ||
+        joiner.has_exited(old, view.state(rank).address)) {
+      return false;
+    }
+    return std::ranges::any_of(view.ranges_of(old), [&](RangeId id) { return is_lost(id); });
+  });
+}
+
+// Does what the log or a restart asks for, where the survivors have too few nodes or too little
+// memory.
+void Aftermath::act_on_lack_of_hardware() {
+  const uint64_t pleas = cluster_.count("no_room_while_silent");
+  Members everyone;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
+  }
+  if (!survivors_span_floor()) restart_the_dead();
+  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone) ||
+      restart_awaits_word()) {
+    recover(false);
+  }
+}
+
+void Aftermath::probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted) {
+  if (wanted.expired()) return;
+  const Answer answer = [=, this](std::optional<Outcome> outcome) {
+    const auto usable = wanted.lock();
+    // A refusal for want of memory is replicated, so it too shows that the range serves.
+    if (usable && outcome && (outcome->status == Status::kOk || outcome->status == Status::kFull)) {
+      (*usable)[range.value] = true;
+    } else {
+      cluster_.agenda().after(kPollInterval, [=, this] { probe(range, wanted); });
+    }
+  };
+  // A promotion that is under way may yet save a range that looks lost.
+  if (is_lost(range)) return answer(std::nullopt);
+  clients_.call(any_survivor(), {.op = Op::kAdd, .key = probe_key(range), .argument = 1}, answer);
+}
+
+void Aftermath::demand_usable() {
+  auto usable = std::make_shared<std::vector<bool>>(probes_.size());
+  for (RangeId id; id.value < usable->size(); id = id.next()) probe(id, usable);
+  demand("usable", kPromisedRecovery, [&]() -> std::string {
+    act_on_lack_of_hardware();
+    for (RangeId id; id.value < usable->size(); id = id.next()) {
+      if ((*usable)[id.value] || is_lost(id)) continue;
+      return fmt::format("range {} with holders {} does not serve", id.value,
+                         describe(cluster_.view().range(id).holders));
+    }
+    return "";
+  });
+}
+
+void Aftermath::demand_everyone_back() {
+  const Instant began = cluster_.now();
+  uint64_t refusals_at_half_time = 0;
+  demand("everyone back", kPatience, [&]() -> std::string {
+    if (cluster_.now() < began + kPatience / 2)
+      refusals_at_half_time = cluster_.count("learner_full");
+    restart_the_dead();
+    act_on_lack_of_hardware();
+    const View& view = cluster_.view();
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      const Process* process = cluster_.find(view.member(rank));
+      if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
+        return fmt::format("rank {} has not joined", rank.value);
+      }
+      if (process->leaving() && cluster_.count("learner_full") > refusals_at_half_time) {
+        throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
+      }
+      if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
+      if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
+      if (process->peer().view().epoch() != view.epoch()) {
+        return fmt::format("rank {} holds an old view", rank.value);
+      }
+    }
+    return "";
+  });
+}
+
+void Aftermath::demand_full_copies() {
+  demand("full copies", kPatience, [&]() -> std::string {
+    for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+      if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
+      return fmt::format("range {} has holders {}", id.value,
+                         describe(cluster_.view().range(id).holders));
+    }
+    return "";
+  });
+}
+
+void Aftermath::demand_rest() {
+  clients_.stop();
+  demand("rest", kPatience, [&]() -> std::string {
+    if (clients_.in_flight() > 0) return "a call is unanswered";
+    return cluster_.now() < cluster_.network().last_bulk_arrival() + 1s ? "data still moves" : "";
+  });
+  cluster_.agenda().run_for(1s);  // Followers learn of the last commits.
+}
+
+void Aftermath::demand_settled() {
+  demand("settled", kPromisedRecovery, [&]() -> std::string {
+    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+      const Process* process = cluster_.find(cluster_.view().member(rank));
+      if (process == nullptr || !process->peer().has_open_writes()) continue;
+      return fmt::format("rank {} has a write that is not settled", rank.value);
+    }
+    return "";
+  });
+}
+
+void Aftermath::audit(const std::vector<std::string>& keys) {
+  cluster_.announce("audit");
+  auto left = std::make_shared<size_t>(keys.size());
+  for (const std::string& key : keys) {
+    const bool lost = is_lost(cluster_.layout().range_of(key));
+    const Answer answer = [=](std::optional<Outcome> outcome) {
+      --*left;
+      if (outcome && (outcome->status == Status::kUnavailable) == lost && outcome->is_lost == lost)
+        return;
+      throw Violation("audit",
+                      fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
+                                  outcome ? describe(*outcome) : "no answer"));
+    };
+    clients_.call(any_survivor(), {.op = Op::kGet, .key = key}, answer, true);
+  }
+  demand("deadline", kPromisedRecovery, [&]() -> std::string {
+    return *left + clients_.in_flight() == 0 ? "" : "a call is still unanswered";
+  });
+}
+
+void Aftermath::reset_lost_ranges() {
+  if (!any_lost()) return;
+  recover(true);
+  demand("reset", kPromisedRecovery, [&] { return any_lost() ? "a range is still lost" : ""; });
+  demand_usable();
+}
+
+}  // namespace holdfast::sim

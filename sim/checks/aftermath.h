@@ -1,0 +1,56 @@
+#pragma once
+
+#include "sim/faults/injector.h"
+#include "sim/load/clients.h"
+
+namespace holdfast::sim {
+
+// The faults have left too little of the job for anything more to be asked of it.
+struct BeyondRecovery : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// What a job must do once its faults have been healed. Each step throws Violation if it does not.
+class Aftermath {
+ public:
+  Aftermath(Cluster& cluster, Clients& clients, uint64_t seed);
+
+  // Runs `holdfast recover`, if deaths have left the council without a majority.
+  void recover_if_needed();
+  [[nodiscard]] bool survivors_span_floor();
+  void restart_the_dead();
+  // Promise 5, for every range that still has a holder.
+  void demand_usable();
+  void demand_everyone_back();
+  void demand_full_copies();
+  void demand_rest();     // Calls and copying have ended.
+  void demand_settled();  // No write can land any more. Lost ranges must have been reset.
+  // Reads every key for the history. A key of a lost range must be unavailable.
+  void audit(const std::vector<std::string>& keys);
+  void reset_lost_ranges();
+
+  [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
+  [[nodiscard]] bool is_lost(RangeId range);  // No holder has a process.
+  [[nodiscard]] bool any_lost();
+  [[nodiscard]] std::string probe_key(RangeId range) const {
+    return harness::probe_key(probes_[range.value]);
+  }
+
+ private:
+  void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
+  void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
+  void recover(bool reset_lost, bool old_values_are_safe = true);
+  [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
+  void stop_if_ended() const;
+  [[nodiscard]] bool restart_awaits_word();
+  void act_on_lack_of_hardware();
+  [[nodiscard]] Process& any_survivor();
+
+  Cluster& cluster_;
+  Clients& clients_;
+  Dice dice_;
+  uint64_t pleas_for_room_ = 0;  // Those that have been acted on.
+  std::vector<uint32_t> probes_;
+};
+
+}  // namespace holdfast::sim

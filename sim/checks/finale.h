@@ -1,0 +1,19 @@
+#pragma once
+
+#include "sim/checks/aftermath.h"
+
+// Last tests of a job that has fully recovered. They throw Violation.
+namespace holdfast::sim {
+
+// Promise 1, after any amount of repair: destroys two nodes or a whole domain, whichever the job is
+// large enough to outlive. No range may be lost, nor the council if the first one would have lived.
+void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice);
+
+// A lookup finds the ranks that really are closest, whatever the buckets have been through.
+void check_lookup(Cluster& cluster, Clients& clients, Dice& dice);
+
+// All ranks call close, while one of them pauses or dies, the whole job is frozen, or a firewall
+// rejects connections. None may return before the rest call.
+void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice);
+
+}  // namespace holdfast::sim

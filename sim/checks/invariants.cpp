@@ -1,0 +1,248 @@
+#include "sim/checks/invariants.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/checksum.h"
+#include "harness/checker/checker.h"
+#include "replication/replica.h"
+#include "sim/describe.h"
+#include "wire/codec.h"
+
+namespace holdfast::sim {
+namespace {
+
+bool holds(const Peer& peer, RangeId range, const std::string& key, Version version,
+           bool erasable) {
+  const Replica* replica = peer.replica(range);
+  if (replica == nullptr) return erasable;
+  const std::optional<Row> row = replica->table.find(key);
+  if (row ? row->version() >= version : erasable) return true;
+  return std::ranges::any_of(replica->tail(), [&](const Entry& entry) {
+    bool changes_key = false;
+    for_each_key(entry, [&](const std::string& each) { changes_key |= each == key; });
+    return changes_key && entry.result.version == version;
+  });
+}
+
+using Contents = std::map<std::string, std::pair<Version, uint32_t>>;
+
+Contents contents_of(const Table* table) {
+  Contents contents;
+  if (table == nullptr) return contents;
+  table->walk(0, [&](uint64_t /*position*/, const Row& row) {
+    contents[std::string(row.key())] = {row.version(), row.value().checksum()};
+    return true;
+  });
+  return contents;
+}
+
+}  // namespace
+
+void ViewAgreement::on_view(const Process& process) {
+  ViewImage image = process.peer().view().image();
+  const uint64_t digest = hash_of(encode(image));
+  if (digests_.try_emplace(image.epoch, digest).first->second == digest) return;
+  throw Violation("view agreement", fmt::format("rank {} holds another view {} than others did",
+                                                describe(process.member()), image.epoch.value));
+}
+
+void ListRules::on_call(const Process& /*at*/, const Call& call, const Outcome* /*outcome*/) {
+  recovered_ = recovered_ || call.op == Op::kRecover;
+}
+
+// Counted here, and not by View, so that a mistake there cannot hide itself.
+Floor ListRules::spanned_by(const Members& members, const View& view) const {
+  std::set<std::string> nodes;
+  std::set<std::string> domains;
+  for (const Member member : members) {
+    // A process that has been replaced since the last view seen here is taken to be well placed.
+    Site site{describe(member), describe(member)};
+    if (view.is_current(member)) {
+      site = cluster_.processes()[Process::index_at(view.state(member.rank).address)].site();
+    }
+    if (cluster_.layout().on_one_host()) site.node = describe(member);
+    nodes.insert(site.node);
+    domains.insert(site.domain.empty() ? site.node : site.domain);
+  }
+  return {static_cast<uint32_t>(nodes.size()), static_cast<uint32_t>(domains.size())};
+}
+
+Floor ListRules::floor_in(const View& view) const {
+  const Layout& launch = cluster_.layout();
+  Floor floor = recovered_
+                    ? view.floor()
+                    : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
+  Members staying;
+  for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
+    if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
+  }
+  return staying.size() == launch.size() ? floor : lower_of(floor, spanned_by(staying, view));
+}
+
+void ListRules::on_view(const Process& /*process*/) {
+  const View& view = cluster_.view();
+  if (view.epoch() == last_->epoch()) return;
+  // Generations go back to those of the view that a new era follows.
+  if (view.has_abandoned(last_->epoch())) return on_views_lost();
+  const Layout& layout = view.layout();
+  const Floor floor = lower_of(floor_in(view), floor_in(*last_));
+  const Floor risen{view.floor().nodes > last_->floor().nodes ? view.floor().nodes : 0,
+                    view.floor().domains > last_->floor().domains ? view.floor().domains : 0};
+  for (RangeId id; id.value < layout.size(); id = id.next()) {
+    const RangeState& now = view.range(id);
+    const RangeState& before = last_->range(id);
+    const auto fail = [&](std::string_view property) {
+      throw Violation(property, fmt::format("view {} takes range {} from {} in generation {} to {}",
+                                            view.epoch().value, id.value, describe(before.holders),
+                                            before.generation.value, describe(now.holders)));
+    };
+    const bool lost_only_the_dead = std::ranges::all_of(before.holders, [&](Member who) {
+      return view.is_dead(who) || std::ranges::count(now.holders, who) > 0;
+    });
+    const auto is_below = [&](Floor least) {
+      return lower_of(spanned_by(now.holders, view), least) != least;
+    };
+    if (now.holders != before.holders && !(now.thin && lost_only_the_dead) && is_below(floor)) {
+      fail("floor");
+    }
+    if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");
+    const bool same = now.holders == before.holders && view.primary(id) == last_->primary(id);
+    if (now.generation < before.generation || (now.generation == before.generation && !same)) {
+      fail("generation");
+    }
+  }
+  last_ = cluster_.shared_view();
+}
+
+void ProcessRules::on_call(const Process& /*at*/, const Call& call, const Outcome* /*outcome*/) {
+  if (call.op != Op::kRecover) return;
+  const Recovery recovery = decode_value<Recovery>(call.value).value_or(Recovery{});
+  declared_dead_.insert(recovery.dead.begin(), recovery.dead.end());
+}
+
+void ProcessRules::on_view(const Process& /*process*/) {
+  const ViewPtr before = std::exchange(last_, cluster_.shared_view());
+  const View& view = *last_;
+  for (const Process& process : cluster_.processes()) {
+    if (!process.live()) continue;
+    const Member member = process.member();
+    if (view.epoch() == before->epoch().next() && !before->is_gone(member) &&
+        !view.is_current(member)) {
+      check_replacement(process, *before, view);
+    }
+    const bool may_be_gone = declared_dead_.contains(member.rank) || !view.is_current(member) ||
+                             view.state(member.rank).departure == Departure::kReleased;
+    if (may_be_gone || !view.is_dead(member)) continue;
+    for (const RangeId id : view.ranges_of(member)) {
+      if (!view.is_lost(id)) continue;
+      throw Violation("lost", fmt::format("view {} calls range {} lost while its holder {} runs",
+                                          view.epoch().value, id.value, describe(member)));
+    }
+  }
+}
+
+void ProcessRules::check_replacement(const Process& old, const View& before,
+                                     const View& view) const {
+  const auto fail = [&](std::string_view why) {
+    throw Violation("join",
+                    fmt::format("{} was replaced though it {}", describe(old.member()), why));
+  };
+  if (before.is_up(old.member())) fail("was up");
+  for (const RangeId id : before.ranges_of(old.member())) {
+    const auto is_up = [&](Member who) { return before.is_up(who) || view.is_up(who); };
+    if (std::ranges::none_of(before.range(id).holders, is_up)) fail("may hold a last copy");
+  }
+}
+
+void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
+  if (call.op == Op::kRecover && outcome != nullptr && outcome->status == Status::kOk) {
+    out_of_date_ = false;
+    for (const auto& [key, written] : keys_) check(key, written);
+  } else if (call.op == Op::kErase || call.op == Op::kEraseIf) {
+    keys_[call.key].erasable = true;
+  } else if (names_key(call.op) && outcome != nullptr && outcome->status == Status::kOk) {
+    // What a read has returned must last as surely as what a write was told.
+    Written& written = keys_[call.key];
+    written.acknowledged = std::max(written.acknowledged, outcome->version);
+    check(call.key, written);
+  }
+}
+
+void Durability::on_view(const Process& /*process*/) {
+  if (std::exchange(checked_, cluster_.view().epoch()) == cluster_.view().epoch()) return;
+  for (const auto& [key, written] : keys_) check(key, written);
+}
+
+void Durability::check(const std::string& key, const Written& written) {
+  const RangeId range = cluster_.layout().range_of(key);
+  const RangeState& state = cluster_.view().range(range);
+  if (out_of_date_ || generation_of(written.acknowledged) < state.born) return;
+  for (const Member holder : state.holders) {
+    const Process* process = cluster_.find(holder);
+    if (process == nullptr) continue;
+    if (holds(process->peer(), range, key, written.acknowledged, written.erasable)) continue;
+    throw Violation("durability",
+                    fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
+                                describe(holder), range.value, cluster_.view().epoch().value,
+                                describe(Outcome{.version = written.acknowledged}), key));
+  }
+}
+
+Invariants::Invariants(Cluster& cluster)
+    : lists_(cluster), processes_(cluster), durability_(cluster), way_out_(cluster) {
+  cluster.watch(agreement_);
+  cluster.watch(lists_);
+  cluster.watch(processes_);
+  cluster.watch(durability_);
+  cluster.watch(way_out_);
+}
+
+void check_history(const harness::History& history) {
+  const harness::Verdict verdict =
+      harness::check(history, {.call = std::chrono::hours(24), .recovery = Duration::max()});
+  if (verdict.ok()) return;
+  const harness::Violation& first = verdict.examples.front();
+  throw Violation(fmt::format("history, {}", harness::name_of(first.flaw)),
+                  fmt::format("\"{}\": {}", first.key, first.explanation));
+}
+
+void check_copies_agree(Cluster& cluster) {
+  for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+    if (!cluster.view().serves(id)) continue;
+    std::optional<Contents> first;
+    for (const Member holder : cluster.view().range(id).holders) {
+      const Process* process = cluster.find(holder);
+      if (process == nullptr) continue;
+      const Contents contents = contents_of(process->peer().table(id));
+      if (!first) first = contents;
+      if (contents == *first) continue;
+      throw Violation("copies agree", fmt::format("{} differs from the primary of range {}",
+                                                  describe(holder), id.value));
+    }
+  }
+}
+
+void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
+  const View& view = cluster.view();
+  for (const Process& process : cluster.processes()) {
+    if (!process.live() || !view.is_up(process.member())) continue;
+    for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+      const Replica* replica = process.peer().replica(id);
+      if (replica == nullptr) continue;
+      const auto fail = [&](std::string_view what) {
+        throw Violation("bounded memory", fmt::format("{} keeps {} of range {}",
+                                                      describe(process.member()), what, id.value));
+      };
+      if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
+      if (!replica->tail().empty()) fail("an uncommitted tail");
+      if (id == just_written && replica->records.size() > cluster.layout().size()) {
+        fail("released results");
+      }
+    }
+  }
+}
+
+}  // namespace holdfast::sim

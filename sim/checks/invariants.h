@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "harness/history/history.h"
+#include "sim/checks/one_way_out.h"
+#include "sim/cluster.h"
+
+// Checkers that watch a cluster from outside, one for each property. They throw Violation.
+namespace holdfast::sim {
+
+// Ranks that hold the same epoch hold the same view.
+class ViewAgreement final : public Observer {
+ public:
+  void on_view(const Process& process) override;
+
+ private:
+  std::map<Epoch, uint64_t> digests_;
+};
+
+// Every list spans three nodes and two domains by where its processes really run, or all that have
+// not left, unless the user has lowered the floor or it has only lost the dead; and a range's
+// generation rises whenever its list or primary changes.
+class ListRules final : public Observer {
+ public:
+  explicit ListRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  void on_view(const Process& process) override;
+  void on_views_lost() override { last_ = cluster_.shared_view(); }
+
+ private:
+  [[nodiscard]] Floor spanned_by(const Members& members, const View& view) const;
+  [[nodiscard]] Floor floor_in(const View& view) const;
+
+  Cluster& cluster_;
+  ViewPtr last_;
+  bool recovered_ = false;
+};
+
+// A restart replaces a process that still runs only if that is suspended and holds no last copy.
+// No range is lost while a holder runs, unless the user has declared that one dead.
+class ProcessRules final : public Observer {
+ public:
+  explicit ProcessRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  void on_view(const Process& process) override;
+  void on_views_lost() override { last_ = cluster_.shared_view(); }
+
+ private:
+  void check_replacement(const Process& old, const View& before, const View& view) const;
+
+  Cluster& cluster_;
+  ViewPtr last_;
+  std::set<Rank> declared_dead_;
+};
+
+// Every acknowledged write is on every listed holder that still has its memory.
+class Durability final : public Observer {
+ public:
+  explicit Durability(Cluster& cluster) : cluster_(cluster) {}
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  void on_view(const Process& process) override;
+  void on_views_lost() override { out_of_date_ = true; }
+
+ private:
+  struct Written {
+    Version acknowledged = 0;
+    bool erasable = false;  // An erase has been asked for, so absence proves nothing.
+  };
+  void check(const std::string& key, const Written& written);
+
+  Cluster& cluster_;
+  std::map<std::string, Written> keys_;
+  Epoch checked_;
+  bool out_of_date_ = false;  // The survivors' lists may be, until a recovery puts them in force.
+};
+
+// Starts all of the above.
+class Invariants {
+ public:
+  explicit Invariants(Cluster& cluster);
+
+ private:
+  ViewAgreement agreement_;
+  ListRules lists_;
+  ProcessRules processes_;
+  Durability durability_;
+  OneWayOut way_out_;
+};
+
+// Every key is linearizable. Clients and Aftermath check the time limits, as only they know which
+// pauses and faults excuse a delay.
+void check_history(const harness::History& history);
+
+// These two hold only once the job is at rest.
+void check_copies_agree(Cluster& cluster);
+// Every rank has lately made one write in `just_written`, which releases its earlier results.
+void check_nothing_lingers(Cluster& cluster, RangeId just_written);
+
+}  // namespace holdfast::sim

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/faults/plan.h"
+#include "sim/load/flood.h"
+#include "sim/load/load.h"
+#include "sim/measures/meter.h"
+
+namespace holdfast::sim {
+
+// Overload as a fault of a seed: floods whose every call goes into the history, and links that
+// slow down for a while.
+class OverloadFaults {
+ public:
+  OverloadFaults(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan,
+                 uint64_t seed);
+
+  void stop();
+  // For a job that has met no other fault. Throws Violation unless it is calm within 2 s of the
+  // floods' last answer, has suspended nobody, and has left under 1% of their writes unknown.
+  void demand_no_harm();
+
+ private:
+  void plan_flood(uint32_t number);
+  void plan_slow_links();
+  Ranks draw_ranks();
+
+  Cluster& cluster_;
+  Injector& injector_;
+  Clients& clients_;
+  const Plan& plan_;
+  Dice dice_;
+  Survey survey_;
+  Load light_;
+  std::deque<harness::Workload> workloads_;
+  std::deque<Flood> floods_;
+  uint64_t writes_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace holdfast::sim
