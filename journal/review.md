@@ -273,3 +273,50 @@ Gateways renew all grants after a reset, so a guest's later writes need no secon
 tells a caller that the write did not happen. `InvalidArgument` already meant "too old to know", and every caller handles it.
 
 The search could not find these: it resets only after its history has been checked. That is still so.
+
+### Other findings
+
+- `recover` asked for its flag at once if a rank that was only behind a firewall counted among the dead. It now probes those first (16 of 204,800 seeds before; the four that were replayed pass).
+- The simulated user tossed a coin at every try on whether to name the ranks that are listed as dead, even after `recover` had asked for one. Seed 120121955 lost 15 tosses of 16.
+- No fault was found in the chain of a round, or in a primary's keeping of its gets. Both were judged by reading.
+
+### What changed in the structure
+
+| Was | Is |
+|---|---|
+| "Lane" was a connection, and also a count in a window | The second is a track |
+| "Credit" was also a pull, and the table's allowance for sweeping | Only the room that an origin has made for a value |
+| "Backstop" also named a period of checks, three caps and a slice, which were only as long | Those have their own constants, or follow from the deadline |
+| "Gone" was a death with proof, and in a join a mere refusal | The second is `refuses` |
+| `Startup` chose its step by a chain of conditions, and its file held a broadcast | `Startup::State`, and `bootstrap/all_gather` |
+| `peer.cpp` dispatched messages, and also pulled offered blocks | The second is `peer/block_arrivals` |
+| `sim/` had 68 files in one folder | `network`, `faults`, `load`, `checks` and `measures` |
+| The tests of `bootstrap`, `guest`, `rank`, `config`, `transfer` and `base` lay with their neighbours' | Each has its folder |
+
+About 35 comments gave a reason without saying what the code does, and were rewritten. Across the renames and moves in the protocol and the simulator, seeds 1 to 1,200 give the same report, byte for byte.
+
+There was little to delete. A search for names that are declared and never used, or written and never read, found one field of the checker's verdict; reading found one
+parameter. A search for repeated runs of six lines found 92 pairs. Three are the same to the letter, all in tests.
+
+### Size
+
+| Lines of | b7aa303 | b5b4b07 | 51e69ba |
+|---|---|---|---|
+| `membership` | 4,698 | 7,651 | 7,894 |
+| `api` and `recipes` | 1,883 | 5,444 | 5,959 |
+| `peer`, `flow` and `transfer` | 3,285 | 5,236 | 5,648 |
+| `replication` | 2,808 | 3,601 | 3,959 |
+| `runtime` | 3,183 | 3,405 | 3,937 |
+| The rest | 12,210 | 14,329 | 14,738 |
+| All of `src/` | 28,067 | 39,666 | 42,135 |
+
+So the library has grown by half since b7aa303, and its named durations from 145 to 236. The growth is rules and features that are in use, not leftovers. Making it
+smaller means taking rules out and measuring what each was worth, which this reading did not do. The longest file has 447 lines.
+
+### Left
+
+- `Suspicions::judge` and `Window::retire` each combine several tuned rules, and are the hardest to read. Start there, and with `CallGate`, to take rules out.
+- `tests/` has no folders for `directory` and `recipes`, whose tests are in `bootstrap`, `api` and `sim`.
+- `wire/view_image.h` still holds the council's `Change` too, and `membership/context.h` serves every protocol folder.
+- "Chain" is both a round's way and a block's, and "proof" both of a death and of a suspended rank's paths.
+- Many comments in `flow/`, `peer/` and `transfer/` are still terse.
