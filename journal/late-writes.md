@@ -65,3 +65,9 @@ We did not build a go-ahead from the origin before each block is ordered. It wou
 | The grace, with calls still sent again at 1.6 s | The gate ended them there, and more seeds failed than before | A write past 1.6 s is only awaited |
 | The time that a call needs had no upper bound | After a silence, calls were turned away at 0.2 s | 0.6 s at most, as before |
 | A pull's window was chosen by its sender's node at each use | A crash, as a move renumbers nodes | It is fixed while pulls are out |
+
+## A wait that ended early
+
+Once, a wait of 1 s timed out after 0.986 s. A batch's start is set back by twice the time spent before it is submitted, as converting the results will take as long again.
+A single wait goes the same way, and its timeout ran from that start. So a thread that lost its processor for 14 ms there ended 14 ms early.
+That run's cause is inferred, but a conversion of 0.35 s shows the same at will. A wait now gets the second half back, within the 2 s bound.
