@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "joins.h"
 #include "troupe.h"
 #include "wire/codec.h"
 

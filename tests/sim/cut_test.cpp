@@ -70,7 +70,7 @@ TEST(Cut, HoldsNoWriteFor250MsHoweverManyAttemptsAFailoverSpoils) {
     const Instant began = cluster.now();
     std::optional<Outcome> written;
     cluster.process({1}).call({.op = Op::kPut, .key = key, .value = Value::copy_of("x")},
-                              [&](std::optional<Outcome> outcome) { written = outcome; });
+                              [&](const std::optional<Outcome>& outcome) { written = outcome; });
     ASSERT_TRUE(cluster.agenda().run_until([&] { return written.has_value(); }, 5s));
     EXPECT_EQ(written->status, Status::kOk);
     longest = std::max<Span>(longest, cluster.now() - began);

@@ -105,11 +105,9 @@ std::vector<Member> View::apply_standings(const Change& change) {
   apply_joins(change, set_dead);
   if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
 
-  std::vector<Member> moved;
-  for (const auto& [who, up] : was_up) {
-    if (up != is_up(who)) moved.push_back(who);
-  }
-  return moved;
+  std::erase_if(was_up, [&](const auto& entry) { return entry.second == is_up(entry.first); });
+  const auto moved = std::views::keys(was_up);
+  return {moved.begin(), moved.end()};
 }
 
 void View::apply_departures(const Change& change) {
