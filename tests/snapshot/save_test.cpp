@@ -7,6 +7,7 @@
 #include "flow/timing.h"
 #include "snapshot/save.h"
 #include "snapshot/series.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
