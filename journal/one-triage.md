@@ -50,12 +50,12 @@ We count each running measure of the load or the network that paces or refuses c
 | Blocks under way | `pull_gap_` | `BlockWindow`'s size, and its pause | The same two |
 | How long a block takes | `pull_time_`; the receiver's time a byte; the replier's transfers; a guest's `usual_` | The last block's delay | |
 | Overload | `overloaded_until_`; a submit's `is_too_late` | The rank's, the guest's and the receiver's marks; how long the queue has stood | `Triage`; how long the queue has stood |
-| A short processor | `Lateness`; the margin; the crowd's timer; the loop's effort | `Lateness`; the margin | The same two |
+| A short processor | `Lateness`; the crowd's timer; the loop's effort | `Lateness`; the margin | The same two |
 | Repeats | | `RepeatBudget` | The same |
 | Repair before calls | | The copy's rate; whether the link is full | The same two |
-| | **18** | **16** | **13** |
+| | **17** | **16** | **13** |
 
-**The goal was 9, and is missed.** Of b7aa303's jobs, 10 do what 18 did; the other three serve rules that it lacked. No time for a block is forecast any more. What stands in the way:
+**The goal was 8, and is missed.** Ten do what those 17 did, and three serve rules that `b7aa303` lacked. No time for a block is forecast any more. What stands in the way:
 
 | Candidate | Without it |
 |---|---|
