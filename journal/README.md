@@ -55,8 +55,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [flow-control](flow-control.md) | A window at the origin | [moving-blocks](moving-blocks.md): blocks. [who-is-refused](who-is-refused.md): the order of calls |
 | [admission-rivals](admission-rivals.md) | The designs that lost to that window | [hops-admit](hops-admit.md): the final choice |
 | [hops-admit](hops-admit.md) | Admission at hops, and windows by node | |
-| [who-is-refused](who-is-refused.md) | Who is refused under overload, and `retry_for` | [late-writes](late-writes.md): when a call is turned away. [one-triage](one-triage.md): estimators |
-| [late-writes](late-writes.md) | A certain refusal with no round trip, and which values are pulled | |
+| [who-is-refused](who-is-refused.md) | Who is refused under overload, and `retry_for` | [certain-refusals](certain-refusals.md): when a call is turned away. [one-triage](one-triage.md): estimators |
+| [certain-refusals](certain-refusals.md) | A certain refusal with no round trip, and which values are pulled | |
 | [one-triage](one-triage.md) | One rule for turning work away, goodput under overload, and the count of estimators | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
 | [io-loop](io-loop.md) | Which thread does the I/O | |

@@ -8,7 +8,7 @@ Ranks, guests and receivers of blocks each had a mark of overload, and their own
 The mark lasts a second everywhere; for guests and receivers it had lasted until their queue was empty. The loop asks the rank, and otherwise only looks at a deadline, as a gateway does.
 **A hop still judges by itself**, by its window's delay, when to turn a waiting write into its cancellation.
 
-Simulated calls a second on 1 Gbit/s, one seed of 16 s. The second row also has [late-writes.md](late-writes.md) and other work on blocks.
+Simulated calls a second on 1 Gbit/s, one seed of 16 s. The second row also has [certain-refusals.md](certain-refusals.md) and other work on blocks.
 
 | | 8 x 8 ranks, puts of 8 MB, 56 a second | The same, 280 | Gets, 280 | 8 x 1, puts of 1 MB, 1,800 | One sender, 8 MB | 8 x 8, 64 KiB |
 |---|---|---|---|---|---|---|
