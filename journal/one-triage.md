@@ -64,3 +64,25 @@ We count each running measure of the load or the network that paces or refuses c
 | How long the queue has stood | A fast rank keeps 131,072 calls queued and is never late, so nothing would shorten its queue. Argued, not run |
 | Whether the link is full | The detector's `Congestion` measures nearly the same. Not tried, and the first to try |
 | The margin's memory | A cap on queued calls would make it needless, but the loop would then need one for the calls that it has not started. Not tried |
+
+## The sweeps at `b7ee1e5`
+
+Real, with the machine under a load of 60 to 100. [overload.md](../docs/overload.md#measured) has the overload sweep.
+
+**Calm.** `bench/calm.py --against` a build of `ebc0968`, one run on 4 cores: neither refused a call in 680 loads. A load takes us 1.2 times as long in the median.
+One put of 64 KiB at 2 ms takes 5.3 ms against 8.0. **But 1,000 of them are slower**, 1.16 times in the median from ranks, and once 1.5 s against 0.4. That is each job's first load; we did not trace it.
+
+**Beside `b7aa303`**, on the same 3 cores, one to four runs each:
+
+| | `b7aa303` | Now |
+|---|---|---|
+| Guests' gets at twice the capacity: goodput; capacity | 17,800 and 24,800; 21,000 and 24,700 | 16,700 and 22,700; 31,200 and 35,600 |
+| Puts of 1 MB on loopback: goodput; capacity | 898; 937 | 760 and 972; 1,160 and 1,263 |
+| A light caller's p99 beside floods of 1 MB | 34 ms | **50 to 60 ms** |
+| The longest result in a flood of gets of 1 MB | 2.0 s | 2.32 s |
+
+So in the first two rows the capacity has risen, and the goodput under overload has not. The light caller's is a regression, which we did not trace.
+
+**Results after 2 s.** With gets of 1 MB, thousands of gets share a transfer and end together, and the benchmark compares a megabyte for each; we suppose that they wait for that.
+For the 2.62 s with puts of 16 MiB we have a guess that no run has shown. A submit waits for room only until the queue's oldest running call is due. A call that ends between
+a collect and the next submit no longer counts, so its result can lie there for 1.6 s more. Callers now wait for room more often than they did. A queue could remember the oldest call at its last collect.
