@@ -41,20 +41,23 @@ struct Queue::Finished {
   bool started = false;
   Outcome outcome{Status::kUnavailable};
   const char* fault = nullptr;  // Why the call is invalid.
+  // If it ended unavailable or unknown: when the time that it was given began.
+  std::optional<Clock::time_point> error_began;
 };
 
 struct Queue::Mailbox {
   void post(Finished&& call) {
     const std::scoped_lock lock(mutex);
+    if (call.error_began) errors.insert(*call.error_began);
     finished.push_back(std::move(call));
     count = finished.size();
   }
 
-  // Returns when the oldest busy group began.
+  // Returns when the oldest busy group or uncollected error began.
   Clock::time_point add_busy(Clock::time_point began) {
     const std::scoped_lock lock(mutex);
     busy.insert(began);
-    return *busy.begin();
+    return errors.empty() ? *busy.begin() : std::min(*busy.begin(), *errors.begin());
   }
   void remove_busy(Clock::time_point began) {
     const std::scoped_lock lock(mutex);
@@ -77,6 +80,7 @@ struct Queue::Mailbox {
   std::mutex mutex;
   absl::btree_multiset<Clock::time_point> busy;      // When those groups began.
   absl::btree_multiset<Clock::time_point> timeouts;  // Of the waits that have not finished.
+  absl::btree_multiset<Clock::time_point> errors;    // The `error_began` of those in `finished`.
   std::deque<Finished> finished;
   std::atomic<size_t> count = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
@@ -92,8 +96,13 @@ struct Queue::Group {
   };
 
   void finish(const Member& member, Outcome&& outcome) {
-    mailbox->post({member.shape, member.index, member.started, std::move(outcome)});
-    if (member.shape.op == HOLDFAST_WAIT) {
+    const bool is_wait = member.shape.op == HOLDFAST_WAIT;
+    Finished call{member.shape, member.index, member.started, std::move(outcome)};
+    if (call.outcome.status == Status::kUnavailable || call.outcome.status == Status::kUnknown) {
+      call.error_began = is_wait ? member.timeout : began;
+    }
+    mailbox->post(std::move(call));
+    if (is_wait) {
       mailbox->remove_wait(member.timeout);
       --mailbox->waits;
     } else if (--busy == 0) {
@@ -155,7 +164,9 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   }
   mailbox_->waits += group->members.size() - group->busy;
   // Wait for room only until the oldest call's deadline, so that the caller gets its result in
-  // time. A wait's time counts from its timeout.
+  // time. A wait's time counts from its timeout. An error counts until it is collected, or a rank
+  // that is cut off would hold it back for one more deadline with each submit. A success does not,
+  // so that a caller may submit for as long as it likes before it collects.
   auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
   if (mailbox_->waits > 0) oldest = std::min(oldest, mailbox_->first_timeout());
   if (group->busy == 0) group->work.reset();
@@ -202,6 +213,9 @@ std::vector<Queue::Finished> Queue::take_finished(size_t most) {
   const auto end = finished.begin() + static_cast<ptrdiff_t>(std::min(most, finished.size()));
   std::vector taken(std::make_move_iterator(finished.begin()), std::make_move_iterator(end));
   finished.erase(finished.begin(), end);
+  for (const Finished& call : taken) {
+    if (call.error_began) mailbox_->errors.erase(mailbox_->errors.find(*call.error_began));
+  }
   mailbox_->count = finished.size();
   uncollected_ -= taken.size();
   return taken;

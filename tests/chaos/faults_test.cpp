@@ -104,6 +104,14 @@ TEST_F(DroppedPackets, TheWaitsOfACutOffDomainEndInTime) {
   survive(plan);
 }
 
+// More calls fail at once than one collect takes, and the caller submits between its collects.
+TEST_F(DroppedPackets, TheErrorsOfABusyCutOffNodeAreCollectedInTime) {
+  Plan plan = small_plan({"partition:node=3@0.5+7"}, 9);
+  plan.rate = 400;
+  plan.block_bytes = 0;
+  survive(plan);
+}
+
 TEST_F(DroppedPackets, NoStepEscapesTheDeadlineWhenLinksWorkOneWay) {
   expect_failover_and_repair(survive(small_plan({"mute:node=2@1+3", "deafen:node=7@1+3"}, 12)));
 }
