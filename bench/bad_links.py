@@ -228,10 +228,14 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, choices=range(1, NODES), metavar="N")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
     parser.add_argument("--holdfast", type=Path, default=Path("build/bin/holdfast"))
+    parser.add_argument("--list", action="store_true", help="only print each row and seed")
     options = parser.parse_args()
     if unknown := set(options.rows) - set(ROWS):
         parser.error(f"no such row: {', '.join(sorted(unknown))}")
     cases = [(row, seed + 1) for row in options.rows or ROWS for seed in range(options.runs)]
+    if options.list:
+        print(*(f"{row} {seed}" for row, seed in cases), sep="\n")
+        return
     with ThreadPoolExecutor(options.jobs) as pool:
         results = pool.map(lambda case: ROWS[case[0]](Run(options.holdfast, case[1])), cases)
         for (row, _), figures in zip(cases, results, strict=True):
