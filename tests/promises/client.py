@@ -91,6 +91,11 @@ class Client:
                 self.unsettled.put((ask.get("about", id), result.ticket))
         return answers
 
+    def note_time(self, op: str, began: float, ended: float) -> None:
+        """For a call of which only the time counts."""
+        line = {"op": op, "begin": began, "end": ended, "status": "ok"}
+        self._write([{"id": next(self._ids), **line}])
+
     def call(self, op: str, key: str, *arguments: Any, **ask: Any) -> Fields:
         method = getattr(self.store, op)
         return self.record([{"op": op, "key": key, **ask}], lambda: [method(key, *arguments)])[0]
@@ -139,8 +144,7 @@ class Client:
                 return next(cursor, None)
             finally:
                 if (ended := time.monotonic()) - began > 0.1:
-                    slow = {"op": "scan_step", "begin": began, "end": ended, "status": "ok"}
-                    self._write([{"id": next(self._ids), **slow}])
+                    self.note_time("scan_step", began, ended)
 
         def run() -> list[Any]:
             cursor, setbacks = self.store.scan(prefix), 0

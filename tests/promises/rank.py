@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import signal
@@ -128,6 +129,23 @@ class Rank:
         for queue in queues:
             while timed("collect", queue.collect):
                 pass
+
+    def stream(self, size: int, seconds: float) -> None:
+        """Submits and collects by turns, and times each call from its submit to its collection."""
+        queue, value = self.client.store.queue(), bytes(size)
+        submitted: dict[int, float] = {}
+        deadline = time.monotonic() + seconds
+        for turn in itertools.count():
+            if (began := time.monotonic()) < deadline:
+                keys = [f"flood/{(turn + index) % 8}" for index in range(turn % 3 + 1)]
+                tags = queue.submit([holdfast.Call.put(key, value) for key in keys])
+                submitted.update(dict.fromkeys(tags, began))
+            elif not submitted:
+                return
+            while finished := queue.collect(timeout=0):
+                for tag, _ in finished:
+                    self.client.note_time("queued", submitted.pop(tag), time.monotonic())
+            time.sleep(0.01)
 
     def write_behind(self, gets: int, keys: list[str]) -> None:
         """Starts very many gets, and then waits for a few puts."""

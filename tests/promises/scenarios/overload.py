@@ -119,3 +119,24 @@ def congestion(trial: Trial) -> None:
     trial.nap(3)
     cables.mend()
     trial.end()
+
+
+@scenario
+def streaming_queues(trial: Trial) -> None:
+    """Ranks keep a queue fed while their submits wait for room: on thin links, then cut off."""
+    cables = Cables()
+    cables.shape(6, 200)
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2, memory_mib=256))
+    trial.load({"hot": 1}, threads=1, steps_a_second=30)
+    for rank, size in enumerate((20_000, 100_000, 1 << 20, 1 << 23)):
+        job.tell([rank], "stream", size=size, seconds=16)
+    trial.nap(6)
+    cables.cut([0, 1, 2, 3], trial.others([]))
+    trial.nap(8)
+    cables.mend()
+    job.await_answers(job.alive)
+    cables.unshape()
+    trial.demand_recovery()
+    trial.nap(2)
+    job.ask([5], "erase_prefix", prefix="flood/")  # Their values are not on record.
+    trial.end()
