@@ -5,7 +5,40 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The latest check: 802e249
+## The latest check: 51e69ba to dc41889
+
+Since b5b4b07, rounds pass from follower to follower, large values are sent from their own pages, writes are awaited until 1.8 s,
+`Lost` needs proof, and the detector brakes returns instead of suspensions. Someone who wrote none of it read those changes, added 15 scenarios,
+and ran `run.py --seed N` on a build with `-O1`, on a machine with a load of 30 to 90.
+
+**No value was wrong or lost. Promises 1, 2, 3 and 5 were kept. Promise 4 can still be broken for a call in a queue (F27).**
+
+| Commit | Seed | Cores, `--jobs` | Scenarios | Calls | Killed | Pauses | Slowest call | Longest until usable | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| **1b1e293** | 82 | 15, 6 | 87 | 1,609,559 | 523 | 1,998 | 1.999 s | 2.75 s | None; one was void |
+| **51e69ba** | 81 | 15, 5 | 87 | 1,618,070 | 518 | 2,039 | 1.966 s | 2.79 s | `checkpoints_under_fire` (F26) |
+| 9929e77 | 70 | 3, 3 | 80 | 1,532,902 | 488 | 1,878 | 2.113 s | 2.56 s | `starved_queues` and `crowded_queues`, which shared one core (F22) |
+
+The first two differ by one loop that was rewritten. The slowest call is of those without `retry_for`, and over 1,200 of the pauses are a quota's.
+The void scenario is `patience_runs_out`: the shell that had started the run ended, and its four paused ranks got `SIGHUP`. A stopped `sleep` died the same way.
+Run again with that seed, it was kept.
+
+`streaming_queues` is the 88th scenario. It was written after these runs, which could not have shown F27. dc41889 has the fix for most of that. There it kept the bound
+with 10 of the seeds 82 to 92, and 16 other scenarios of queues, batches and cuts were kept with seed 82. The rest were not run again.
+
+Sixteen earlier reproductions of faults in endings, restarts and recovery pass at b7ee1e5, 51e69ba and dc41889. One of them only names three seeds of the simulator, whose schedules have moved.
+
+These were read for schedules that the simulator cannot reach, and no wrong answer was found:
+
+- A chain's last follower answers for all. It vouches only for the chain's own entries, and a follower that lacks any answers by itself.
+- A get that is kept over a generation waits for a round of the new one.
+- A block is withdrawn only if its last byte never left, and a primary's word that it dropped one is believed only after a single attempt.
+- No caller's memory reaches a socket: a put is copied first, and `get_into` copies last. Lent pages are the library's own.
+  Under `mlockall` they cannot be given back, so after a late receipt they may be reused while a socket reads them. Only the checksum of 32 bits guards that.
+
+All of it ran on one machine, with at most 120 ranks. [scale.md](../docs/scale.md) has the authors' runs on many, where promises 4 and 5 have been broken.
+
+## The check of 802e249
 
 Endings, restarts, detection, the council, repair, flow control and transfers had been rewritten since b7aa303, and `retry_for`,
 `Lost`, snapshots of one instant and the ensemble calls were new. Someone who wrote none of it added 19 scenarios and ran
@@ -108,7 +141,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors`, `broken_chains` |
 | 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `overlapping_pauses`, `broken_long_chains`, `exported` |
 | 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
-| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22). **Broken on overloaded machines at 16,000 ranks** (F11) |
+| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22) or `streaming_queues` (F27). **Broken on overloaded machines at 16,000 ranks** (F11) |
 | 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11), and in the authors' later [runs of 8,192](scale.md) |
 | 6 | A node that returns with old data or none gives no wrong answer | `linearizable` | `stale_survivors`, `copies_overtaken`, `copies_interrupted`, `during_repair` |
 | 7 | Past the promises, keys are unavailable, never "not found" or old | `linearizable` | `too_much`, `reset_lost` |
@@ -142,7 +175,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 35 | `Lost` means that every copy is known to be gone. A firewall that rejects connections is no proof, for a reset or a restart either | `explicit`, `saved` | `reset_lost`, `absent_holders`, `hasty_operator` |
 | 36 | A snapshot is one instant of the whole store, also through failovers | `one_instant` | `snapshot_instants` |
 | 37 | Readers see all of an array, and never an older one | `whole_arrays` | `arrays_under_fire`, `arrays_repeated` |
-| 38 | A checkpoint's parts are of one run, and `latest` is never below a whole step | `unmixed` | `checkpoints_under_fire` |
+| 38 | A checkpoint's parts are of one run, and `latest` is never below a whole step | `unmixed` | `checkpoints_under_fire`. **Its second half was broken once** (F26) |
 | 39 | A barrier gives all one list, and opens though a rank that has arrived gave up waiting | `one_list`, and the scenario's own | `barriers_under_fire`, `barrier_timeouts` |
 | 40 | One claim of each task finishes it, and its result is the one that is kept | `finished_once` | `ledger_under_fire` |
 | 41 | A rank that exits with an error, or gives up on `close`, takes no last copy along; a job's own pause does not end it | `saved`, `closes` | `errors_while_paused`, `errors_while_rejected`, `freeze_in_close` |
@@ -204,11 +237,13 @@ None was a wrong value or a lost write. F19 is an error that says too much, and 
 | F18 | 5, 28 | In about one run of six, a program that had set its own `new` handler and used up its memory lost the rank that logged a view, without a word, and a sixth of the keys stayed unavailable. The log copied a `std::filesystem::path`, which allocates inside the C++ library and so runs the program's handler | Fixed in 7b9a439; 24 of 24 runs pass at e434cff |
 | F19 | 35 | While a firewall rejects connections to all holders of a key, its calls end `Lost`, though the key is back afterwards. An operator who then resets it would lose it | Fixed: [proof-of-loss](proof-of-loss.md). `absent_holders` no longer allows it |
 | F20 | | 2% of packets were answered by resets for 3 s. Afterwards one range stalled for 2.5 to 4.7 s on a clean network, in 8 of 28 rounds; b7aa303 never stalled for over 1.1 s in 28. A dial whose answer was reset waits out the handshake's 5 s, and nothing replaces it | Fixed in 60c74ec ([heard-by-nobody.md](heard-by-nobody.md#a-dial-that-waited-5-s)). With that wait cut to 0.3 s it was 0 of 28, which shows the cause but would give up on slow peers. The first guess, the slack in the chase of followers, was wrong: without it 3 of 14 rounds still stalled |
-| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. Since f262c56 earlier failures delay no verdict |
-| F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
+| F21 | | Each of 8 pauses in a row slowed detection: 0.3, 0.3, 1.1, 1.9, 2.7, 3.5, 4.3 and 4.3 s, and then 4.2 s for a real loss of power. 1,803 of 18,657 calls failed; at b7aa303, 7 did, with stalls of up to 1.2 s | Since a2360f7 a small job stalls for 1.2 to 2.0 s, and 46 to 385 of about 14,000 calls fail. Since f262c56 earlier failures delay no verdict: it stalls for 1.0 to 1.1 s, and 0 to 14 calls fail |
+| F22 | 4 | `starved_queues` and `crowded_queues` had calls of 2.45 and 2.15 s at 1303794, and 2.01 and 2.07 s at 9bedcdb, with other scenarios on their cores. Their other 10 runs took 1.94 s at most. At 9929e77 they took 2.05 and 2.11 s on one shared core; since, apart, 1.80 to 1.999 s | **Open.** These are 18 ranks on one core, and promise 4 assumes that a rank gets to run |
 | F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
 | F24 | 48 | With the hold fixed at 200 ms (be9ab7d), a job under a quota of CPU time had not saved after 60 s, in 2 of 2 runs. Its median call took 0.2 s, and 22 of 14,128 failed. b7aa303, whose snapshots are not one instant, took 0.7 s. A flood on 100 Mbit/s did not show it | Fixed in 2c86d75: after four slow attempts the hold grows |
 | F25 | 12, 47 | After `--reset-lost`, `settle` said "never" of adds that other ranks had read. The [review](review.md) found it by reading; `reset_under_writes` showed it on real processes at 4f82058 | Fixed in 77d66f6 |
+| F26 | 38 | All four puts of a step succeeded, yet it never became whole, and two writers then got `Conflict`. One of them ran, but was kept out for 8 s after a second pause. A later member's first put took that for a restart, though the manual said "has gone down since". Nothing was mixed and no whole step was lost. By the code, a barrier after `latest` avoids it | **Open** at dc41889 |
+| F27 | 4 | A program that submits to a queue and collects by turns got results up to 2.61 s after their submit, as a later submit waited for room. This harness had timed each submit and each collect, but never a call across both. The authors' runs found it, and `streaming_queues` showed it in 2 of 2 runs at 1b1e293 | Fixed for errors in bdc2872. **Open** otherwise: with seed 90 one result took 2.51 s. It was probably a success, which by design does not bound a submit's wait |
 
 ### F9: full queues on a crowded core
 
@@ -368,7 +403,7 @@ No other test of 0.1.0 had a limit, timing, workload or seed eased.
 | The bound on `LinkCredit`'s queue | A new test. It fails with the rejected horizon (87 ms) and with a doubled one (78 ms). On the long path it allows 100 ms where 36 ms is measured, and catches neither there |
 | `test_every_option_on_every_page_exists`, `test_memory_limits.py` | The first looked in the wrong help. The second only gained a test |
 
-### From b5b4b07 to b7ee1e5
+### From b5b4b07 to dc41889
 
 Every changed or removed test and simulator check was read. None of the checks of safety was weakened.
 
@@ -389,6 +424,8 @@ Every changed or removed test and simulator check was read. None of the checks o
 | `patient_store_test.cpp` | Went with its class. `retry_for` does that job, and `patient_calls` checks it |
 | `test_ledger.py`'s rank that wakes late | Ported. It no longer checks that an erased step stays erased, which `sim/ensemble` does for `retire` |
 | `test_slurm.py`'s batch node that is set down | From Slurm 25.11 it also accepts a job that goes on without a requeue |
+| The simulated operator names a rank once `recover` has asked for it | Fair: it had ignored the request at random |
+| `test_measuring.py` only lists the cases of two benchmarks that the manual names | New commands, checked less than the others |
 | `absent_holders` | Stricter: `Lost` is now a breach behind a firewall too |
 
 The rows that the [review](review.md#eased) had called eased:
