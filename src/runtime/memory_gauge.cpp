@@ -30,8 +30,8 @@ Descriptor open_for_reading(const std::filesystem::path& path) {
   return Descriptor([&] { return open(path.c_str(), O_RDONLY | O_CLOEXEC); });
 }
 
-std::string_view read_afresh(const Descriptor& file, FileText& text) {
-  const ssize_t bytes = pread(file.get(), text.data(), text.size(), 0);
+std::string_view read_afresh(int file, FileText& text) {
+  const ssize_t bytes = pread(file, text.data(), text.size(), 0);
   return {text.data(), static_cast<size_t>(std::max<ssize_t>(bytes, 0))};
 }
 
@@ -55,7 +55,7 @@ uint64_t left_of(uint64_t limit, uint64_t used) {
 // glibc gives each new thread a heap of its own, which takes 128 MiB of addresses to set up. If
 // they are not there, it maps a whole page for each allocation, and a step of the rank on that
 // thread would use up any reserve. Told to make no more heaps, it shares those that it has.
-void share_heaps_if_short([[maybe_unused]] uint64_t addresses_left) {
+void share_heaps_if_few([[maybe_unused]] uint64_t addresses_left) {
 #ifdef M_ARENA_MAX
   if (addresses_left >= uint64_t{128} << 20) return;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): it takes malloc's lock.
@@ -70,8 +70,11 @@ void share_heaps_if_short() {
   getrlimit(RLIMIT_AS, &addresses);
   if (addresses.rlim_cur == RLIM_INFINITY) return;
   FileText text;
-  std::string_view usage = read_afresh(open_for_reading("/proc/self/statm"), text);
-  share_heaps_if_short(left_of(addresses.rlim_cur, take_number(usage) * BlockPool::page_bytes()));
+  // A Descriptor may allocate, which would give this thread its heap.
+  const int file = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::string_view usage = read_afresh(file, text);
+  if (file >= 0) close(file);
+  share_heaps_if_few(left_of(addresses.rlim_cur, take_number(usage) * BlockPool::page_bytes()));
 }
 
 MemoryGauge::MemoryGauge(const std::filesystem::path& root)
@@ -106,15 +109,15 @@ uint64_t MemoryGauge::mappable_bytes() const {
   uint64_t left = RLIM_INFINITY;
   FileText text;
   if (std::min(addresses.rlim_cur, data.rlim_cur) != RLIM_INFINITY) {
-    std::string_view usage = read_afresh(usage_, text);
+    std::string_view usage = read_afresh(usage_.get(), text);
     std::array<uint64_t, 6> bytes{};  // The first is all that is mapped, and the last is data.
     for (uint64_t& field : bytes) field = take_number(usage) * BlockPool::page_bytes();
     left = left_of(addresses.rlim_cur, bytes.front());
-    share_heaps_if_short(left);
+    share_heaps_if_few(left);
     left = std::min(left, left_of(data.rlim_cur, bytes.back()));
   }
   if (commitment_) {
-    const std::string_view info = read_afresh(commitment_, text);
+    const std::string_view info = read_afresh(commitment_.get(), text);
     left =
         std::min(left, left_of(kib_after("CommitLimit:", info), kib_after("Committed_AS:", info)));
   }

@@ -30,7 +30,8 @@ class MemoryGauge {
   Time reviewed_ = Time::min();
 };
 
-// Comes before a thread starts. Its heap could take most of a limit that no gauge has noticed yet.
+// A new thread calls this before it allocates. Its heap could take most of a limit that no gauge
+// has noticed yet.
 void share_heaps_if_short();
 
 }  // namespace holdfast::core

@@ -42,6 +42,8 @@ struct Launch {
 void* run_launch(void* argument) noexcept {
   const std::unique_ptr<Launch> launch(static_cast<Launch*>(argument));
   pthread_setname_np(pthread_self(), launch->name);
+  // Here and not in the creator, as a limit may be set before this thread first runs.
+  share_heaps_if_short();
   while (!prepare_to_throw()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   const ReserveAccess access(Need::kOptional);
   launch->body();
@@ -54,7 +56,6 @@ Thread::Thread(const char* name, std::function<void()> body, Need need) {
   static const size_t stack_bytes = kStackBytes + thread_local_bytes();
   const SignalsBlocked blocked;
   const ReserveAccess access(need);
-  share_heaps_if_short();
   auto launch = std::make_unique<Launch>(Launch{name, std::move(body)});
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
