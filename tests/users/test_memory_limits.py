@@ -67,7 +67,8 @@ def get(key):
 def lost():
     def is_whole(key):
         item = store.get(key)
-        return item is not None and item.value == BYTES[: saved[key]]
+        # Without a copy: a full store leaves the application no room for one.
+        return item is not None and len(item.view) == saved[key] and BYTES.startswith(item.view)
     return [key for key in saved if not is_whole(key)]
 
 def erase():
