@@ -5,7 +5,7 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The latest check: 51e69ba to dc41889
+## The latest check: 51e69ba to 8790aaa
 
 Since b5b4b07, rounds pass from follower to follower, large values are sent from their own pages, writes are awaited until 1.8 s,
 `Lost` needs proof, and the detector brakes returns instead of suspensions. Someone who wrote none of it read those changes, added 15 scenarios,
@@ -25,8 +25,9 @@ Run again with that seed, it was kept.
 
 `streaming_queues` is the 88th scenario. It was written after these runs, which could not have shown F27. dc41889 has the fix for most of that. There it kept the bound
 with 10 of the seeds 82 to 92, and 16 other scenarios of queues, batches and cuts were kept with seed 82. The rest were not run again.
+At 8790aaa, which changes how a thread starts under a limit on addresses, only `quick` and four scenarios of memory were run, and kept.
 
-Sixteen earlier reproductions of faults in endings, restarts and recovery pass at b7ee1e5, 51e69ba and dc41889. One of them only names three seeds of the simulator, whose schedules have moved.
+Sixteen earlier reproductions of faults in endings, restarts and recovery pass at b7ee1e5, 51e69ba, dc41889 and 8790aaa. One of them only names three seeds of the simulator, whose schedules have moved.
 
 These were read for schedules that the simulator cannot reach, and no wrong answer was found:
 
@@ -403,7 +404,7 @@ No other test of 0.1.0 had a limit, timing, workload or seed eased.
 | The bound on `LinkCredit`'s queue | A new test. It fails with the rejected horizon (87 ms) and with a doubled one (78 ms). On the long path it allows 100 ms where 36 ms is measured, and catches neither there |
 | `test_every_option_on_every_page_exists`, `test_memory_limits.py` | The first looked in the wrong help. The second only gained a test |
 
-### From b5b4b07 to dc41889
+### From b5b4b07 to 8790aaa
 
 Every changed or removed test and simulator check was read. None of the checks of safety was weakened.
 
@@ -426,6 +427,7 @@ Every changed or removed test and simulator check was read. None of the checks o
 | `test_slurm.py`'s batch node that is set down | From Slurm 25.11 it also accepts a job that goes on without a requeue |
 | The simulated operator names a rank once `recover` has asked for it | Fair: it had ignored the request at random |
 | `test_measuring.py` only lists the cases of two benchmarks that the manual names | New commands, checked less than the others |
+| `test_memory_limits.py` compares a value in place | As strict: the same length and bytes. The copy was the test's own allocation, in a process that has no room by design |
 | `absent_holders` | Stricter: `Lost` is now a breach behind a firewall too |
 
 The rows that the [review](review.md#eased) had called eased:
