@@ -51,9 +51,9 @@ void SimEnsemble::measure() const {
                                                          std::chrono::seconds(slow_task_seconds_));
   fmt::print("Simulated, on {} ranks\nBarrier  {:.1f} ms\n", nodes_ * 8,
              sim::seconds_of(costs.barrier) * 1e3);
-  fmt::print("Ledger   {} of {} tasks in {:.1f} ms, by {} calls; at most {} on one key\n",
+  fmt::print("Ledger   {} of {} tasks in {:.1f} ms, by {} calls; at most {} on one key, {:?}\n",
              costs.finished, tasks_, sim::seconds_of(costs.ledger) * 1e3, costs.calls,
-             costs.busiest_key_calls);
+             costs.busiest_key_calls, costs.busiest_key);
   fmt::print("Claim    {:.0f} us on average, and a plain put_if {:.0f}\n",
              sim::seconds_of(costs.claim) * 1e6, sim::seconds_of(costs.put_if) * 1e6);
 }

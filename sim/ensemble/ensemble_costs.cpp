@@ -10,9 +10,24 @@
 #include "sim/network/hardware.h"
 
 namespace holdfast::sim {
+namespace {
+
+// Counts the requests that reach each key's primary, so reads that hops have merged count once.
+struct RequestsByKey : Observer {
+  void on_receive(const Process& at, Member /*from*/, const Envelope& envelope) override {
+    const auto* request = std::get_if<Request>(&envelope.message);
+    if (request != nullptr && request->target == at.rank() && at_work) ++counts[request->key];
+  }
+
+  bool at_work = false;
+  absl::flat_hash_map<std::string, uint64_t> counts;
+};
+
+}  // namespace
 
 EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank,
                                Duration slow_task) {
+  RequestsByKey requests;
   Cluster cluster(
       {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})},
       1);
@@ -51,14 +66,13 @@ EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per
   });
   costs.put_if /= kPlainCalls * cluster.layout().size();
 
-  absl::flat_hash_map<std::string, uint64_t> calls_by_key;
-  costs.ledger = on_all([&](Program& self) {
+  cluster.watch(requests);
+  const Instant all_open = cluster.now() + 100ms;
+  on_all([&](Program& self) {
     Ledger ledger(self, "ledger", tasks, 60s);
-    self.on_call = [&](const Call& call) {
-      ++costs.calls;
-      if (call.op == Op::kWait) return;
-      costs.busiest_key_calls = std::max(costs.busiest_key_calls, ++calls_by_key[call.key]);
-    };
+    self.sleep(std::chrono::ceil<Duration>(all_open - cluster.now()));
+    requests.at_work = true;
+    self.on_call = [&](const Call&) { ++costs.calls; };
     for (uint64_t own = 0; own < tasks_per_rank; ++own) {
       const Instant asked = cluster.now();
       const std::optional<TaskClaim> claim = ledger.claim();
@@ -68,6 +82,12 @@ EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per
       costs.finished += ledger.finish(*claim, "result") ? 1 : 0;
     }
   });
+  costs.ledger = cluster.now() - all_open;
+  for (const auto& [key, count] : requests.counts) {
+    if (std::tie(count, key) <= std::tie(costs.busiest_key_calls, costs.busiest_key)) continue;
+    costs.busiest_key_calls = count;
+    costs.busiest_key = key;
+  }
   costs.claim /= std::max<int64_t>(costs.finished, 1);
   return costs;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/types.h"
 #include "sim/dice.h"
@@ -12,7 +13,8 @@ struct EnsembleCosts {
   uint64_t finished = 0;
   Span ledger{};
   uint64_t calls = 0;              // That the ledger made,
-  uint64_t busiest_key_calls = 0;  // and the most on one key after it had been opened.
+  uint64_t busiest_key_calls = 0;  // and the most that reached one key's primary, once it was open.
+  std::string busiest_key;
   Span claim{};                    // The mean of those that got a task,
   Span put_if{};                   // and that of a plain call, with all ranks making them.
 };
