@@ -41,17 +41,20 @@ bool DoneTree::mark(size_t level, uint64_t index) {
 }
 
 // It climbs only as far as it must, so the root is seldom read.
-std::optional<uint64_t> DoneTree::next_unmarked(size_t level, uint64_t index) {
-  for (bool was_sent_here = false; index < widths_[level]; was_sent_here = true) {
+std::optional<uint64_t> DoneTree::first_unmarked(size_t level, uint64_t index, uint64_t end) {
+  const uint64_t parents_end = (end + kFanOut - 1) / kFanOut;
+  for (bool was_sent_here = false; index < end;) {
     const uint64_t parent = index / kFanOut;
     const uint32_t unmarked =
         ~node(level + 1, parent).read().marks & children_of(level + 1, parent);
     if (const uint32_t ahead = unmarked >> index % kFanOut; ahead != 0) {
-      return index + std::countr_zero(ahead);
+      index += std::countr_zero(ahead);
+      return index < end ? std::optional(index) : std::nullopt;
     }
-    if (level + 2 == widths_.size()) break;
     if (was_sent_here) mark(level + 1, parent);  // Whoever filled it has not got that far.
-    const std::optional<uint64_t> next_parent = next_unmarked(level + 1, parent + 1);
+    was_sent_here = parent + 2 < parents_end;    // A single neighbour is read without climbing.
+    const std::optional<uint64_t> next_parent =
+        was_sent_here ? first_unmarked(level + 1, parent + 1, parents_end) : parent + 1;
     if (!next_parent) break;
     index = *next_parent * kFanOut;
   }

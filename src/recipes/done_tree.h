@@ -6,6 +6,12 @@
 
 namespace holdfast::core {
 
+struct PageSpan {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  bool operator==(const PageSpan&) const = default;
+};
+
 // Which of a ledger's pages are finished, as a tree of bit masks. It lets a process skip them, and
 // learn that all are, without reading them. A missing mark only costs a look at the page.
 class DoneTree {
@@ -16,8 +22,9 @@ class DoneTree {
 
   // Returns whether that was the last.
   bool mark(uint64_t page) { return mark(0, page); }
-  // The first page from `page` on that has no mark.
-  std::optional<uint64_t> next_unmarked(uint64_t page) { return next_unmarked(0, page); }
+  std::optional<uint64_t> first_unmarked(PageSpan span) {
+    return first_unmarked(0, span.begin, span.end);
+  }
   std::vector<uint64_t> all_unmarked();
 
  private:
@@ -28,7 +35,7 @@ class DoneTree {
 
   // Level 0 is the pages, and the last level the root.
   bool mark(size_t level, uint64_t index);
-  std::optional<uint64_t> next_unmarked(size_t level, uint64_t index);
+  std::optional<uint64_t> first_unmarked(size_t level, uint64_t index, uint64_t end);
   [[nodiscard]] SharedRecord<Node> node(size_t level, uint64_t index) const;
   [[nodiscard]] uint32_t children_of(size_t level, uint64_t index) const;  // As a mask.
 

@@ -9,13 +9,15 @@ constexpr size_t kMostResultBytesInPage = 64;
 constexpr size_t kMostSightings = 65536;
 // A process looks at so many random pages for one of its own, before it shares another's.
 constexpr uint32_t kLooksForOwnPage = 3;
-// With nothing to claim, a process reads so many pages between pauses. Thousands may be idle.
+// With nothing to claim, a process reads so many pages between pauses.
 constexpr uint32_t kPagesPerSearch = 8;
+// Without a seat, it looks as far ahead as the shares of so many ranks. If all looked further, they
+// would all come to the last unfinished pages, and to the root of the tree.
+constexpr uint64_t kSharesInReach = 8;
+// Those who follow one lead spread out over so many pages.
+constexpr uint64_t kPagesPerLead = 32;
 constexpr Duration kFirstPause = milliseconds(5);
 constexpr Duration kLongestPause = milliseconds(500);
-// At the end all ranks are idle, and read the same few keys. So in a larger job each pause is
-// longer by a random factor, which keeps their searches to 2,000 a second in all.
-constexpr uint32_t kRanksPerPauseFactor = 500;
 
 }  // namespace
 
@@ -24,9 +26,8 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       pages_(client, name, tasks),
       lease_(lease),
       self_(client.self()),
-      most_pause_factor_(std::max(client.crew()->size() / kRanksPerPauseFactor, 1U)),
-      header_(pages_.header()),
-      is_over_(tasks == 0 || header_.read().is_over),
+      handle_(client.random()),
+      is_over_(tasks == 0 || pages_.header().read().is_over),
       page_(pages_.page(0)) {
   if (is_over_) return;
   here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
@@ -35,41 +36,96 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
 }
 
 std::optional<TaskClaim> Ledger::claim() {
-  for (uint32_t pauses = 0;; ++pauses) {
-    std::unique_lock lock(mutex_);
-    if (const auto found = search(); found || is_over_) return found;
-    const Client::Watch end{header_.key(), header_.version()};
-    lock.unlock();
-    const auto factor = static_cast<int>(1 + client_.random() / 2 % most_pause_factor_);
-    const Duration pause = factor * doubled(kFirstPause, pauses, kLongestPause);
-    const auto changed = client_.await({&end, 1}, client_.now() + pause, [] { return false; });
-    lock.lock();
-    if (changed) is_over_ |= header_.adopt(changed->second).is_over;
-    if (!is_over_) page_.read();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = search_nearby(); found || is_over_) return found;
   }
+  LedgerWatch watch(client_, pages_, handle_);
+  const std::optional<TaskClaim> found = watch_for_task(watch);
+  watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt);
+  return found;
 }
 
-std::optional<TaskClaim> Ledger::search() {
+std::optional<TaskClaim> Ledger::search_nearby() {
+  const uint64_t count = pages_.count();
+  const uint64_t reach = kSharesInReach * count / client_.crew()->size();
+  const auto move_near = [&](uint64_t from) {
+    return move_into({from, std::min(from + reach, count)});
+  };
   for (uint32_t fruitless = 0; !is_over_ && fruitless < kPagesPerSearch; ++fruitless) {
     if (const auto found = claim_here(); found || is_over_) return found;
-    const bool is_finished = std::cmp_equal(
-        std::ranges::count_if(page_->slots, &TaskSlot::is_finished), pages_.tasks_in(here_));
-    if (is_finished && pages_.done().mark(here_)) {
-      announce_end();
-      break;
-    }
+    const bool is_finished = mark_if_finished();
+    if (is_over_) break;
     // Neighbours that each took the next page would trail each other for good.
     const bool jumps = !is_finished && !has_claimed_here_ && ++busy_pages_met_ <= kLooksForOwnPage;
     const uint64_t before = here_;
-    if (!move_on(jumps ? client_.random() % pages_.count() : here_ + 1)) announce_end();
-    if (!jumps && here_ == before) break;
+    const bool has_moved = move_near((jumps ? client_.random() : here_ + 1) % count) ||
+                           move_near(client_.random() % count);
+    if (!has_moved || (!jumps && here_ == before)) break;
   }
   return std::nullopt;
 }
 
-bool Ledger::move_on(uint64_t from) {
-  std::optional<uint64_t> next = pages_.done().next_unmarked(from);
-  if (!next) next = pages_.done().next_unmarked(0);
+std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch) {
+  PageSpan part;
+  std::optional<PageSpan> finished_part;
+  for (uint32_t pauses = 0;; ++pauses) {
+    const bool goes_on = watch.advance();
+    if (std::exchange(part, watch.part()) != watch.part()) pauses = 0;
+    std::unique_lock lock(mutex_);
+    is_over_ |= !goes_on;
+    if (const auto lead = watch.take_lead(); lead && !is_over_) {
+      const PageSpan near{*lead, std::min(*lead + kPagesPerLead, pages_.count())};
+      if (const auto found = move_on_in(near) ? search_part(near, near.end) : std::nullopt) {
+        return found;
+      }
+    }
+    if (!is_over_ && part != finished_part) {
+      if (const uint64_t last = here_; !move_on_in(part)) {
+        finished_part = part;
+      } else if (const auto found = search_part(part, last)) {
+        return found;
+      }
+    }
+    if (!is_over_ && finished_part == PageSpan{0, pages_.count()}) announce_end();
+    if (is_over_) return std::nullopt;
+    lock.unlock();
+    const Duration pause = doubled(kFirstPause, pauses, kLongestPause);
+    watch.wait(part == finished_part ? kNever : client_.now() + pause);
+  }
+}
+
+// Goes round the part's unfinished pages, from the one that this process is on to `last`.
+std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last) {
+  busy_pages_met_ = std::max(busy_pages_met_, kLooksForOwnPage);  // Any page will do by now.
+  const uint64_t first = here_;
+  for (uint32_t fruitless = 1;; ++fruitless) {
+    if (const auto found = claim_here(); found || is_over_) return found;
+    mark_if_finished();
+    if (is_over_ || fruitless == kPagesPerSearch || here_ == last) break;
+    if (!move_on_in(part) || here_ == first) break;
+  }
+  return std::nullopt;
+}
+
+bool Ledger::mark_if_finished() {
+  const auto finished = std::ranges::count_if(page_->slots, &TaskSlot::is_finished);
+  if (std::cmp_not_equal(finished, pages_.tasks_in(here_))) return false;
+  if (pages_.done().mark(here_)) announce_end();
+  return true;
+}
+
+// Moves to the part's next unfinished page, which may be this one. Returns false if it has none.
+bool Ledger::move_on_in(PageSpan part) {
+  if (part.begin == part.end) return false;
+  const bool is_inside = here_ >= part.begin && here_ < part.end;
+  const uint64_t from =
+      is_inside ? here_ + 1 : part.begin + client_.random() / 2 % (part.end - part.begin);
+  return move_into({from, part.end}) || move_into({part.begin, from});
+}
+
+bool Ledger::move_into(PageSpan span) {
+  const std::optional<uint64_t> next = pages_.done().first_unmarked(span);
   if (!next) return false;
   LedgerPages::Page page = pages_.page(*next);
   page.read();
@@ -80,8 +136,9 @@ bool Ledger::move_on(uint64_t from) {
 }
 
 void Ledger::announce_end() {
-  header_.read();
-  header_.update([](LedgerPages::Header& state) { return !std::exchange(state.is_over, true); });
+  SharedRecord<LedgerPages::Header> header = pages_.header();
+  header.read();
+  header.update([](LedgerPages::Header& state) { return !std::exchange(state.is_over, true); });
   is_over_ = true;
 }
 

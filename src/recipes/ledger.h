@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "recipes/ledger_pages.h"
+#include "recipes/ledger_watch.h"
 
 namespace holdfast::core {
 
@@ -33,11 +33,15 @@ class Ledger {
     Time since;
   };
 
-  std::optional<TaskClaim> search();
+  std::optional<TaskClaim> search_nearby();
+  std::optional<TaskClaim> watch_for_task(LedgerWatch& watch);
+  std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
+  bool mark_if_finished();
   std::optional<TaskClaim> claim_here();
   std::optional<size_t> pick(const TaskPage& page);
   bool is_abandoned(uint64_t task, const TaskSlot& slot);
-  bool move_on(uint64_t from);
+  bool move_on_in(PageSpan part);
+  bool move_into(PageSpan span);
   void announce_end();
   TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit);
 
@@ -45,10 +49,9 @@ class Ledger {
   LedgerPages pages_;
   const Duration lease_;
   const Owner self_;
-  const uint32_t most_pause_factor_;
+  const uint64_t handle_;
 
   std::mutex mutex_;  // For the rest.
-  SharedRecord<LedgerPages::Header> header_;
   bool is_over_ = false;
   uint64_t here_ = 0;       // The page that this process works on,
   LedgerPages::Page page_;  // as it last saw it.

@@ -1,6 +1,7 @@
 #include "recipes/ledger_pages.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "recipes/hidden_keys.h"
 
@@ -12,6 +13,7 @@ constexpr uint64_t kMostPageTasks = 32;
 constexpr uint64_t kPagesPerRank = 4;  // In a small ledger, so that few ranks share a page.
 constexpr uint64_t kPagesPerSeal = 32;
 constexpr uint64_t kMostSeals = 1024;
+constexpr std::string_view kSeatFolder = "seat/";
 
 }  // namespace
 
@@ -59,6 +61,10 @@ LedgerPages::Page LedgerPages::page(uint64_t number) const {
 
 std::string LedgerPages::result_key(uint64_t task, uint64_t claim) const {
   return fmt::format("{}result/{}/{:x}", prefix_, task, claim);
+}
+
+std::string LedgerPages::seat_key(uint64_t width, uint64_t number) const {
+  return fmt::format("{}{}{}/{}", prefix_, kSeatFolder, width, number);
 }
 
 SharedRecord<LedgerPages::Header> LedgerPages::header() const {
@@ -133,6 +139,17 @@ void LedgerPages::retire() {
       },
       [](size_t, Outcome&&) {});
   const std::vector<std::string> keys = client_.keys_with(prefix_);
+  // An erasure ends no wait, so those who wait for a seat are told first.
+  std::vector<std::string> seats;
+  std::ranges::copy_if(keys, std::back_inserter(seats), [&](std::string_view key) {
+    return key.substr(prefix_.size()).starts_with(kSeatFolder);
+  });
+  client_.run_all(
+      seats.size(), kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kPut, seats[index], encode_value(Seat{.is_over = true})};
+      },
+      [](size_t, Outcome&&) {});
   client_.erase_all(keys.size(), [&](size_t index) { return keys[index]; });
 }
 

@@ -40,6 +40,14 @@ class LedgerPages {
     std::optional<uint64_t> finished_when_retired;
     HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired)
   };
+  // See LedgerWatch.
+  struct Seat {
+    uint64_t handle = 0;  // 0 if it is vacant.
+    Owner holder;
+    bool is_over = false;
+    std::optional<uint64_t> lead;  // The page on which its last holder found a task.
+    HOLDFAST_FIELDS(handle, holder, is_over, lead)
+  };
 
   LedgerPages(Client& client, const std::string& name, int64_t tasks);
 
@@ -48,12 +56,15 @@ class LedgerPages {
   [[nodiscard]] uint64_t tasks_in(uint64_t page) const;
   [[nodiscard]] Page page(uint64_t number) const;
   [[nodiscard]] std::string result_key(uint64_t task, uint64_t claim) const;
+  [[nodiscard]] std::string seat_key(uint64_t width, uint64_t number) const;
   [[nodiscard]] SharedRecord<Header> header() const;
   [[nodiscard]] DoneTree& done() { return done_; }
   void check_task(int64_t task) const;
 
   // Makes the page fit for claims, or returns false as the ledger is retired.
   bool confirm(uint64_t number, Page& page);
+  // For a key that the caller has just made. `number` picks the seal to read.
+  bool erase_if_retired(const std::string& key, uint64_t number);
   std::optional<Value> result(int64_t task);
   uint64_t progress();
   void retire();
@@ -61,7 +72,6 @@ class LedgerPages {
  private:
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
   [[nodiscard]] std::string seal_key(uint64_t number) const;
-  bool erase_if_retired(const std::string& key, uint64_t number);
 
   Client& client_;
   const std::string name_;

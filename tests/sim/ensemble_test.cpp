@@ -43,5 +43,12 @@ TEST_F(Ensemble, ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey) {
   EXPECT_LT(costs.claim, 2 * costs.put_if);
 }
 
+TEST_F(Ensemble, IdleRanksDoNotAllWatchALedgersLastTask) {
+  const EnsembleCosts costs = measure_ensemble(32, 1024, 1024, 10s);
+  EXPECT_EQ(costs.finished, 1024);
+  EXPECT_LT(costs.busiest_key_calls, 4000) << costs.busiest_key;
+  EXPECT_LT(costs.ledger, 10s + 50ms);
+}
+
 }  // namespace
 }  // namespace holdfast::sim
