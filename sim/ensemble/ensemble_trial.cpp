@@ -81,7 +81,8 @@ class Ensemble : Observer {
       cluster_.agenda().run_for(20ms);
     }
     Program& auditor = start(cluster_.process({0}), [this](Program& self) { audit(self); });
-    require(cluster_.agenda().run_until([&] { return auditor.has_ended(); }, 1min), "ensemble",
+    const Span limit = 1min + kCycles * tasks_ * 20ms;  // It reads the results one by one.
+    require(cluster_.agenda().run_until([&] { return auditor.has_ended(); }, limit), "ensemble",
             "its audit never ends");
   }
 
