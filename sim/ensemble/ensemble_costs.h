@@ -15,8 +15,8 @@ struct EnsembleCosts {
   uint64_t calls = 0;              // That the ledger made,
   uint64_t busiest_key_calls = 0;  // and the most that reached one key's primary, once it was open.
   std::string busiest_key;
-  Span claim{};                    // The mean of those that got a task,
-  Span put_if{};                   // and that of a plain call, with all ranks making them.
+  Span claim{};   // The mean of those that got a task,
+  Span put_if{};  // and that of a plain call, with all ranks making them.
 };
 
 // A barrier, and then a ledger of which each rank finishes up to `tasks_per_rank`, in a calm job of

@@ -87,7 +87,8 @@ void LedgerWatch::wait(Time deadline) {
 
 void LedgerWatch::leave(std::optional<uint64_t> found_on) {
   try {
-    while (held_ > 0) std::ignore = seats_[--held_].replace({.is_over = !found_on, .lead = found_on});
+    while (held_ > 0)
+      std::ignore = seats_[--held_].replace({.is_over = !found_on, .lead = found_on});
   } catch (const CallFailed&) {
     held_ = 0;  // The caller may hold a claim by now, which an error would lose.
   }

@@ -62,9 +62,8 @@ TEST_F(LedgerWatchers, TheOneThatWaitsLeavesThePagesAloneAndIsToldOfTheEnd) {
     page_calls += call.key.find("seat/") == std::string::npos ? 1 : 0;
   };
   EXPECT_FALSE(successor_ends_within(10s));
-  start(kOwner, [this](Program& self) {
-    EXPECT_TRUE(Ledger(self, "l", kTasks, 1h).finish(held_, ""));
-  });
+  start(kOwner,
+        [this](Program& self) { EXPECT_TRUE(Ledger(self, "l", kTasks, 1h).finish(held_, "")); });
   EXPECT_TRUE(successor_ends_within(100ms));
   EXPECT_EQ(page_calls, 0);
   EXPECT_EQ(finished_[kWatcher], kTasks - 1);
