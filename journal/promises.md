@@ -243,7 +243,7 @@ None was a wrong value or a lost write. F19 is an error that says too much, and 
 | F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
 | F24 | 48 | With the hold fixed at 200 ms (be9ab7d), a job under a quota of CPU time had not saved after 60 s, in 2 of 2 runs. Its median call took 0.2 s, and 22 of 14,128 failed. b7aa303, whose snapshots are not one instant, took 0.7 s. A flood on 100 Mbit/s did not show it | Fixed in 2c86d75: after four slow attempts the hold grows |
 | F25 | 12, 47 | After `--reset-lost`, `settle` said "never" of adds that other ranks had read. The [review](review.md) found it by reading; `reset_under_writes` showed it on real processes at 4f82058 | Fixed in 77d66f6 |
-| F26 | 38 | All four puts of a step succeeded, yet it never became whole, and two writers then got `Conflict`. One of them ran, but was kept out for 8 s after a second pause. A later member's first put took that for a restart, though the manual said "has gone down since". Nothing was mixed and no whole step was lost. By the code, a barrier after `latest` avoids it | **Open** at dc41889 |
+| F26 | 38 | All four puts of a step succeeded, yet it never became whole, and two writers then got `Conflict`. One of them ran, but was kept out for 8 s after a second pause. A later member's first put took that for a restart, though the manual said "has gone down since". Nothing was mixed and no whole step was lost. By the code, a barrier after `latest` avoids it | The manual now says so. The code is unchanged, so the scenario can still fail |
 | F27 | 4 | A program that submits to a queue and collects by turns got results up to 2.61 s after their submit, as a later submit waited for room. This harness had timed each submit and each collect, but never a call across both. The authors' runs found it, and `streaming_queues` showed it in 2 of 2 runs at 1b1e293 | Fixed for errors in bdc2872. **Open** otherwise: with seed 90 one result took 2.51 s. It was probably a success, which by design does not bound a submit's wait |
 
 ### F9: full queues on a crowded core
