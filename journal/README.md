@@ -59,8 +59,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [certain-refusals](certain-refusals.md) | A certain refusal with no round trip, and which values are pulled | |
 | [one-triage](one-triage.md) | One rule for turning work away, goodput under overload, and the count of estimators | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
-| [io-loop](io-loop.md) | Which thread does the I/O | |
-| [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds |
+| [io-loop](io-loop.md) | Which thread does the I/O | [small-calls](small-calls.md): when polling rests |
+| [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds. [small-calls](small-calls.md): one leader, `erase_prefix` and the step |
+| [small-calls](small-calls.md) | What limits small calls on one machine | |
 | [chain](chain.md) | Rounds that pass from follower to follower | |
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
