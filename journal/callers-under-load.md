@@ -37,6 +37,15 @@ What went wrong on the way:
 | The loop asks its machine how long a value takes | Only the guest could answer | Copying stops once one large call of the submit has ended `Unavailable` |
 | Up to 1 MiB is copied under the rank's lock | 2 to 13% fewer calls of 64 KiB | Large values are always copied outside it |
 
+### Errors that wait to be collected
+
+Only calls under way bounded that wait. A cut-off rank ends hundreds of calls at once, and C++'s `collect` takes 128, so a caller that submits between
+its collects saw the rest after two, three or four deadlines. Now a call that ended `Unavailable` or `Unknown` counts until it is collected.
+With one of 12 nodes cut off for 7 s at `--rate 400`, the slowest result took 3.40 s before and 1.80 s after, in one run each.
+
+Successes do not count. If they did, a program that submits for more than 1.6 s before it collects would have calls refused in a calm job.
+So a success can still wait behind a submit that waits for room: one 8 MiB put took 2.5 s in 11 runs of `streaming_queues`.
+
 ## Guests
 
 One rule sizes three windows: as much may be under way as was finished in the last so many milliseconds, and 32 KiB more. The queue then

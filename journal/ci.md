@@ -19,6 +19,21 @@ real build does not have. So the release build is never merged, nor is any build
 On two cores the release tests took 7 minutes, and the real-process tests 7 under ASan and 10 under
 TSan. The whole script has not been timed there; its parts add up to about 70 minutes.
 
+## Builds beside timed tests
+
+[installing.md](installing.md) moved the linters and the other builds beside the tests, in the idle scheduling class. They now run beside the release build,
+and end before any timed test begins. Where the kernel groups tasks by session (`sched_autogroup_enabled`), an idle task yields only
+within its session, and the Python tests give each job a session of its own. We saw no test fail of this; it was taken out before the first whole run.
+For the same reason pip's build keeps to the four cores that its test reserves.
+
+The first run of every stage after a day of many changes found:
+
+| Found by | Fault | Cause |
+|---|---|---|
+| Compiling each file alone | Two tests did not build | Includes that a neighbour supplied in the merged builds used while developing |
+| A node cut off for 33 s, in release and under TSan | Results came after 3.2, 4.8 and 6.4 s | [A submit held back errors](callers-under-load.md#errors-that-wait-to-be-collected) |
+| `ulimit -v` set just after `open` | 8 of 20 runs failed on a busy machine | [A late heap, and a copy made by the test](refused-memory.md#a-limit-that-comes-while-a-thread-starts) |
+
 ## Tests that starved each other
 
 Under sanitizers, on a machine with six times more runnable threads than cores, four chaos tests

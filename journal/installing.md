@@ -56,10 +56,10 @@ flang 22 compiles the module, and CMake finds its own descriptor header. No prog
 Its 30 minutes were stages in series. In one run on 32 cores, the release tests took 9 minutes for 2,050 s of test time, as those of real processes reserve
 four cores each and mostly wait; ASan's took 8, and its build 6,100 processor-seconds.
 
-- Linting, both sanitizer builds, ASan's simulated suites and the conda build now run beside the tests, in the idle scheduling class.
+- Linting, both sanitizer builds, ASan's simulated suites and the conda build were moved beside the tests, in the idle scheduling class. [ci.md](ci.md#builds-beside-timed-tests) says why they now end before them.
 - The sanitizer builds compile folders whole on every machine. Users' builds by pip, conda and Spack do too, so that form needs the sanitizers anyway.
   The release build still compiles each file alone.
-- The longest tests, and those that run alone, start first. pip's build runs on idle cycles instead of alone.
+- The longest tests, and those that run alone, start first. pip's build no longer runs alone.
 - The simulated ensemble hands a baton between threads. Its 20 seeds took 186 s in that run, and take under 20 on one core.
 - Tidewater's arithmetic is not instrumented under TSan, which takes a fifth off its time. On checkpoints it copies each block once more, which takes that back.
 

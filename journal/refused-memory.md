@@ -72,6 +72,15 @@ budget. A rank now counts what all its copies have still to bring. The same run 
 | Puts of 128 bytes, 1,024 in flight | 652 to 720 | 609 to 766 |
 | Puts of 16 KiB, 128 in flight | 59 to 79 | 60 to 85 |
 
+## A limit that comes while a thread starts
+
+A thread's creator checked for a limit on addresses, but glibc makes the heap at the thread's first allocation. A limit set just after `open` could fall between the two,
+and the heap then took 64 of the 120 MiB that the test allows. The process's map showed it, and b7aa303 failed alike in 1 run of 10. The new thread now checks by itself, without allocating.
+
+The test was also wrong: it copied a value of 16 MiB in a full process, where the application is left 2 MiB. It now compares the same bytes through `view`.
+With 20 to 24 runs at once on a busy machine, 8 of 20 failed before, 2 of 24 with only the test mended, and 0 of 24 with both.
+In one of those two, `erase_prefix` ended `Unavailable`. We did not trace that one.
+
 ## Still weak
 
 - Strict overcommit is tested against files that stand in for the kernel's, not on a machine that has it.
