@@ -223,6 +223,8 @@ void View::raise_floor() {
 }
 
 void View::reset_lost() {
+  // The dead holders may have served in views that no survivor got. Their versions must not recur.
+  constexpr uint32_t kGenerationsSkippedByReset = 1024;
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     if (!is_lost({index})) continue;
     const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {
@@ -235,7 +237,7 @@ void View::reset_lost() {
       holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
     }
     if (!meets_floor(holders)) continue;
-    const Generation generation = ranges_[index].generation.next();
+    const Generation generation{ranges_[index].generation.value + kGenerationsSkippedByReset};
     ranges_[index] = {.generation = generation,
                       .born = generation,
                       .holders = std::move(holders),
