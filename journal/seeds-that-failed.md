@@ -56,3 +56,13 @@ A roll now counts only in the view in which it was sent, and one from an older v
 The search needed about 100,000 seeds for each of these. On 256 cores it takes a minute, so it is worth running after every change.
 
 In 120164226 the council died with a domain. A node had come back 28 ms before, and had yet to get its seat again, so the check came too early.
+
+## A version that could recur
+
+Another 204,800 seeds at `60d996c` had 35 failures. 33 were the known rest of overload: 27 left over 1% of their writes unknown, and 6 suspended a healthy rank.
+
+In 130111742 the durability check missed a key. In a job of two ranks its only holder had died, and the user had reset the range, so the key was rightly gone. But the check was right to be confused.
+The dead rank had served in generation 4, in a view that the survivor never got, and the reset began the range in generation 4 again. **So a version could be given out twice**, and a `put_if` from before
+could have won on another value. A reset now skips 1,024 generations. That is a margin and no proof, and `--accept-old-values` can still repeat versions, as the manual says.
+
+Not traced: in 130059103 `recover` was still unavailable after 30 s, and in 130121138 one get of the audit was refused.

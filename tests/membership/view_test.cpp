@@ -134,6 +134,22 @@ TEST(View, OnlyRangesWhoseHoldersAreAllGoneAreLostOrReset) {
   EXPECT_EQ(next->range({0}).born, next->range({0}).generation);
 }
 
+TEST(View, AResetRangeRepeatsNoGenerationOfViewsThatWereGivenUp) {
+  const ViewPtr known = launch(16, 1, 4);
+  const Members holders = known->range({0}).holders;
+  ViewPtr given_up = known;
+  for (int pause = 0; pause < 10; ++pause) {
+    given_up = View::advance(given_up, {.silent = {holders[0]}});
+    given_up = View::advance(given_up, {.resumed = {holders[0]}});
+    given_up = View::advance(given_up, {.silent = {holders[1]}});
+    given_up = View::advance(given_up, {.resumed = {holders[1]}});
+  }
+  const ViewPtr lost = View::advance(known, {.exited = {holders.begin(), holders.end()}});
+  ASSERT_GT(given_up->range({0}).generation, lost->range({0}).generation.next());
+  const ViewPtr reset = View::advance(lost, {.recoveries = {{.reset_lost = true}}});
+  EXPECT_GT(reset->range({0}).born, given_up->range({0}).generation);
+}
+
 TEST(View, TheFloorRisesAgainOnceEveryListHas) {
   ViewPtr view = View::advance(launch(3, 1, 0), {.recoveries = {{{{1}, {2}}}}});
   EXPECT_EQ(view->floor(), (Floor{1, 1}));
