@@ -62,11 +62,49 @@ Hops gave up 220 requests a second as late, which nearly matches. So our guess i
 a repeated call is no better off than a new one. That is not shown. The run at 2.5 times the load starves a probe for 45 s in the same way.
 The brake also has its price here: the real silence of the chassis came after several false alarms, and took 3.5 s to act on.
 
+That guess was half right: see [starved-calls.md](starved-calls.md).
+
+## After the windows were mended
+
+| Ranks | Commit | What was new | Served a second | Stall | Errors | Healthy suspended | Worst machine lost |
+|---|---|---|---|---|---|---|---|
+| 8,192 | Before 83d1a74 | Fair windows; a quarter of the data | 241,000 | 3.9 s | 17,978 | 24 | 28% |
+| 8,192 | Before 72e159a | Chains; no brake on suspensions; a quarter of the data | 241,000 | 4.2 s | 18,144 | 88 | 31% |
+| 8,192 | 60d996c | | 241,000 | 3.4 s | 10,017 | 56 | 25% |
+| 2,048 | ff6b807 | Fair windows | 77,000 | 1.8 s | 32 | 0 | 28% |
+| 2,048 | Before 72e159a | Chains; 28 GB in 5 copies | 93,000 | 6.2 s | 1,900 | 0 | 9% |
+| 2,048 | b7ee1e5, three runs | | 77,000 | 2.0, 7.0, 3.4 s | 47; 48,636; 7,995 | 0, 62, 35 | 37, 23, 44% |
+| 2,048 | 2a83c01's source, three runs | Other machines; the queue's fix | 77,000 | 1.6, 3.8, 1.4 s | 1; 520; 0 | 0 | 17, 21, 14% |
+| 2,048 | b7ee1e5 | 2.5 times the load | 135,000 | 11.5 s | 7.1 million | 126 | 50% |
+| 16,000 | b7ee1e5 | Offered 750,000 | 360,000 | 42 s | 55 million | 3,162 | 46% |
+
+- **The machines decide more than the commit.** The two sets of three runs have the same protocol.
+- The 6.2 s were 40 ranges that had lost three holders of five. Their 520 MB had to leave two nodes, at about 100 MB/s.
+- Two runs at b7ee1e5 had a call of 2.1 and 2.4 s on a rank of the chassis that was cut off. That was the queue's wait for room, fixed in bdc2872; the three later runs had none.
+- In the run with 7.0 s the audit missed 2,004 keys, which is four whole shares. A share begins with its blocks, and a rank gives up after 30 s of failures on one key. One machine was dropping packets then.
+  So we guess that a block could not cross it in time. It is not shown, and it counts against P5.
+- A killed chassis of 512 ranks restarted at once on 8 machines, and all rejoined (ff6b807). One of those machines was then suspended while it was refilled.
+- A snapshot's cut took 4.2 s on 2,048 ranks at 97,000 calls a second. Its files could not be written, as the machines share no file system.
+- With the load 0.5 s after `open`, one run suspended 7 healthy nodes, while the verdict on a node did not allow for slow answers. With that rule back, one run suspended none.
+
+## 16,000 ranks
+
+**The first try, with 200 GB of blocks, never reached its load.** Each machine was to take in 120 MB/s, and the worst had lost 60% of its processor time. On 230 machines some put had not got through after 120 s,
+so the harness gave up. The job itself was calm, with one false suspension. The rehearsal, with as much for each of 32 machines, had stored it all in 40 s, but its worst machine had lost 9%.
+We should have rehearsed with a starved machine: among 250 there always is one. A put of 8 MiB starts again from nothing at each try, so a path that needs over 1.6 s for it never delivers it.
+
+The second try had 16 GiB in blocks of up to 1 MiB, **which is an easier load than was asked for**. It served 1,440 calls a second for each machine. The job of 8,192 served 1,880, and one of 2,048 up to 5,000, all at 70,000 to
+90,000 segments a second by the machines' own count. So a larger job shares fewer packets between calls, and the machines' limit is packets. The median machine was 54% busy, and still dialed 180 times a second.
+
+**The detector was the worse half.** It suspended 895 healthy ranks in the first 10 s, before any fault, and never settled. Deleting the brake on series of suspensions cost nothing at 8,192 ranks with room, and probably much here.
+We have no run with the brake at this size to compare. The run at 80% of what was served was not made: the failed first try had used its machine time.
+
 ## What to try next
 
-1. Repeat the third run now that [stale writes are answered](seeds-that-failed.md#a-request-that-is-never-answered). If a probe still starves, run it in the simulator with one port for eight nodes at 60% of the packets that they need.
-2. A machine that stays far below its load should leave once and stay out. The others have room, and nothing takes its ranges from it today.
-3. A lone call still ends at 1.6 s every few seconds while the p99 is 0.2 s. It sets the stall of the good runs.
+1. Run 16,000 ranks at 290,000 calls a second, and 8,192 at twice their capacity, which should show the same flapping at half the cost.
+2. Under a job-wide overload, a silent node is no worse than its neighbours. Find what still makes the difference between them look like a failure.
+3. Let a repeated put go on from the pieces that have arrived, as a get does.
+4. Find what the steady dials at 16,000 ranks are for.
 
 ## What the harness lacked
 

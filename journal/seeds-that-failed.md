@@ -65,4 +65,9 @@ In 130111742 the durability check missed a key. In a job of two ranks its only h
 The dead rank had served in generation 4, in a view that the survivor never got, and the reset began the range in generation 4 again. **So a version could be given out twice**, and a `put_if` from before
 could have won on another value. A reset now skips 1,024 generations. That is a margin and no proof, and `--accept-old-values` can still repeat versions, as the manual says.
 
-Not traced: in 130059103 `recover` was still unavailable after 30 s, and in 130121138 one get of the audit was refused.
+Two kinds are open, and neither loses anything. Each came once more in 204,800 seeds after that fix, which had no other failure but 33 of overload.
+
+| Seeds | What happens |
+|---|---|
+| 130059103, 140171677 | `recover` is still unavailable after 30 s. In the first, only a restarted rank has the newest view. The recovering rank fetches it again and again and does not adopt it; we did not find why |
+| 130121138, 140110538 | One get of the audit is refused. In the first it reached its primary through a hop, no answer came back, and it was not repeated, probably as the budget for repeats was empty |
