@@ -29,6 +29,8 @@ those ranks bought nothing: with a chassis out already, each suspension took ran
 
 At 7b44255 all 120 healthy suspensions came from the new path tests, which took a full port for a bad path. See [bad-paths.md](bad-paths.md).
 
+At 9bedcdb all 2,048 ranks got one block of 8 MiB in 1.1 to 1.6 s, with no failed try.
+
 ## 8,192 ranks
 
 245,000 calls a second offered, and the same faults.
