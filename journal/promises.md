@@ -5,7 +5,30 @@ versions that the store reports. A wrong idea in either would be in both. So
 [tests/promises](../tests/promises/README.md) was written apart from the store and its authors, from the
 requirements, the public header and the manual.
 
-## The latest check: 51e69ba to 8790aaa
+## The latest check: 2a83c01
+
+Since 8790aaa, only a few idle ranks watch a ledger, and a reset skips generations. Someone who wrote none of the store or of this harness
+read those changes and ran `run.py --seed 83 --jobs 7` once, on 20 cores, on a build with `-O1`. The machine's load was about 14 at the start and at the end.
+
+**No value was wrong or lost. Promises 1, 2, 3 and 5 were kept. Promise 4 was broken by two calls of a starved rank (F28).**
+
+| Scenarios | Calls | Killed | Pauses | Slowest call | Longest until usable | Broken |
+|---|---|---|---|---|---|---|
+| 88 | 1,618,622 | 517 | 2,006 | 2.214 s | 4.62 s | `starved_halves`, which was not run again |
+
+Both times are of that scenario, and the slowest call is again of the plain ones without `retry_for`.
+`checkpoints_under_fire` and `streaming_queues` were kept, but F26 and F27 are not fixed, and other seeds can show them.
+The sixteen earlier reproductions pass. The simulator's seeds 830,001 to 836,000 had no violation.
+
+The reading found no wrong answer:
+
+- A ledger's seats decide only who looks where. A claim and a finish are still conditional puts on the task's page, and a seat says that the ledger is over only if its holder knew so.
+  `claim` hands its seats on before it returns, so a seat whose range is down delays a claim whose lease already runs. No scenario aims at that, or has enough ranks for all four rounds.
+- A reset adds 1,024 to a range's generation. Whatever compares a generation with that of the reset asks only which is earlier, so the gap does no harm.
+  It is a margin and no proof: views that were given up after 1,024 changes of one range would still repeat a version.
+  A snapshot's generation must be below 2^23, and a restore carries it on. So about 8,000 resets in a row would give a snapshot that cannot be opened; a reset does not check that.
+
+## The check of 51e69ba to 8790aaa
 
 Since b5b4b07, rounds pass from follower to follower, large values are sent from their own pages, writes are awaited until 1.8 s,
 `Lost` needs proof, and the detector brakes returns instead of suspensions. Someone who wrote none of it read those changes, added 15 scenarios,
@@ -142,7 +165,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 1 | An acknowledged put survives any two nodes, or one domain | `saved`, `audited` | `any_two_nodes` (all 10 pairs of 5), `each_domain`, `largest_domain`, `lopsided`, `stale_survivors`, `broken_chains` |
 | 2 | A get is never stale; each key is linearizable, "not found" included | `linearizable` | `long_pause` (20 s), `short_pauses`, `partitions`, `one_way_cuts`, `bad_cables`, `overlapping_pauses`, `broken_long_chains`, `exported` |
 | 3 | Of racing conditional puts, exactly one wins, and hears that it won | `one_winner`, `refusals`, `settles` | All |
-| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts`, `starved_halves` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22) or `streaming_queues` (F27). **Broken on overloaded machines at 16,000 ranks** (F11) |
+| 4 | No call takes over 2 s, and each ends in a named way | `prompt`, `explicit` | Kept in `extremes`, `floods`, `full_queue`, `starved_bursts` and `congestion`; not always in `crowded_queues` and `starved_queues` (F22), `streaming_queues` (F27) or `starved_halves` (F28). **Broken on overloaded machines at 16,000 ranks** (F11) |
 | 5 | With 5% of nodes dead, every key is usable within 30 s | `recovers` | `five_percent` (6 of 120); a quarter of the nodes in `starved_halves` and `congestion`. **Broken on overloaded machines at 16,000 ranks** (F11), and in the authors' later [runs of 8,192](scale.md) |
 | 6 | A node that returns with old data or none gives no wrong answer | `linearizable` | `stale_survivors`, `copies_overtaken`, `copies_interrupted`, `during_repair` |
 | 7 | Past the promises, keys are unavailable, never "not found" or old | `linearizable` | `too_much`, `reset_lost` |
@@ -243,8 +266,9 @@ None was a wrong value or a lost write. F19 is an error that says too much, and 
 | F23 | 16 | Once, on a busy machine, a `wait` of 1 s timed out after 0.986 s. The key had indeed not changed | Fixed: [late-writes](late-writes.md#a-wait-that-ended-early) |
 | F24 | 48 | With the hold fixed at 200 ms (be9ab7d), a job under a quota of CPU time had not saved after 60 s, in 2 of 2 runs. Its median call took 0.2 s, and 22 of 14,128 failed. b7aa303, whose snapshots are not one instant, took 0.7 s. A flood on 100 Mbit/s did not show it | Fixed in 2c86d75: after four slow attempts the hold grows |
 | F25 | 12, 47 | After `--reset-lost`, `settle` said "never" of adds that other ranks had read. The [review](review.md) found it by reading; `reset_under_writes` showed it on real processes at 4f82058 | Fixed in 77d66f6 |
-| F26 | 38 | All four puts of a step succeeded, yet it never became whole, and two writers then got `Conflict`. One of them ran, but was kept out for 8 s after a second pause. A later member's first put took that for a restart, though the manual said "has gone down since". Nothing was mixed and no whole step was lost. By the code, a barrier after `latest` avoids it | The manual now says so. The code is unchanged, so the scenario can still fail |
-| F27 | 4 | A program that submits to a queue and collects by turns got results up to 2.61 s after their submit, as a later submit waited for room. This harness had timed each submit and each collect, but never a call across both. The authors' runs found it, and `streaming_queues` showed it in 2 of 2 runs at 1b1e293 | Fixed for errors in bdc2872. **Open** otherwise: with seed 90 one result took 2.51 s. It was probably a success, which by design does not bound a submit's wait |
+| F26 | 38 | All four puts of a step succeeded, yet it never became whole, and two writers then got `Conflict`. One of them ran, but was kept out for 8 s after a second pause. A later member's first put took that for a restart, though the manual said "has gone down since". Nothing was mixed and no whole step was lost. By the code, a barrier after `latest` avoids it | **Not fixed.** Since da51fe1 the [manual](../docs/ensembles.md) states it, and advises the barrier. The scenario can still fail; it was kept at 2a83c01 |
+| F27 | 4 | A program that submits to a queue and collects by turns got results up to 2.61 s after their submit, as a later submit waited for room. This harness had timed each submit and each collect, but never a call across both. The authors' runs found it, and `streaming_queues` showed it in 2 of 2 runs at 1b1e293 | Fixed for errors in bdc2872. **Not fixed** otherwise: with seed 90 one result took 2.51 s. It was probably a success, which by design does not bound a submit's wait. Since 2a83c01 the [guarantees](../docs/guarantees.md#when-a-call-gives-up) state that. The scenario still demands 2 s, so it can fail; at 2a83c01 its slowest call took 1.82 s |
+| F28 | 4 | In `starved_halves` at 2a83c01, with seed 83, two adds of one rank ended `Unknown` after 2.21 and 2.17 s, at the same moment. Another thread of that process had begun a batch of hundreds of puts about 0.1 s before they were due. The job's next slowest plain call took 1.87 s. With seeds 81 and 82, at earlier commits, its slowest took 1.92 and 1.82 s | **Open.** These are 48 ranks and 24 busy processes on one core, and promise 4 assumes that a rank gets to run, as in F22. The record cannot tell a wait for the core or the interpreter's lock from a delay in the library |
 
 ### F9: full queues on a crowded core
 
@@ -450,3 +474,15 @@ The rows that the [review](review.md#eased) had called eased:
   The limit is now 0.4 s more, and `patience_runs_out` reaches it.
 - One flag allowed `Lost` for every key of a job, for the whole run. Only `too_much` still has it; the others name their keys.
   For those keys alone a write may stay unsettled, or end `Unknown` early, as the manual now says.
+
+### From 8790aaa to 2a83c01
+
+| Change | Verdict |
+|---|---|
+| The simulated ensemble's audit gets 80 ms more for each task (fffcf97) | **A longer limit**, up to 3 minutes from 1, but fair. The audit reads every result in turn after the faults, and the code that reads one is unchanged. It checks the same values, a hang still fails, and the 5 minutes for the work itself stand. The allowance is the same on fast links, so the audit would notice slow reads even less than before |
+| A ledger's busiest key is counted at its primary (c75ba52) | Another measure, under the same limits. Waits now count, and reads that hops merged count once. Figures from before it cannot be compared |
+
+This harness's own changes since b5b4b07 were read too. No older scenario's load, timing or faults were eased. The checks excuse two things more, as the manual does:
+`interrupted`, only for the keys of ranks that take signals, and unsettled writes of keys that were reset.
+One weakness is left: `reset_lost` and `reset_under_writes` learn which keys are lost from the store's own answers. They demand that the chosen key is among them,
+but not that each of the others had lost its holders.
