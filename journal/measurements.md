@@ -32,6 +32,31 @@ the detector's brake and placement. Its pause was cut off by our own time limit,
   one in all nine pairs. Three runs do not separate a slower failover from slower calm calls, and we traced neither.
 - The killed node's run lasts 21 s longer, with the cores idle. That fits `close` now waiting 30 s for a killed rank on another machine.
 
+## Faults again, at 215bcaa
+
+Release unity builds ran alternately on one VM, with its memory touched first. Time ran out before the third round,
+the new commit's second chassis, and the pause. That is too few runs to replace the manual's rows.
+
+```sh
+holdfast chaos --json --storing-rate=1GiB --seconds=12 --nodes 64 --ranks-per-node 8 --nodes-per-domain 8 \
+  --blocks 8GiB --seed 1 --fault=kill:random=1@5    # or power:domain=1@5; then seed 2
+```
+
+| Fault | Figure | b7aa303 | 215bcaa |
+|---|---|---|---|
+| Node killed | Stall, ms | 159, 186 | 421, 97 |
+| | Without blocks | 92, 97 | 288, 68 |
+| | Longest calm call, ms | 63, 199 | 170, 123 |
+| | Calm p99, ms | 5.8, 40 | 37, 7.8 |
+| | Full copies, s | not within the run | 2.0, 1.8 |
+| | Whole run, s | 30, 32 | 52, 51 |
+| Chassis silent | Stall, ms | 331, 349 | 312 |
+| | Calm p99, ms | 4.1, 6.8 | 23 |
+
+No run broke a promise, no healthy rank got an error or was suspended, and every audit read every key.
+The host was not steady: the VM's cores waited for it 21 and 59 s in the old commit's rounds, and 133 and 10 s in the new one's
+(the last had only the kill). The 421 ms fell in the worst of these, which may explain it. We did not trace it.
+
 ## Speed, old against new
 
 `holdfast bench --ranks 32 --mode calls --seconds 0.5`, alternately on one VM:
