@@ -33,7 +33,7 @@ file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.
 foreach(script IN LISTS scripts)
   string(REGEX REPLACE "^test_|\\.py$" "" name ${script})
   set(python ${Python3_EXECUTABLE})
-  if(lacks_numpy AND name MATCHES "^(arrays|ensemble)$")
+  if(lacks_numpy AND name MATCHES "^(arrays|conversions|ensemble)$")
     set(python /usr/bin/python3)
   endif()
   add_test(NAME users.${name} COMMAND ${python} -B -m unittest --verbose ${script}

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import operator
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import SimpleNamespace
 from typing import Any
 
@@ -18,21 +18,30 @@ Read = Callable[[Slices, Description], "tuple[Description, object] | None"]
 ANY_ORDER, C_ORDER, FORTRAN_ORDER = range(3)
 RANGE, INDEX, ELLIPSIS = range(3)
 LARGEST = 2**63 - 1
+MOST_AXES = 32
+LONGEST_TYPE = 15
 
 
 def dense(values: Array) -> Array:
-    """The values as a contiguous array in the machine's byte order, copied only if need be."""
+    """The values in C or Fortran order and the machine's byte order, copied only if need be."""
     import numpy
 
-    if isinstance(values, numpy.ma.MaskedArray) and numpy.any(values.mask):
-        raise InvalidArgument("the array has masked elements; put its filled() and its mask apart")
-    array = numpy.asarray(values)
-    if not array.dtype.isnative:
-        array = array.astype(array.dtype.newbyteorder("="))
-    return array if array.flags.forc else array.copy(order="K")
+    elements = _unmasked(values)
+    try:
+        array = numpy.asarray(elements)
+    except ValueError as error:
+        raise InvalidArgument(f"the values make no array: {error}") from None
+    if array.flags.forc and array.dtype.isnative:
+        return array
+    # NumPy's own choice, "K", would keep permuted axes as they lie, which is neither order.
+    strides = [abs(stride) for stride, extent in zip(array.strides, array.shape) if extent > 1]
+    order: Any = "F" if strides == sorted(strides) else "C"
+    return array.astype(array.dtype.newbyteorder("="), order=order)
 
 
 def described(array: Array) -> Description:
+    if not array.flags.forc or not array.dtype.isnative:
+        raise InvalidArgument("the array must be contiguous, and in the machine's byte order")
     order = C_ORDER if array.flags.c_contiguous else FORTRAN_ORDER
     return array.__array_interface__["data"][0], _type_of(array.dtype), order, list(array.shape)
 
@@ -43,10 +52,10 @@ def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arra
     wanted = "" if dtype is None else _type_of(numpy.dtype(dtype))
     into: Description = (0, wanted, ANY_ORDER, [])
     if out is not None:
-        is_fit = isinstance(out, numpy.ndarray) and out.flags.forc and out.flags.writeable
-        if not is_fit or not out.dtype.isnative or wanted not in ("", _type_of(out.dtype)):
+        is_fit = isinstance(out, numpy.ndarray) and out.flags.writeable
+        if not is_fit or wanted not in ("", _type_of(out.dtype)):
             raise InvalidArgument("out must be a writable, contiguous NumPy array of that dtype")
-        into = described(out)
+        into = described(_unmasked(out))
     found = read(_slices_of(index), into)
     if found is None or out is not None:
         return found and out
@@ -68,10 +77,28 @@ def whole_number(number: Any, name: str) -> int:
     raise InvalidArgument(f"{name} is {number!r}; give an int of 64 bits")
 
 
+def _unmasked(values: Any, depth: int = 0) -> Any:
+    """Refuses masked elements at any depth of nested sequences, as NumPy would drop their masks."""
+    import numpy
+
+    scalars = (int, float, complex, str, bytes, numpy.generic)
+    if hasattr(values, "__array__"):
+        values = numpy.asanyarray(values)  # A netCDF variable, for one, gives a masked array.
+        if isinstance(values, numpy.ma.MaskedArray) and numpy.count_nonzero(values.mask):
+            raise InvalidArgument("the array has masked elements; use its filled() and mask apart")
+    elif isinstance(values, Sequence) and not isinstance(values, (*scalars, memoryview)):
+        if depth == MOST_AXES:
+            raise InvalidArgument(f"an array has at most {MOST_AXES} axes")
+        if not all(issubclass(kind, scalars) for kind in set(map(type, values))):
+            return [_unmasked(part, depth + 1) for part in values]
+    return values
+
+
 def _type_of(dtype: Any) -> str:
-    if dtype.kind not in "biufcmMSU" or dtype.itemsize == 0:
+    name = f"{dtype.kind}{dtype.itemsize}{dtype.str[3:] if dtype.kind in 'mM' else ''}"
+    if dtype.kind not in "biufcmMSU" or dtype.itemsize == 0 or len(name) > LONGEST_TYPE:
         raise InvalidArgument(f"an array holds numbers, times or strings of one size, not {dtype}")
-    return f"{dtype.kind}{dtype.itemsize}{dtype.str[3:] if dtype.kind in 'mM' else ''}"
+    return name
 
 
 def _dtype_of(name: str) -> Any:
