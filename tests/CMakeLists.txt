@@ -40,5 +40,14 @@ add_executable(ending_rank chaos/rank/ending_rank.cpp)
 target_link_libraries(ending_rank PRIVATE holdfast fmt::fmt GTest::gtest_main)
 add_dependencies(chaos_test ending_rank)
 
+# The python3 on the PATH need not be the one for which the system's NumPy is installed.
+execute_process(COMMAND ${Python3_EXECUTABLE} -c "import numpy" RESULT_VARIABLE lacks_numpy
+  ERROR_QUIET)
+set(python_with_numpy ${Python3_EXECUTABLE})
+if(lacks_numpy)
+  set(python_with_numpy /usr/bin/python3)
+endif()
+
 add_subdirectory(users)
+add_subdirectory(cases)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/schedule.cmake)

@@ -25,16 +25,12 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   endforeach()
 endif()
 
-# The python3 on the PATH need not be the one for which the system's NumPy is installed.
-execute_process(COMMAND ${Python3_EXECUTABLE} -c "import numpy" RESULT_VARIABLE lacks_numpy
-  ERROR_QUIET)
-
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 foreach(script IN LISTS scripts)
   string(REGEX REPLACE "^test_|\\.py$" "" name ${script})
   set(python ${Python3_EXECUTABLE})
-  if(lacks_numpy AND name MATCHES "^(arrays|conversions|ensemble)$")
-    set(python /usr/bin/python3)
+  if(name MATCHES "^(arrays|conversions|ensemble)$")
+    set(python ${python_with_numpy})
   endif()
   add_test(NAME users.${name} COMMAND ${python} -B -m unittest --verbose ${script}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

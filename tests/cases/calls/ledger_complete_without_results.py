@@ -1,0 +1,76 @@
+"""After `recover --reset-lost`, a ledger says that all tasks are finished, though up to 30% have
+no result.
+"""
+
+# Expected to fail: bug 91.
+
+import json
+import subprocess
+import time
+
+from procs import BUILD, CONTROL, run
+
+SIZE, LEDGERS, TASKS = 12, 10, 2000
+
+
+def tool(job, *arguments):
+    done = subprocess.run(
+        [BUILD + "/bin/holdfast", *arguments],
+        env=job.env(),
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+    return (done.stdout + done.stderr).strip()
+
+
+def scenario(job):
+    ranks = job.ranks(SIZE, copies=3)
+    guest = job.guest()
+    guest.must(f"""
+for name in range({LEDGERS}):
+    for task in store.ledger(f'cycle/{{name}}', {TASKS}, lease=2):
+        task.finish(b'result')
+        if name % 2 and task.index % 1000 == 500: break  # Every other ledger is left under way.
+""")
+    for key in range(100):  # Three holders of one range, none of them rank 0.
+        dead = [h["rank"] for h in json.loads(tool(job, "locate", str(key), "--json"))["holders"]][
+            :3
+        ]
+        if 0 not in dead:
+            break
+    if CONTROL:
+        dead = dead[:2]
+    for r in dead:
+        ranks[r].pause()
+    for r in dead:
+        ranks[r].kill()
+    time.sleep(3)
+    print(
+        tool(
+            job,
+            "recover",
+            "--dead-ranks",
+            ",".join(map(str, dead)),
+            "--reset-lost",
+            "--accept-old-values",
+        )
+    )
+    wrong = 0
+    for name in range(LEDGERS):
+        got = ranks[0](
+            f"""
+ledger = store.ledger('cycle/{name}', {TASKS}, lease=2); left = sum(task.finish(b'result') for task in ledger)
+left, ledger.progress(), sum(ledger.result(i) is None for i in range({TASKS}))""",
+            30,
+        )
+        print(f"ledger {name} (tasks finished now, progress, results that are None):", got)
+        if not isinstance(got, tuple):
+            return f"a ledger's loop gave: {got}"
+        wrong += got[1] == TASKS and got[2] > 0
+    return (
+        wrong and f"{wrong} of {LEDGERS} ledgers say that all tasks are finished, but lack results"
+    )
+
+
+run(scenario)

@@ -1,0 +1,53 @@
+"""After one writer's death has filled the store with steps that are not whole, no restart can
+ever save again.
+"""
+
+# Expected to fail: bug 92.
+
+import time
+
+from procs import CONTROL, run, together
+
+PARTS = 4
+PUT = "saved.put({}, part, numpy.full(125_000, 1.))"  # 1 MB a part.
+
+
+def start_model(job):
+    model = [job.guest() for _ in range(PARTS)]
+    for part, process in enumerate(model):
+        process.must(f"part = {part}")
+    return model, together(
+        model, f"saved = store.checkpoints('model', {PARTS}, keep=2); saved.latest()"
+    )
+
+
+def scenario(job):
+    ranks = job.ranks(6, memory="64M")
+
+    def used():
+        return ranks[0](
+            "s = store.status(); s['data']['bytes'] >> 20, round(s['memory']['fullest_rank_ratio'], 2)"
+        )
+
+    model, _ = start_model(job)
+    for step in range(1, 21):
+        assert together(model, PUT.format(step)) == [None] * PARTS
+    print("after 20 calm steps (MiB stored, share of the fullest rank's budget):", used())
+    model.pop().kill()
+    for step in range(21, 23 if CONTROL else 100):
+        got = together(model, PUT.format(step))
+    print(f"the survivors stop at step {step}: {got}", used())
+    for restart in range(3):
+        for process in model:
+            process.kill()
+        model, latest = start_model(job)
+        for _ in range(10):
+            got = together(model, PUT.format(21))
+            if got == [None] * PARTS:
+                return print("step 21 is saved", used())
+            time.sleep(0.5)
+        print(f"restart {restart}: latest {latest}, the tenth try of step 21: {got}", used())
+    return "three restarts, and no put of the next step succeeds: the steps that are not whole still fill the store"
+
+
+run(scenario)

@@ -1,0 +1,49 @@
+"""A claim that ends Unknown, and is repeated as the manual allows, strands a task for a whole
+lease, or for ever.
+"""
+
+# Expected to fail: bug 94.
+
+import time
+
+from procs import CONTROL, run, together
+
+WORK = """
+def again(call):
+    while True:
+        try: return call()
+        except (holdfast.Unknown, holdfast.Unavailable): time.sleep(0.1)
+while task := again(lambda: next(ledger, None)): again(task.finish)
+"""
+
+
+def scenario(job):
+    ranks = job.ranks(3, retry_for=0)
+    for attempt in range(
+        6
+    ):  # The write takes effect only if the rank that stays awake leads the page's range.
+        worker, others = (
+            ranks[attempt % 3],
+            [rank for rank in ranks if rank is not ranks[attempt % 3]],
+        )
+        together(ranks, f"ledger = store.ledger('cycle-{attempt}', 100, lease=None)")
+        assert worker("next(ledger).finish()") is True
+        for rank in others:
+            rank.pause()
+        began = time.time()
+        if not CONTROL:
+            print("the claim during the pause:", worker("next(ledger).index"))
+        time.sleep(3 - (time.time() - began))
+        for rank in others:
+            rank.resume()
+        time.sleep(3)
+        worker.start(WORK)
+        if worker.answer(20) == "no answer":
+            progress = others[0]("ledger.progress()")
+            other = others[0](WORK, 20)
+            return f"{progress} of 100 tasks are finished; the loop has hung for 40 s, and another rank's gives: {other}"
+        if CONTROL and attempt == 2:
+            break
+
+
+run(scenario)

@@ -1,0 +1,115 @@
+#!/usr/bin/python3
+"""Runs one case, and judges its outcome by the marks at its top. See README.md.
+
+usage: tests/cases/run.py FOLDER/NAME [--control]
+"""
+
+import contextlib
+import fcntl
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+CASES = Path(__file__).resolve().parent
+SOURCE = CASES.parent.parent
+BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
+CORES = 4
+SECONDS = 900
+PASSED, FAILED, SKIPPED = 0, 1, 77
+NO_FAULT, FAULT = 0, 1
+
+# Python exits with 1 after an exception, which would pass for the fault.
+STARTER = """
+import os, runpy, sys, traceback
+del sys.argv[0]
+try:
+    runpy.run_path(sys.argv[0], run_name="__main__")
+except SystemExit as end:
+    if not isinstance(end.code, str):
+        raise
+    print(end.code)
+    sys.exit(2)
+except BaseException:
+    traceback.print_exc()
+    sys.exit(2)
+"""
+
+
+def lacks(need):
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+        return True
+    return need == "slurm" and not shutil.which("slurmd")
+
+
+def take_cores():
+    """Keeps to cores that no other case has, as some crowd the first or last that they may use."""
+    cores = sorted(os.sched_getaffinity(0))
+    for first in range(0, len(cores) - CORES + 1, CORES):
+        lock = os.open(BUILD / f"case-cores-{cores[first]}.lock", os.O_CREAT | os.O_WRONLY)
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Held until this process ends.
+            os.sched_setaffinity(0, cores[first : first + CORES])
+            return
+
+
+def play(script, arguments):
+    """Gives the script's exit code, or None if it did not end in time."""
+    path = f"{CASES}/support:{BUILD}/python"
+    env = {**os.environ, "HOLDFAST_BUILD": str(BUILD), "PYTHONPATH": path}
+    # A file, since a process that the case leaves behind would keep a pipe open.
+    with tempfile.TemporaryFile("a+", errors="replace") as output:
+        case = subprocess.Popen(
+            [sys.executable, "-B", "-u", "-c", STARTER, script, *arguments],
+            cwd=SOURCE,
+            env=env,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        try:
+            return case.wait(SECONDS)
+        except subprocess.TimeoutExpired:
+            return None
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(case.pid, signal.SIGKILL)
+            output.seek(0)
+            print(output.read(), end="")
+
+
+def judge(code, mark):
+    """Gives the test's exit code and the reason. `mark` is the case's "Expected to fail" line."""
+    if code not in (NO_FAULT, FAULT):
+        return FAILED, f"The case could not be set up, or did not end (exit code {code})."
+    if not mark:
+        return (FAILED, "The fault showed.") if code == FAULT else (PASSED, "No fault.")
+    if code == FAULT:
+        return SKIPPED, "The fault showed, as expected."
+    if "in some runs" in mark:
+        return SKIPPED, "The fault did not show in this run."
+    return FAILED, "The fault did not show. If it is fixed, remove the case's mark."
+
+
+def main(name, *arguments):
+    script = (CASES / name).with_suffix(".py")
+    text = script.read_text()
+    need = re.search(r"^# Needs: (root|slurm)\.$", text, re.MULTILINE)
+    if need and lacks(need[1]):
+        print(f"Not run: it needs {need[1]}, and network namespaces.")
+        return SKIPPED
+    mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
+    take_cores()
+    code = play(script, arguments)
+    verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)
+    print(reason)
+    return verdict
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]) if len(sys.argv) > 1 else __doc__)

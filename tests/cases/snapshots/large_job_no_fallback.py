@@ -1,0 +1,43 @@
+"""In a job of over 256 ranks, a broken newest snapshot fails open though an older one is whole."""
+
+# Expected to fail: bug 74.
+
+import glob
+import os
+
+from saving import BUILD, CONTROL, HOLDFAST, main
+
+
+def scenario(place):
+    def run():  # 256 ranks in the control, and otherwise 264.
+        job = place.start(
+            [
+                HOLDFAST,
+                "run",
+                "--quiet",
+                "--nodes",
+                "32" if CONTROL else "33",
+                "--ranks-per-node",
+                "8",
+                "--",
+                BUILD + "/bin/ring_c",
+            ],
+            **place.saving(timeout=60),
+        )
+        return job.wait(80), job.output()
+
+    for _ in range(2):
+        assert (done := run())[0] == 0, done[1][-2000:]
+    os.remove(glob.glob(place.saved + "/snapshot-000002/range-7-*")[0])
+    code, output = run()
+    print(
+        "exit code",
+        code,
+        *[line for line in output.splitlines() if "snapshot" in line][:2],
+        sep="\n",
+    )
+    if code != 0 and "restore failed" in output:
+        return "open fails on the broken newest snapshot, though the one before is whole"
+
+
+main(scenario)
