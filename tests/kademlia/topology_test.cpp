@@ -57,7 +57,12 @@ TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
            "BlockName=a Nodes=n[08-09]\nBlockName=b Nodes=n10\nBlockSizes=1,2\n",
            "Cores,Rack,Host Name\n64,a,n[08-09]\n32,b,n10\n",
            "name,rack,interface\nn08,,ib0\nn08,a,eth0\nn09,a,eth0\nn09,-,ib0\nn10,b,eth0\n",
-           "host chassis note\nn[08-09]\ta\tnew fans\nn10  b\n",
+           "host chassis note\nn[08-09]\ta\tnew fans\nn10  b  -\n",
+           "Host     Chassis  Slot\nn[08-09] a        1\nn10      b        2\n",
+           "    host  chassis\nn[08-09]        a\n     n10        b\n",
+           "host\t\tchassis\nn[08-09]\ta\nn10\t\tb\n",
+           "host\t\tchassis\tnote\nn[08-09]\t1\ta\tnew fans\nn10\t\tb\t\n",
+           "Node Name\tChassis\tSlot\nn[08-09]\ta\t1\nn10\tb\n",
        }) {
     SCOPED_TRACE(text);
     const Topology topology = read(text);
@@ -125,12 +130,35 @@ TEST_F(TopologyFile, RefusesHostfiles) {
   for (const char* text :
        {"n1 slots=32\nn2 slots=64\n", "n1 slots=4 max_slots=8\n", "n1\nn2 slots = 4\n",
         "n1 np=16\nn2 np=16\n", "n1:4 ifhn=n1-ib\n", "n1:4\nn2:8\n", "n1\nn1\nn2\nn2\n",
-        "n1 32\nn2 64\n", "n1 1\nn2 1\n", "rank 0=n1 slot=0\n"}) {
+        "n1 32\nn2 64\n", "n1 1\nn2 1\n", "n1 32\nn2 31\nn3 16\n", "n1 1\nn2 2\n",
+        "n1\t7\nn2\nn3\t9\n", "rank 0=n1 slot=0\n"}) {
     EXPECT_THAT([&] { read(text); }, fails_with("hostfile")) << text;
   }
-  EXPECT_EQ(read("n1 1\nn2 2\n").domain_of("n2"), "2");
+  EXPECT_EQ(read("n[1-2] 1\nn[3-4] 2\n").domain_of("n3"), "2");
   EXPECT_EQ(read("host rack\nn1 32\nn2 64\n").domain_of("n2"), "64");
   EXPECT_EQ(read("n1 rack=a\nn2 rack=b\n").domain_of("n2"), "rack=b");
+}
+
+TEST_F(TopologyFile, RefusesARowThatMayBeAColumnOff) {
+  for (const char* text : {
+           "Node Name   Chassis   Slot\nn1          c1        1\n",
+           "Host Name Chassis Slot\nn1 c1 1\n",
+           "Host  IP Address  Chassis  Slot\nn1    10.0.0.1    c1       1\n",
+           "Host  Chassis Slot  Rack\nn1    1             r1\n",
+           "Host  Switch Port\nn1    17\n",
+           "Host  Chassis  Slot\nn1             1\n",
+           "Node Name  Chassis  Slot  System\nn1         c1       1     Debian 12\n",
+           "Host  Chassis  Slot  System\nn1             1     Debian 12\n",
+           "Host  Chassis Slot  Place\nn1    1             Row 2\n",
+           "Node Name  Chassis  Slot     System\n       n1       c1     1  Debian 12\n",
+           "host\t\tchassis\tnote\nn1\t1\tc1\t\n",
+           "host\t\tchassis\nn1\t1\t\n",
+           "host\tip\tchassis\tslot\nn1\t10.0.0.1  c1\t1\n",
+           "host,name,chassis,slot\nn1 c1 1\n",
+       }) {
+    EXPECT_THAT([&] { read(text); }, fails_with("line 2")) << text;
+  }
+  EXPECT_THAT([&] { read("Node,Chassis,Chassis\nName,Slot,ID\nn1,1,c1\n"); }, fails_with("twice"));
 }
 
 TEST_F(TopologyFile, KeepsWholeDomainNames) {

@@ -5,86 +5,20 @@
 #include <optional>
 #include <set>
 
+#include "config/topology/columns.h"
 #include "config/topology/rows.h"
 
 namespace holdfast::core {
 namespace {
 
-using Cells = std::vector<std::string_view>;
-
-constexpr std::string_view kBlanks = " \t";
 constexpr size_t kMaxTitleLines = 9;
 
-// Column names, the likeliest first.
-constexpr auto kHostTitles = std::to_array<std::string_view>({"host", "node", "server", "name"});
-constexpr auto kDomainTitles =
-    std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
-                                     "domain", "rack", "cabinet", "switch", "block"});
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
     {"-", "?", "n/a", "nan", "inf", "infinity", "null", "none", "unknown", "tbd"});
 constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "subtotal", "sum"});
 
-struct Columns {
-  std::string_view separator;
-  size_t count = 2;
-  size_t host = 0;
-  size_t domain = 1;
-};
-
-std::string_view separator_of(std::string_view text) {
-  for (const std::string_view separator : {";", "|", "\t", ","}) {
-    if (filled_fields_of(text, separator).size() > 1) return separator;
-  }
-  return kBlanks;
-}
-
-std::optional<size_t> find_column(const Cells& titles, std::span<const std::string_view> names) {
-  constexpr auto kEndings =
-      std::to_array<std::string_view>({"", "s", "name", "names", "list", "id", "number"});
-  for (const std::string_view name : names) {
-    for (size_t column = 0; column < titles.size(); ++column) {
-      std::string title = lower_case(titles[column]);
-      std::erase_if(title, [](char c) { return c == ' ' || c == '_' || c == '-'; });
-      if (title.starts_with(name) && is_among(title.substr(name.size()), kEndings)) return column;
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Columns> header_of(const TopologyLine& line) {
-  const std::string_view separator = separator_of(line.text);
-  const Cells titles = separator.ends_with('\t') ? filled_fields_of(line.text, separator)
-                                                 : fields_of(line.text, separator);
-  const auto host = find_column(titles, kHostTitles);
-  const auto domain = find_column(titles, kDomainTitles);
-  if (!host || !domain) return std::nullopt;
-  return Columns{separator, titles.size(), *host, *domain};
-}
-
-// A spreadsheet's empty cell is a column, but people repeat and mix tabs and spaces to align.
-Cells cells_of(const TopologyLine& line, const Columns& columns) {
-  Cells cells = fields_of(line.text, columns.separator);
-  if (cells.size() == 1 || columns.separator == kBlanks) {
-    cells = filled_fields_of(line.text, kBlanks);
-    if (cells.size() > columns.count && separator_of(line.text) == "\t") {
-      cells = filled_fields_of(line.text, "\t");
-    }
-  } else if (columns.separator == "\t" && cells.size() > columns.count) {
-    std::erase(cells, "");
-  }
-  while (!cells.empty() && cells.back().empty()) cells.pop_back();
-  return cells;
-}
-
-TopologyRow row_of(const TopologyLine& line, Cells cells, const Columns& columns) {
-  if (cells.size() > columns.count) {
-    line.refuse(
-        "has more columns than expected; quote a name that has spaces, or name the columns in a "
-        "header such as \"host,chassis,rack\"");
-  }
-  cells.resize(columns.count);
-  std::string_view hosts = cells[columns.host];
-  std::string_view domain = cells[columns.domain];
+TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
+  auto& [hosts, domain] = entry;
   if (hosts.ends_with(':')) hosts.remove_suffix(1);
   if (hosts.empty()) line.refuse("needs a host and its domain, as in \"nid[001-064] chassis1\"");
   if (domain.find('[') != domain.npos) {
@@ -153,21 +87,17 @@ void refuse_hostfile(std::span<const TopologyLine> lines) {
   for (const TopologyLine& line : lines) {
     const Cells setting = split_outside_brackets(line.text, "=");
     const Cells words = filled_fields_of(setting[0], " \t,;|");
-    if (setting.size() > 1 && (words.empty() || !find_column({words.back()}, kDomainTitles))) {
+    if (setting.size() > 1 && (words.empty() || !is_domain_title(words.back()))) {
       line.refuse(kAdvice);
     }
   }
-  // Only their values tell slots from rack numbers: machines' slots are all equal, or all even.
-  std::set<std::string_view> slots;
-  for (const TopologyLine& line : lines) {
+  // Nothing tells a count of slots from a rack's number.
+  const auto has_at_most_a_count = [](const TopologyLine& line) {
     const Cells words = filled_fields_of(line.text, kBlanks);
-    if (line.text.find_first_of("[,;|") != std::string::npos || words.size() > 2) return;
-    if (words.size() < 2) continue;
-    if (words[1].find_first_not_of("0123456789") != std::string_view::npos) return;
-    slots.insert(words[1]);
-  }
-  const auto is_even = [](std::string_view number) { return (number.back() - '0') % 2 == 0; };
-  if (slots.size() == 1 || std::ranges::all_of(slots, is_even)) lines.front().refuse(kAdvice);
+    if (line.text.find_first_of("[,;|") != std::string::npos || words.size() > 2) return false;
+    return words.size() < 2 || words[1].find_first_not_of("0123456789") == std::string_view::npos;
+  };
+  if (std::ranges::all_of(lines, has_at_most_a_count)) lines.front().refuse(kAdvice);
 }
 
 // "Cluster map" reads as a host in a domain. Such a row stands out: other hosts are numbered, and
@@ -188,16 +118,14 @@ void refuse_title(const TopologyLine& line, const TopologyRow& row,
 
 TopologyRows rows_without_header(std::span<const TopologyLine> lines) {
   refuse_hostfile(lines);
-  const Columns columns{bare_separator(lines)};
+  const std::string_view separator = bare_separator(lines);
   TopologyRows rows;
   for (const TopologyLine& line : lines) {
-    Cells cells = cells_of(line, columns);
-    std::erase(cells, "");
-    rows.push_back(row_of(line, cells, columns));
+    rows.push_back(row_of(line, bare_entry(line, separator)));
     if (std::ranges::count(rows.back().domain, '.') == 3 && is_address(rows.back().domain))
       line.refuse("has an address where its domain belongs");
   }
-  if (columns.separator == ",") refuse_host_lists(lines, rows);
+  if (separator == ",") refuse_host_lists(lines, rows);
   refuse_title(lines.front(), rows.front(), std::span(rows).subspan(1));
   refuse_title(lines.back(), rows.back(), std::span(rows).first(rows.size() - 1));
   return rows;
@@ -215,17 +143,17 @@ TopologyRows table_rows(std::vector<TopologyLine> lines) {
   std::erase_if(lines, is_spreadsheets_own);
   if (lines.empty()) return {};
   const auto top = std::span(lines).first(std::min(lines.size(), kMaxTitleLines + 1));
-  if (std::ranges::none_of(top, [](const auto& line) { return header_of(line).has_value(); })) {
+  if (std::ranges::none_of(top, [](const auto& line) { return Header::of(line).has_value(); })) {
     return rows_without_header(lines);
   }
   // What stands above the first header is a title. Tables joined end to end have one each.
   TopologyRows rows;
-  std::optional<Columns> columns;
+  std::optional<Header> columns;
   for (const TopologyLine& line : lines) {
-    if (const auto header = header_of(line)) {
+    if (const auto header = Header::of(line)) {
       columns = header;
     } else if (columns) {
-      rows.push_back(row_of(line, cells_of(line, *columns), *columns));
+      rows.push_back(row_of(line, columns->entry_of(line)));
     }
   }
   return rows;

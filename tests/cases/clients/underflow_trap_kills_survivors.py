@@ -2,7 +2,7 @@
 SIGFPE.
 """
 
-# Expected to fail: bug 3.
+# Expected to fail in some runs: bug 3.
 
 import sys
 import tempfile

@@ -2,8 +2,6 @@
 loses data.
 """
 
-# Expected to fail: bug 36.
-
 import sys
 import time
 from pathlib import Path

@@ -1,0 +1,184 @@
+#include "config/topology/columns.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace holdfast::core {
+namespace {
+
+// Column names, the likeliest first.
+constexpr auto kHostTitles = std::to_array<std::string_view>({"host", "node", "server", "name"});
+constexpr auto kDomainTitles =
+    std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
+                                     "domain", "rack", "cabinet", "switch", "block"});
+
+constexpr std::string_view kTooManyCells =
+    "has more columns than expected; quote a name that has spaces, or name the columns in a "
+    "header such as \"host,chassis,rack\"";
+constexpr std::string_view kSeparateColumns =
+    "separate the columns with commas, or give each a title of one word and a cell in every row";
+
+std::string plain_title(std::string_view title) {
+  std::string plain = lower_case(title);
+  std::erase_if(plain, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+  return plain;
+}
+
+std::optional<size_t> find_column(const Cells& titles, std::span<const std::string_view> names) {
+  constexpr auto kEndings =
+      std::to_array<std::string_view>({"", "s", "name", "names", "list", "id", "number"});
+  for (const std::string_view name : names) {
+    for (size_t column = 0; column < titles.size(); ++column) {
+      const std::string title = plain_title(titles[column]);
+      if (title.starts_with(name) && is_among(title.substr(name.size()), kEndings)) return column;
+    }
+  }
+  return std::nullopt;
+}
+
+size_t count_to_last_filled(const Cells& cells) {
+  size_t count = cells.size();
+  while (count > 0 && cells[count - 1].empty()) --count;
+  return count;
+}
+
+// The words of a row, or what is between its tabs if it has more than `count` words.
+Cells aligned_cells(const TopologyLine& row, size_t count) {
+  Cells cells = filled_fields_of(row.text, kBlanks);
+  if (cells.size() > count && separator_of(row.text) == "\t") {
+    cells = filled_fields_of(row.text, "\t");
+  }
+  return cells;
+}
+
+// Where a cell begins and ends in its line.
+std::pair<ptrdiff_t, ptrdiff_t> edges_of(std::string_view cell, const TopologyLine& line) {
+  const ptrdiff_t begin = cell.data() - line.text.data();
+  return {begin, begin + std::ssize(cell)};
+}
+
+bool is_padded(const TopologyLine& line) {
+  return trim_blanks(line.text).find("  ") != std::string_view::npos;
+}
+
+}  // namespace
+
+std::string_view separator_of(std::string_view text) {
+  for (const std::string_view separator : {";", "|", "\t", ","}) {
+    if (filled_fields_of(text, separator).size() > 1) return separator;
+  }
+  return kBlanks;
+}
+
+bool is_domain_title(std::string_view title) {
+  return find_column({title}, kDomainTitles).has_value();
+}
+
+HostsAndDomain bare_entry(const TopologyLine& line, std::string_view separator) {
+  const bool aligned = separator == kBlanks || fields_of(line.text, separator).size() == 1;
+  Cells cells = aligned ? aligned_cells(line, 2) : filled_fields_of(line.text, separator);
+  if (cells.size() > 2) line.refuse(kTooManyCells);
+  cells.resize(2);
+  return {cells[0], cells[1]};
+}
+
+HostsAndDomain Header::Columns::pick(Cells cells) const {
+  cells.resize(titles.size());
+  return {cells[hosts], cells[domain]};
+}
+
+Header::Header(const TopologyLine& line, std::string_view separator, Columns all, Columns filled)
+    : line_(&line), separator_(separator), all_(std::move(all)), filled_(std::move(filled)) {}
+
+std::optional<Header::Columns> Header::columns_of(Cells titles) {
+  const auto hosts = find_column(titles, kHostTitles);
+  const auto domain = find_column(titles, kDomainTitles);
+  if (!hosts || !domain) return std::nullopt;
+  return Columns{std::move(titles), *hosts, *domain};
+}
+
+std::optional<Header> Header::of(const TopologyLine& line) {
+  const std::string_view separator = separator_of(line.text);
+  auto all = columns_of(fields_of(line.text, separator));
+  auto filled = columns_of(filled_fields_of(line.text, separator));
+  if (!all || !filled) return std::nullopt;
+  return Header(line, separator, std::move(*all), std::move(*filled));
+}
+
+HostsAndDomain Header::entry_of(const TopologyLine& row) const {
+  const std::string domain = plain_title(filled_.titles[filled_.domain]);
+  if (std::ranges::count(filled_.titles, domain, plain_title) > 1) {
+    line_->refuse("has the domains' title twice; call the right column \"failure_domain\"");
+  }
+  Cells cells = fields_of(row.text, separator_);
+  if (separator_ == kBlanks || cells.size() == 1) return between_blanks(row);
+  if (separator_ == "\t") return between_tabs(row);
+  if (count_to_last_filled(cells) > all_.titles.size()) row.refuse(kTooManyCells);
+  return all_.pick(std::move(cells));
+}
+
+// Blanks show neither an empty cell nor that two words are one title, so the counts must agree.
+HostsAndDomain Header::between_blanks(const TopologyLine& row) const {
+  const Cells cells = aligned_cells(row, filled_.titles.size());
+  if (cells.size() > filled_.titles.size()) row.refuse(kTooManyCells);
+  if (cells.size() == 1) return {cells[0], ""};
+  if (cells.size() < filled_.titles.size()) {
+    row.refuse(fmt::format("has {} cells, but the header in line {} has {} titles; {}",
+                           cells.size(), line_->number, filled_.titles.size(), kSeparateColumns));
+  }
+  refuse_shifted_cells(row, cells);
+  return filled_.pick(cells);
+}
+
+// The counts also agree if a later cell has two words. Then only the alignment shows the shift.
+// The cell after the two that matter shows a title such as "Chassis Slot".
+void Header::refuse_shifted_cells(const TopologyLine& row, const Cells& cells) const {
+  if (!is_padded(*line_) && !is_padded(row)) return;
+  const auto is_under = [&](size_t cell, size_t title) {
+    const auto [begin, end] = edges_of(cells[cell], row);
+    const auto [title_begin, title_end] = edges_of(filled_.titles[title], *line_);
+    return begin == title_begin || end == title_end;
+  };
+  const size_t count = std::min(std::max(filled_.hosts, filled_.domain) + 2, cells.size());
+  for (size_t cell = 0; cell < count; ++cell) {
+    for (size_t title = 0; title < cells.size() && !is_under(cell, cell); ++title) {
+      if (!is_under(cell, title)) continue;
+      row.refuse(fmt::format("has {:?} under {:?}, but by its count it is {:?}; {}", cells[cell],
+                             filled_.titles[title], filled_.titles[cell], kSeparateColumns));
+    }
+  }
+}
+
+// A spreadsheet writes one tab after each cell, and may leave out the last empty ones. People
+// repeat tabs, and mix them with spaces, to align. All the readings that fit the header must agree.
+HostsAndDomain Header::between_tabs(const TopologyLine& row) const {
+  std::vector<HostsAndDomain> readings;
+  const Cells cells = fields_of(row.text, "\t");
+  const bool complete = cells.size() == all_.titles.size();
+  if (count_to_last_filled(cells) <= all_.titles.size()) {
+    const HostsAndDomain by_place = all_.pick(cells);
+    if (complete || (!by_place.hosts.empty() && !by_place.domain.empty())) {
+      readings.push_back(by_place);
+    }
+  }
+  const Cells aligned = filled_fields_of(row.text, "\t");
+  const Cells words = filled_fields_of(row.text, kBlanks);
+  if (aligned.size() > filled_.titles.size() && readings.empty()) row.refuse(kTooManyCells);
+  if (aligned.size() == filled_.titles.size()) {
+    readings.push_back(filled_.pick(aligned));
+  } else if (!complete && words.size() == filled_.titles.size()) {
+    readings.push_back(filled_.pick(words));
+  }
+  if (readings.empty()) return {all_.pick(cells).hosts, ""};
+  if (readings.front() != readings.back()) {
+    row.refuse(fmt::format("may put {:?} in {:?}, or {:?} in {:?}; {}", readings.front().hosts,
+                           readings.front().domain, readings.back().hosts, readings.back().domain,
+                           kSeparateColumns));
+  }
+  return readings.front();
+}
+
+}  // namespace holdfast::core
