@@ -24,14 +24,12 @@ std::string broadcast(const RankConfig& config, uint32_t owner, std::string byte
   return bytes;
 }
 
-}  // namespace
-
-Meeting share_meeting(const RankConfig& config, absl::FunctionRef<Meeting()> prepare) {
+// Gives every rank the bytes that `step` makes on rank 0, or the first rank's error.
+std::string share(const RankConfig& config, absl::FunctionRef<std::string()> step) {
   std::string payload;
   int32_t length = 0;  // Negative for an error.
   try {
-    const Meeting own = prepare();
-    if (config.rank == 0) payload = encode(own);
+    payload = step();
     length = static_cast<int32_t>(payload.size());
   } catch (const StartError& error) {
     if (config.rank >= config.size) throw;
@@ -44,9 +42,22 @@ Meeting share_meeting(const RankConfig& config, absl::FunctionRef<Meeting()> pre
   const auto owner = static_cast<uint32_t>(failed == lengths.end() ? 0 : failed - lengths.begin());
   payload = broadcast(config, owner, payload, std::abs(lengths[owner]));
   if (failed != lengths.end()) throw StartError(payload);
-  auto meeting = decode<Meeting>(payload);
+  return payload;
+}
+
+}  // namespace
+
+Meeting share_meeting(const RankConfig& config, absl::FunctionRef<Meeting()> prepare) {
+  auto meeting = decode<Meeting>(share(config, [&] { return encode(prepare()); }));
   if (!meeting) throw StartError("the all-gather did not deliver rank 0's bytes; check its order");
   return std::move(*meeting);
+}
+
+void share_failure(const RankConfig& config, absl::FunctionRef<void()> step) {
+  share(config, [&] {
+    step();
+    return std::string();
+  });
 }
 
 }  // namespace holdfast::core

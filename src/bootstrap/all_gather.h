@@ -12,4 +12,7 @@ namespace holdfast::core {
 // all throw it, instead of waiting for that rank for ever.
 Meeting share_meeting(const RankConfig& config, absl::FunctionRef<Meeting()> prepare);
 
+// Runs `step` on every rank. If it throws StartError on one, all throw that.
+void share_failure(const RankConfig& config, absl::FunctionRef<void()> step);
+
 }  // namespace holdfast::core

@@ -54,7 +54,7 @@ std::optional<Address> BootstrapMember::open_for_others() {
   const Address& zero = meeting_.addresses.front();
   const Address own = has_ip(identity.source) ? identity.source : route_source(zero);
   if (!has_ip(own)) return std::nullopt;
-  identity.secret = secret();
+  identity.meeting = secret();
   identity.self = start_.launch_self;
   return Address{own.ip, start_.net.listener->port()};
 }
@@ -87,14 +87,24 @@ ViewPtr BootstrapMember::run() {
   if (!progress && tree_) {
     // The parent and rank 0 have both gone. The job's record tells whether it was launched.
     const auto job = start_.directory.read_job();
-    if (job && job->secret == secret()) progress = Progress{Progress::Stage::kLaunched};
+    if (job && has_roster_of(*job)) progress = Progress{Progress::Stage::kLaunched};
   }
   if (!progress) return nullptr;
+  if (!progress->contacts.empty()) {
+    JobRecord job{launch_secret(secret(), {progress->trial.leader}), meeting_.host,
+                  progress->contacts};
+    if (!has_roster_of(job)) {
+      running_job_ = std::move(job);
+      return nullptr;
+    }
+  }
   if (tree_) tree_->conclude(*progress);
   if (progress->stage == Progress::Stage::kFailed) throw StartError(progress->reason);
-  ViewPtr view = tree_ ? tree_->view() : nullptr;
-  if (!view) contacts_ = std::move(progress->contacts);
-  return view;
+  if (!tree_) return nullptr;
+  // An attempt to rejoin may have changed these since the roster came.
+  start_.net.identity.secret = tree_->secret();
+  start_.net.identity.self = start_.launch_self;
+  return tree_->view();
 }
 
 // Registers again and again until the start has ended, or nobody is left to say that it has.
@@ -201,7 +211,7 @@ std::optional<Progress> BootstrapMember::register_with_collector() {
 
 std::optional<Progress> BootstrapMember::register_on(Channel& channel) {
   Identity& identity = start_.net.identity;
-  identity.secret = secret();
+  identity.meeting = secret();
   identity.self = start_.launch_self;
   registration_.attachments = attachments();
   registration_.address = start_.address_behind(channel);
@@ -259,7 +269,7 @@ void BootstrapMember::take_roster() {
   if (tree_ && trial.leader == tree_->trial().leader && trial.number < tree_->trial().number)
     return;
   if (!tree_ || trial != tree_->trial()) {
-    prepared_ = tree_.emplace(start_, std::move(*roster)).prepare();
+    prepared_ = tree_.emplace(start_, secret(), std::move(*roster)).prepare();
   }
   parent_ = std::move(caller);
   parent_->send(prepared_);

@@ -23,10 +23,11 @@ class BootstrapMember {
   // Whether rank 0 refused at each of its addresses, the last time that it was dialed.
   [[nodiscard]] bool abandoned() const { return abandoned_; }
   [[nodiscard]] bool has_reached_rank_zero() const { return has_ip(registration_.address); }
-  [[nodiscard]] bool has_roster() const { return tree_.has_value(); }
-  // Those that rank 0 gave, if it has said that the job runs and this process had no part in its
-  // launch.
-  std::optional<std::vector<Contact>> take_contacts() { return std::exchange(contacts_, {}); }
+  [[nodiscard]] bool has_roster_of(const JobRecord& job) const {
+    return tree_ && tree_->secret() == job.secret;
+  }
+  // The job that rank 0 has said runs already, if this process had no part in its launch.
+  std::optional<JobRecord> take_running_job() { return std::exchange(running_job_, {}); }
 
  private:
   [[nodiscard]] std::vector<Attachment> attachments() const;
@@ -54,7 +55,7 @@ class BootstrapMember {
   bool collector_has_answered_ = false;
   bool collector_failed_ = false;
   bool abandoned_ = false;
-  std::optional<std::vector<Contact>> contacts_;
+  std::optional<JobRecord> running_job_;
   std::optional<LaunchTree> tree_;  // Of the latest trial.
   ChannelPtr parent_;
   Progress prepared_;  // How the tree's preparation went.

@@ -46,7 +46,7 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
 
 ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
   Identity& identity = start_.net.identity;
-  identity.secret = meeting_.secret;
+  identity.meeting = meeting_.secret;
   identity.self = start_.launch_self;
   start_.answer_callers = [this] { answer_callers(); };
   start_.directory.write(meeting_);
@@ -57,7 +57,7 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
     check_meeting_is_ours();
     if (called_off()) {
       if (meeting_is_ours()) start_.directory.remove_meeting();
-      identity.secret = random_secret();
+      identity.meeting.reset();
       return nullptr;
     }
     if (!complete && start_.expired()) meeting_.failure = start_.timeout_text();
@@ -249,7 +249,9 @@ void BootstrapRoot::prepare_on_a_network() {
     } catch (const std::invalid_argument& error) {
       fail(error.what());
     }
-    Progress progress = tree_.emplace(start_, EncodedRoster{trial, encode_value(roster)}).prepare();
+    Progress progress =
+        tree_.emplace(start_, meeting_.secret, EncodedRoster{trial, encode_value(roster)})
+            .prepare();
     if (progress.stage == Progress::Stage::kReady) {
       if (network != &all.front() && config_.log) {
         config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
@@ -273,7 +275,7 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   prepare_on_a_network();
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
-  JobRecord record = record_of(meeting_.secret, *tree_->view());
+  JobRecord record = record_of(tree_->secret(), *tree_->view());
   record.identity = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
   const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
     return !old || is_over(*old) ? std::optional(record) : std::nullopt;

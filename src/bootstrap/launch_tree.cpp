@@ -21,6 +21,11 @@ constexpr Duration kFallbackTimeout = 5s;
 
 }  // namespace
 
+LaunchTree::LaunchTree(StartContext& start, const Secret& meeting, EncodedRoster roster)
+    : start_(start), meeting_(meeting), roster_(std::move(roster)) {
+  start_.net.identity.secret = secret();
+}
+
 std::string LaunchTree::build_view() {
   const RankConfig& config = start_.config;
   auto roster = decode_value<Roster>(roster_.bytes);
@@ -50,7 +55,7 @@ Progress LaunchTree::prepare() {
   // Each host also dials other hosts, as in a small job all of the tree's parents are on one host.
   std::optional<ReachCheck> check;
   if (is_first_on_host()) {
-    check.emplace(start_, start_.net.identity.secret, *view_, view_->state(self).address);
+    check.emplace(start_, meeting_, *view_, view_->state(self).address);
   }
   const auto has_news = [](const Child& child) {
     return !child.ready && child.channel && child.channel->has_news();
@@ -82,7 +87,7 @@ bool LaunchTree::is_first_on_host() const {
 std::optional<Progress> LaunchTree::poll_child(Child& child) {
   if (child.ready) return std::nullopt;
   if (!child.channel) {
-    child.channel = start_.dial(start_.net.identity.secret, Purpose::kStart, child.member,
+    child.channel = start_.dial(meeting_, Purpose::kStart, child.member,
                                 view_->state(child.member.rank).address);
     child.channel->send(roster_);
   } else if (auto progress = child.channel->take<Progress>()) {

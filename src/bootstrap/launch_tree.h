@@ -8,8 +8,8 @@ namespace holdfast::core {
 // down, so that no rank watches for heartbeats while another still builds its view.
 class LaunchTree {
  public:
-  LaunchTree(StartContext& start, EncodedRoster roster)
-      : start_(start), roster_(std::move(roster)) {}
+  // From now on this process answers to the secret of the roster's launch.
+  LaunchTree(StartContext& start, const Secret& meeting, EncodedRoster roster);
 
   // Builds view 0, passes the roster on, checks the network, and waits for the ranks below. Gives
   // kReady, kUnconnected or kFailed.
@@ -18,6 +18,7 @@ class LaunchTree {
   void conclude(const Progress& progress);
 
   [[nodiscard]] const Trial& trial() const { return roster_.trial; }
+  [[nodiscard]] Secret secret() const { return launch_secret(meeting_, {trial().leader}); }
   [[nodiscard]] const ViewPtr& view() const { return view_; }
 
  private:
@@ -35,6 +36,7 @@ class LaunchTree {
   [[nodiscard]] Progress unconnected(Rank rank, bool refused) const;
 
   StartContext& start_;
+  Secret meeting_;
   EncodedRoster roster_;
   Time began_;
   ViewPtr view_;

@@ -7,6 +7,7 @@
 #include "bootstrap/bootstrap_root.h"
 #include "bootstrap/rejoining.h"
 #include "directory/job_search.h"
+#include "runtime/socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -61,6 +62,9 @@ class Startup {
   void exchange_collectors();
   void review_record();
   ViewPtr rejoin();
+  [[nodiscard]] std::optional<Secret> rendezvous_of(const JobRecord& job) const;
+  void pass_by(const JobRecord& job, Channel& gateway);
+  [[noreturn]] void reject_second_job() const;
   [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
   [[nodiscard]] bool has_ended(const JobRecord& job) const;
   [[nodiscard]] bool may_replace(const JobRecord& job) const;
@@ -68,7 +72,7 @@ class Startup {
   ViewPtr start_as_root();
   std::optional<Meeting> rendezvous_meeting();
   void record_rendezvous(const Meeting& meeting);
-  [[nodiscard]] bool expects_gateway(const Meeting& meeting) const;
+  [[nodiscard]] bool expects_gateway() const;
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
@@ -79,8 +83,10 @@ class Startup {
   std::optional<JobSearch> search_;  // For the job on record, unless that has finished.
   ChannelPtr gateway_;               // What the search has found.
   Time search_began_;
+  Time retry_at_;      // When to try a contact that has refused again.
   Secret recorded_{};  // Of the job on record, if there is one.
-  Secret closing_{};   // Of a job that has answered that it is closing, and so counts as ended.
+  // Of a job that has answered that it is closing, or has left this host, and so counts as ended.
+  Secret closing_{};
   std::optional<JobRecord> dead_;  // What the search had proved dead when this start began.
   uint32_t guesses_ = 0;           // At the run of a requeued job; see rendezvous_meeting.
   struct FailedRejoin {
@@ -128,11 +134,16 @@ ViewPtr Startup::take_step() {
 void Startup::review_record() {
   const auto job = start_.directory.read_job();
   recorded_ = job ? job->secret : Secret{};
-  if (search_ && job == search_->job()) return;
+  if (search_ && job == search_->job()) {
+    if (start_.net.reactor.now() < retry_at_) return;
+    retry_at_ = start_.net.reactor.now() + start_.poll_interval();
+    return search_->retry_one();
+  }
   gateway_.reset();
   search_.reset();
   if (!job || has_ended(*job)) return;
   search_began_ = start_.net.reactor.tick();
+  retry_at_ = search_began_ + start_.poll_interval();
   search_.emplace(start_.net.reactor, *job, start_.net.identity.source, [this](ConnectionPtr got) {
     gateway_ = std::make_unique<Channel>(std::move(got));
   });
@@ -155,15 +166,57 @@ ViewPtr Startup::rejoin() {
   const JobRecord job = search_->job();
   const ChannelPtr gateway = std::move(gateway_);
   search_.reset();
+  const std::optional<Secret> rendezvous = rendezvous_of(job);
+  if (start_.rendezvous && !rendezvous) {
+    pass_by(job, *gateway);
+    return nullptr;
+  }
   // A rank that was launched in this job, and never heard so, is no restart.
-  if (member_ && member_->secret() == job.secret && member_->has_roster()) {
+  if (member_ && member_->has_roster_of(job)) {
     if (ViewPtr view = member_->run()) return view;
   }
   member_.reset();
+  start_.net.identity.meeting = rendezvous;
   ViewPtr view = rejoining_.attempt(job, *gateway);
   failed_rejoin_ = {start_.obstacle, start_.net.reactor.now()};
   if (rejoining_.job_is_closing()) closing_ = job.secret;
   return view;
+}
+
+// The secret with which `job` has met, if that was made from this rank's HOLDFAST_SECRET.
+std::optional<Secret> Startup::rendezvous_of(const JobRecord& job) const {
+  if (!start_.rendezvous) return std::nullopt;
+  std::vector<uint32_t> runs{start_.config.batch_job.run};
+  if (job.identity) runs.push_back(job.identity->batch_job.run);
+  for (uint32_t run = 1; run <= 1 + kMaxGuessedRuns; ++run) runs.push_back(run);
+  for (const uint32_t run : runs) {
+    const Secret meeting = rendezvous_secret(start_.config, run);
+    if (is_launch_of(job.secret, meeting)) return meeting;
+  }
+  return std::nullopt;
+}
+
+// A host's own directory may still name a job of another secret, which has gone on without that
+// host. This rank may take the directory over, but not from a job that still uses it.
+void Startup::pass_by(const JobRecord& job, Channel& gateway) {
+  const RankConfig& config = start_.config;
+  const ViewPtr view =
+      view_in(ask_gateway(start_.net.reactor, gateway, {.op = Op::kView}, config.interrupted));
+  if (!view) return;
+  for (Rank rank; rank.value < view->layout().size() && !view->closing(); rank = rank.next()) {
+    const Address& address = view->state(rank).address;
+    const bool runs_here = start_.is_on_this_host(address) && !is_vacant_here(address) &&
+                           !view->is_dead(view->member(rank));
+    const bool is_this_node =
+        config.node_is_default || view->layout().site_of(rank).node == config.site.node;
+    if (runs_here && is_this_node) reject_second_job();
+  }
+  closing_ = job.secret;
+}
+
+void Startup::reject_second_job() const {
+  throw StartError(fmt::format("a job still runs in {:?}; give each job its own HOLDFAST_DIR",
+                               start_.directory.path()));
 }
 
 ViewPtr Startup::start_as_root() {
@@ -199,18 +252,19 @@ std::optional<Meeting> Startup::rendezvous_meeting() {
 
 // A restart on a host that is new to the job gets its contacts from rank 0.
 void Startup::record_rendezvous(const Meeting& meeting) {
-  std::optional<std::vector<Contact>> given = member_->take_contacts();
-  if (!given) return;
-  std::vector<Contact>& contacts = *given;
+  std::optional<JobRecord> running = member_->take_running_job();
+  if (!running) return;
+  std::vector<Contact>& contacts = running->contacts;
   // The rendezvous is the one address at which this host is known to reach the job.
   if (std::ranges::count(contacts, meeting.addresses.front(), &Contact::address) == 0) {
     contacts.push_back({{}, meeting.addresses.front()});
   }
   const BatchJob& own = start_.config.batch_job;
   start_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
-    JobRecord record{meeting.secret, meeting.host, contacts};
+    JobRecord record = *running;
+    if (old && old->has_finished(record.secret)) return std::nullopt;
     if (old && old->identity && old->identity->batch_job.supersedes(own)) return std::nullopt;
-    if (old && old->secret == meeting.secret && !old->finished) {
+    if (old && old->secret == record.secret) {
       record.identity = old->identity;
     } else if (!own.id.empty()) {
       record.identity = JobIdentity{own};
@@ -220,15 +274,15 @@ void Startup::record_rendezvous(const Meeting& meeting) {
 }
 
 // A restart asks rank 0 only if the contacts on record do not answer, or all the restarts of a
-// chassis would land on that one rank.
-bool Startup::expects_gateway(const Meeting& meeting) const {
-  return start_.rendezvous && !directory_is_free() && search_->job().secret == meeting.secret &&
+// chassis would land on that one rank. Another job on record gets as long to show that it is here.
+bool Startup::expects_gateway() const {
+  return start_.rendezvous && !directory_is_free() &&
          (failed_rejoin_ || start_.net.reactor.now() < search_began_ + kAnswerTimeout);
 }
 
 ViewPtr Startup::start_as_member() {
   const auto meeting = start_.rendezvous ? rendezvous_meeting() : read_meeting();
-  if (meeting && expects_gateway(*meeting)) return nullptr;
+  if (expects_gateway()) return nullptr;
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
@@ -313,10 +367,7 @@ Meeting Startup::open_meeting() {
     if (gateway_) {
       const ViewPtr view = view_in(
           ask_gateway(start_.net.reactor, *gateway_, {.op = Op::kView}, start_.config.interrupted));
-      if (!view || !view->closing()) {
-        throw StartError(fmt::format("a job still runs in {:?}; give each job its own HOLDFAST_DIR",
-                                     start_.directory.path()));
-      }
+      if (!view || !view->closing()) reject_second_job();
       closing_ = recorded_;
       search_.reset();
     } else {
@@ -356,8 +407,12 @@ ViewPtr through_all_gather(const RankConfig& config, Networking& net) {
   std::optional<Startup> startup;
   Meeting meeting = share_meeting(config, [&] {
     check(config);
-    startup.emplace(config, net);
-    return config.rank == 0 ? startup->open_meeting() : Meeting{};
+    return config.rank == 0 ? startup.emplace(config, net).open_meeting() : Meeting{};
+  });
+  // The others listen only now. They answer nobody during an all-gather, so on the ports of a dead
+  // job they would have passed for its silent ranks.
+  share_failure(config, [&] {
+    if (!startup) startup.emplace(config, net);
   });
   return startup->launch(std::move(meeting));
 }

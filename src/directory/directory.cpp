@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cerrno>
 #include <filesystem>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/errors.h"
@@ -24,6 +25,7 @@ constexpr const char* kMeetingFile = "holdfast.meeting";
 constexpr const char* kJobFile = "holdfast.job";
 constexpr std::string_view kFormat = "holdfast 2\n";
 constexpr size_t kMaxFileBytes = size_t{16} << 10;
+constexpr size_t kMaxFurtherContacts = 32;
 constexpr size_t kMaxJobsRemembered = 16;
 constexpr int kMaxRevisions = 100;
 
@@ -80,26 +82,52 @@ bool is_mapped_owner(const std::string& directory, const struct stat& file) {
   return is_ours;
 }
 
+// Ranks that are up on the nodes that `listed` leaves out. The domains take turns, those with the
+// fewest listed nodes first.
+std::vector<Rank> ranks_of_other_nodes(const View& view, std::span<const Contact> listed,
+                                       std::span<const Rank> up) {
+  const Layout& layout = view.layout();
+  std::vector<bool> has_node(layout.node_count());
+  std::vector<uint32_t> turns(layout.domain_count());
+  const auto turn_of = [&](Rank rank) -> std::optional<uint32_t> {
+    if (has_node[layout.node_of(rank).value]) return std::nullopt;
+    has_node[layout.node_of(rank).value] = true;
+    return turns[layout.domain_of(rank).value]++;
+  };
+  for (const Contact& contact : listed) {
+    if (contact.up) turn_of(contact.rank);
+  }
+  std::vector<std::pair<uint32_t, Rank>> queue;
+  for (const Rank rank : up) {
+    if (const auto turn = turn_of(rank)) queue.emplace_back(*turn, rank);
+  }
+  std::ranges::sort(queue);
+  const auto first = queue | std::views::take(kMaxFurtherContacts) | std::views::values;
+  return {first.begin(), first.end()};
+}
+
 }  // namespace
 
-// Takes ranks that are up, spread evenly over the job, and so over its nodes and domains.
+// An even sample of the ranks that are up shows whether most of the job has died. It can miss a
+// small domain, which may be all that survives, so further contacts cover those.
 JobRecord record_of(const Secret& secret, const View& view) {
   JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
-  const auto add = [&](Rank rank) {
+  const auto add = [&](Rank rank, bool is_in_sample) {
     record.contacts.push_back(
-        {rank, view.state(rank).address, view.is_up(rank), view.state(rank).incarnation});
+        {rank, view.state(rank).address, is_in_sample, view.state(rank).incarnation});
   };
   std::vector<Rank> up;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     if (view.is_up(rank)) up.push_back(rank);
   }
   const size_t count = std::min(up.size(), kMaxContacts);
-  for (size_t index = 0; index < count; ++index) add(up[index * up.size() / count]);
+  for (size_t index = 0; index < count; ++index) add(up[index * up.size() / count], true);
   for (const Rank rank : view.suspended()) {
     if (record.contacts.size() < kMaxContacts && view.state(rank).standing == Standing::kSilent) {
-      add(rank);
+      add(rank, false);
     }
   }
+  for (const Rank rank : ranks_of_other_nodes(view, record.contacts, up)) add(rank, false);
   return record;
 }
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "directory/launch_id.h"
 #include "membership/view/view.h"
-#include "runtime/handshake.h"
 #include "wire/start_messages.h"
 
 // The files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
@@ -15,7 +15,7 @@ namespace holdfast::core {
 
 // Where rank 0 waits for the ranks of a new job. Removed once the job runs.
 struct Meeting {
-  Secret secret{};  // It also names the job.
+  Secret secret{};  // That of the launch is derived from it.
   std::string host;
   std::vector<Address> addresses;       // Best first.
   std::string failure;                  // Why the start was given up.
@@ -24,7 +24,7 @@ struct Meeting {
   HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
 };
 
-inline constexpr size_t kMaxContacts = 64;  // In a JobRecord.
+inline constexpr size_t kMaxContacts = 64;  // In the even sample of a JobRecord.
 
 // What a restarted rank must know of the launch.
 struct JobIdentity {
@@ -46,6 +46,7 @@ struct JobRecord {
   // The last jobs that finished in this directory, for ranks that they left behind.
   std::vector<Secret> finished_before;
 
+  [[nodiscard]] LaunchId launch() const { return launch_of(secret); }
   [[nodiscard]] bool has_finished(const Secret& job) const {
     return job == secret ? finished : std::ranges::count(finished_before, job) > 0;
   }

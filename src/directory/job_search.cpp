@@ -42,14 +42,22 @@ void JobSearch::dial_next() {
   while (next_ < attempts_.size() && (attempts_[next_].refused || attempts_[next_].connection)) {
     ++next_;
   }
-  if (next_ == attempts_.size()) return;
-  Attempt& attempt = attempts_[next_++];
+  if (next_ < attempts_.size()) dial(attempts_[next_++]);
+}
+
+void JobSearch::retry_one() {
+  if (answered_ || attempts_.empty()) return;
+  Attempt& attempt = attempts_[retries_++ % attempts_.size()];
+  if (attempt.refused && !attempt.connection) dial(attempt);
+}
+
+void JobSearch::dial(Attempt& attempt) {
   attempt.connection =
       Connection::dial(reactor_, guest_, Purpose::kGuest, kAnyone, attempt.contact.address);
   attempt.connection->on.ended = [this, &attempt](Ending ending) {
     attempt.connection.reset();
     const bool elsewhere = is_loopback(attempt.contact.address) && job_.host != host_name();
-    attempt.refused = ending == Ending::kRefused && !elsewhere;
+    attempt.refused = attempt.refused || (ending == Ending::kRefused && !elsewhere);
     dial_next();
   };
   attempt.connection->on.opened = [this, &attempt] {

@@ -18,6 +18,9 @@ class JobSearch {
   // No contact answers, and most are proved dead. Silence alone proves nothing: the job may be
   // paused or cut off.
   [[nodiscard]] bool job_is_dead() const;
+  // Dials the next contact that has refused, as a firewall refuses too and may have been lifted.
+  // It goes on counting as dead unless it answers.
+  void retry_one();
   // Says which contacts have neither answered nor refused.
   [[nodiscard]] std::string describe_silence() const;
 
@@ -30,6 +33,7 @@ class JobSearch {
 
   void widen();
   void dial_next();
+  void dial(Attempt& attempt);
 
   Reactor& reactor_;
   JobRecord job_;
@@ -38,6 +42,7 @@ class JobSearch {
   std::vector<Attempt> attempts_;
   size_t next_ = 0;
   size_t width_ = 1;
+  size_t retries_ = 0;
   bool answered_ = false;
   Time started_ = reactor_.now();
   Timer timer_{reactor_, [this] { widen(); }};

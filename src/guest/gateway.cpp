@@ -71,7 +71,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
     // Its sender has missed the launch, or is a restart on a host that has no record of the job.
-    answer(guest, Progress{.stage = Progress::Stage::kLaunched, .contacts = contacts_()});
+    answer(guest, launched_());
   }
 }
 

@@ -20,13 +20,13 @@ class Gateway {
  public:
   // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
-          std::function<bool()> replaced, std::function<std::vector<Contact>()> contacts,
+          std::function<bool()> replaced, std::function<Progress()> launched,
           std::function<const View&()> view)
       : machine_(machine),
         reactor_(reactor),
         self_(self),
         replaced_(std::move(replaced)),
-        contacts_(std::move(contacts)),
+        launched_(std::move(launched)),
         view_(std::move(view)) {}
 
   void adopt(ConnectionPtr connection);
@@ -92,7 +92,7 @@ class Gateway {
   const Reactor& reactor_;
   const Member& self_;
   std::function<bool()> replaced_;
-  std::function<std::vector<Contact>()> contacts_;
+  std::function<Progress()> launched_;
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;
   Epoch grants_reviewed_in_;

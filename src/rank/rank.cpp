@@ -81,6 +81,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Reactor& reactor() { return net_.reactor; }
   [[nodiscard]] const Peer& peer() const { return *peer_; }
   [[nodiscard]] Member self() const { return net_.identity.self; }
+  [[nodiscard]] LaunchId launch() const { return launch_of(net_.identity.secret); }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
   [[nodiscard]] Intake intake() const override { return peer_->intake(); }
@@ -111,6 +112,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
+      if (!peer_->replaced() && !peer_->job_ended()) keeper_.maintain();
     }
     if (drain_.has_work() && reactor().now() >= next_drain_) {
       const Time began = read_clock();
@@ -195,6 +197,12 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
   }
 
+  [[nodiscard]] Progress describe_launch() const {
+    return {.stage = Progress::Stage::kLaunched,
+            .trial = {launch().value},
+            .contacts = record_of(net_.identity.secret, peer_->view()).contacts};
+  }
+
   void adopt(ConnectionPtr connection) {
     const Purpose purpose = connection->purpose();
     if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
@@ -213,7 +221,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
                    net_.reactor,
                    net_.identity.self,
                    [this] { return peer_->replaced(); },
-                   [this] { return record_of(net_.identity.secret, peer_->view()).contacts; },
+                   [this] { return describe_launch(); },
                    [this]() -> const View& { return peer_->view(); }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
@@ -246,6 +254,7 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   }
   [[nodiscard]] std::shared_ptr<const Layout> layout() const override { return machine().layout(); }
   [[nodiscard]] Member self() const override { return machine().self(); }
+  [[nodiscard]] LaunchId launch() const override { return machine().launch(); }
 };
 
 }  // namespace

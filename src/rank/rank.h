@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bootstrap/rank_config.h"
+#include "directory/launch_id.h"
 #include "runtime/endpoint.h"
 
 namespace holdfast::core {
@@ -19,6 +20,7 @@ class LocalRank : public Endpoint {
   [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;
   [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
   [[nodiscard]] virtual Member self() const = 0;
+  [[nodiscard]] virtual LaunchId launch() const = 0;
   // Whether this process replaced a dead rank of a running job.
   [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
 };

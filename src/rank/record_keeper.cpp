@@ -1,12 +1,19 @@
 #include "rank/record_keeper.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+#include <mutex>
 #include <thread>
+
+#include "runtime/clock.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr Duration kKeeperPoll = std::chrono::milliseconds(10);
 constexpr int kKeeperPolls = 100;
+constexpr Duration kMissingFor = std::chrono::milliseconds(500);
 
 // Others write only if the keeper does not, as its program may go on to remove the directory.
 void await_keeper(const Directory& directory, const Secret& secret) {
@@ -17,18 +24,98 @@ void await_keeper(const Directory& directory, const Secret& secret) {
   }
 }
 
-// A rank that outlives its job, paused or cut off, must not overwrite the record of a later one.
-std::optional<JobRecord> successor_of(const std::optional<JobRecord>& old, JobRecord record,
-                                      bool first) {
-  if (old && old->secret == record.secret) {
-    record.identity = old->identity;
-    return old->finished ? std::nullopt : std::optional(std::move(record));
-  }
-  const bool later = old && old->identity && record.superseded_by(old->identity->batch_job);
-  return first && !later ? std::optional(std::move(record)) : std::nullopt;
-}
-
 }  // namespace
+
+// The part that may block on the file system. The rank's thread calls only want() and is_running().
+class RecordKeeper::Writer {
+ public:
+  struct Draft {
+    JobRecord record;
+    std::vector<Incarnation> next_incarnations;  // By rank, in the view that it was made from.
+    bool may_displace = false;                   // The record of another launch.
+  };
+
+  explicit Writer(const RankConfig& config) : directory_(config.dir), log_(config.log) {}
+
+  // On a slow file system the last record must not wait behind those that it outdates.
+  void want(Draft draft) {
+    const std::lock_guard lock(mutex_);
+    draft.may_displace = draft.may_displace || (wanted_ && wanted_->may_displace);
+    wanted_ = std::move(draft);
+  }
+
+  // So that a stalled file system does not fill the queue of tasks.
+  [[nodiscard]] bool is_running() const { return running_; }
+
+  void run() {
+    running_ = true;
+    const absl::Cleanup done = [&] { running_ = false; };
+    take_wanted();
+    try {
+      if (draft_) write();
+      has_failed_ = false;
+    } catch (const StartError& error) {
+      if (!std::exchange(has_failed_, true) && log_) log_(error.what());
+    }
+  }
+
+ private:
+  void take_wanted() {
+    const std::lock_guard lock(mutex_);
+    if (!wanted_) return;
+    wanted_->may_displace = wanted_->may_displace || (draft_ && draft_->may_displace);
+    draft_ = std::exchange(wanted_, std::nullopt);
+    is_written_ = false;
+  }
+
+  void write() {
+    const bool is_missing = !directory_.read_job();
+    missing_since_ = is_missing ? std::min(missing_since_, read_clock()) : kNever;
+    // The directory may be in the middle of its removal, by a program that is about to end.
+    const bool restores =
+        is_missing && !draft_->record.finished && read_clock() - missing_since_ >= kMissingFor;
+    if (is_written_ && !restores) return;
+    directory_.revise_job([&](const std::optional<JobRecord>& old) -> std::optional<JobRecord> {
+      if (old) return successor_of(*old);
+      return restores || draft_->may_displace ? std::optional(draft_->record) : std::nullopt;
+    });
+    is_written_ = true;
+    draft_->may_displace = false;
+  }
+
+  // A rank that was paused or cut off must not overwrite the record of a later view or launch.
+  std::optional<JobRecord> successor_of(const JobRecord& old) {
+    JobRecord& record = draft_->record;
+    if (old.secret != record.secret) {
+      const bool later = old.identity && record.superseded_by(old.identity->batch_job);
+      return draft_->may_displace && !later ? std::optional(record) : std::nullopt;
+    }
+    record.identity = old.identity;
+    const auto is_news = [&](const Contact& each) {
+      const std::vector<Incarnation>& next = draft_->next_incarnations;
+      return each.rank.value < next.size() && each.incarnation >= next[each.rank.value];
+    };
+    if (old.finished || std::ranges::any_of(old.contacts, is_news)) return std::nullopt;
+    return record;
+  }
+
+  const Directory directory_;
+  const std::function<void(std::string_view)> log_;
+  std::mutex mutex_;
+  std::optional<Draft> wanted_;
+  std::atomic<bool> running_ = false;
+  std::optional<Draft> draft_;
+  bool is_written_ = false;
+  bool has_failed_ = false;
+  Time missing_since_ = kNever;
+};
+
+RecordKeeper::RecordKeeper(const RankConfig& config, const Identity& identity,
+                           BackgroundTasks& tasks)
+    : config_(config),
+      identity_(identity),
+      background_(tasks),
+      writer_(std::make_shared<Writer>(config)) {}
 
 bool RecordKeeper::is_keeper(const View& view) const {
   const Rank self = identity_.self.rank;
@@ -42,20 +129,21 @@ bool RecordKeeper::is_keeper(const View& view) const {
 }
 
 void RecordKeeper::review(const View& view) {
-  if (config_.dir.empty() || !is_keeper(view)) {
-    written_ = {};
-    return;
-  }
+  if (config_.dir.empty() || !is_keeper(view)) return posted_.reset();
   JobRecord record = record_of(identity_.secret, view);
-  if (record == written_) return;
-  written_ = record;
-  // With a rendezvous, rank 0 has recorded the launch only on its own host.
-  post(std::move(record), view.epoch() == Epoch{} && !config_.rendezvous.empty());
+  if (record == posted_) return;
+  posted_ = record;
+  post(std::move(record), view);
+}
+
+void RecordKeeper::maintain() {
+  if (posted_ && !writer_->is_running()) background_.post([writer = writer_] { writer->run(); });
 }
 
 void RecordKeeper::confirm_end(const View& view) {
-  if (config_.dir.empty() || written_.finished) return;
-  if (view.closing() && !view.is_seated(identity_.self) && config_.rendezvous.empty()) return;
+  if (config_.dir.empty()) return;
+  const bool is_witness = view.is_seated(identity_.self) || !config_.rendezvous.empty();
+  if (view.closing() && !is_witness && !posted_) return;
   JobRecord record = record_of(identity_.secret, view);
   record.finished = true;
   if (!is_keeper(view)) {
@@ -63,21 +151,19 @@ void RecordKeeper::confirm_end(const View& view) {
       await_keeper(directory, secret);
     });
   }
-  post(std::move(record), false);
+  post(std::move(record), view);
 }
 
-void RecordKeeper::post(JobRecord record, bool first) {
+void RecordKeeper::post(JobRecord record, const View& view) {
   record.identity = {config_.batch_job, config_.snapshot_id};
-  background_.post([directory = Directory(config_.dir), log = config_.log, record, first,
-                    posted = posted_, number = ++*posted_] {
-    // On a slow file system the last record must not wait behind those that it outdates.
-    if (!first && number != *posted) return;
-    try {
-      directory.revise_job([&](const auto& old) { return successor_of(old, record, first); });
-    } catch (const StartError& error) {
-      if (log) log(error.what());
-    }
-  });
+  // With a rendezvous, rank 0 has recorded the launch only on its own host.
+  const bool is_first = view.epoch() == Epoch{} && !config_.rendezvous.empty() && !record.finished;
+  Writer::Draft draft{.record = std::move(record), .may_displace = is_first};
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    draft.next_incarnations.push_back(view.next_incarnation(rank));
+  }
+  writer_->want(std::move(draft));
+  background_.post([writer = writer_] { writer->run(); });
 }
 
 }  // namespace holdfast::core

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "bootstrap/rank_config.h"
@@ -14,24 +13,28 @@ namespace holdfast::core {
 // first rank that is up writes it: in the job, or on each node if they share no directory.
 class RecordKeeper {
  public:
-  RecordKeeper(const RankConfig& config, const Identity& identity, BackgroundTasks& tasks)
-      : config_(config), identity_(identity), background_(tasks) {}
+  RecordKeeper(const RankConfig& config, const Identity& identity, BackgroundTasks& tasks);
 
   // Call once for each view.
   void review(const View& view);
+  // Call about once a second while the job runs. Repeats a write that has failed, and replaces a
+  // record that has been deleted or damaged.
+  void maintain();
   // Call before stopping, if the job has ended. Ranks and guests that were left behind depend on
   // the record saying so, and its keeper may have died or missed the last view.
   void confirm_end(const View& view);
 
  private:
+  class Writer;
+
   [[nodiscard]] bool is_keeper(const View& view) const;
-  void post(JobRecord record, bool first);
+  void post(JobRecord record, const View& view);
 
   const RankConfig& config_;
   const Identity& identity_;
   BackgroundTasks& background_;
-  JobRecord written_;
-  std::shared_ptr<std::atomic<uint64_t>> posted_ = std::make_shared<std::atomic<uint64_t>>(0);
+  std::optional<JobRecord> posted_;  // While this rank is the keeper.
+  std::shared_ptr<Writer> writer_;
 };
 
 }  // namespace holdfast::core

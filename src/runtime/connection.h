@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "flow/transport.h"
 #include "runtime/ack_saver.h"
@@ -18,6 +19,8 @@ struct Identity {
   Member self = kAnyone;
   Address source;        // Connections leave from this IP, if it has one.
   bool serving = false;  // Until then, links and guests are put off without being refused.
+  // What ranks know before their launch has a secret. It serves only to start and to probe.
+  std::optional<Secret> meeting;
 };
 
 class Connection;

@@ -113,6 +113,9 @@ void Connection::hear_hello() {
   Greeting hello;
   if (!hear(hello)) return;
   Handshake& handshake = introduction_->handshake = Handshake(listener_->secret);
+  if (listener_->meeting && hello.purpose >= Purpose::kStart && !handshake.take_hello(hello)) {
+    handshake = Handshake(*listener_->meeting);
+  }
   if (!handshake.take_hello(hello)) {
     // An unsigned answer tells a rank of another job that the process it wants is not here.
     if (hello.speaks_protocol()) tell(Greeting{});

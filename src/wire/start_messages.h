@@ -64,7 +64,7 @@ struct Trial {
 struct Contact {
   Rank rank;
   Address address;
-  bool up = true;
+  bool up = true;  // And in the even sample of such ranks. Other contacts are tried last.
   Incarnation incarnation;
   bool operator==(const Contact&) const = default;
   HOLDFAST_FIELDS(rank, address, up, incarnation)
@@ -85,7 +85,7 @@ struct Progress {
   std::string reason;    // What the job waits for, or why it failed.
   Address address;       // For kTaken: the process that has the rank. For kWaiting: its collector.
   uint64_t process = 0;  // For kTaken.
-  Trial trial;           // For kWaiting: the one under way.
+  Trial trial;           // For kWaiting: the one under way. With `contacts`: their launch's.
   std::vector<Contact> contacts;  // For kLaunched, from a job that already runs.
   HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts)
 };

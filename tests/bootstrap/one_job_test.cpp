@@ -5,6 +5,7 @@
 #include <fstream>
 #include <list>
 #include <map>
+#include <set>
 
 #include "bootstrap/look_schedule.h"
 #include "config/options.h"
@@ -284,6 +285,78 @@ TEST(OneJob, TheBatchJobComesFromTheOutermostSystem) {
   EXPECT_EQ(with("SLURM_RESTART_COUNT", "2"), (BatchJob{"7", 3}));
   EXPECT_EQ(with("HOLDFAST_JOB", "4"), BatchJob{"4"});
   EXPECT_EQ(with("HOLDFAST_JOB", "none"), BatchJob{});
+}
+
+// Each rank has a directory of its own, as on hosts that share none.
+Adjust at_rendezvous(const std::string& address, const std::string& secret) {
+  return [=](RankConfig& config) {
+    config.dir += config.site.node;
+    config.rendezvous = address;
+    config.secret = secret;
+  };
+}
+
+TEST(OneJob, EachLaunchAtOneRendezvousIsAJobOfItsOwn) {
+  const TestJob job(3);
+  const Adjust meet = at_rendezvous(free_address(), "the same in each launch");
+  const Directory last_host(job.config(2, meet).dir);
+  Ranks ranks = job.open(meet);
+  const LaunchId first = ranks[0]->launch();
+  close_all(ranks);
+  const Secret old = last_host.read_job().value_or(JobRecord{}).secret;
+
+  ranks = job.open(meet);
+  EXPECT_NE(ranks[0]->launch(), first);
+  EXPECT_EQ(ranks[2]->launch(), ranks[0]->launch());
+  ASSERT_TRUE(eventually([&] { return !last_host.read_job().value_or(JobRecord{}).finished; }));
+  EXPECT_TRUE(last_host.read_job().value_or(JobRecord{}).has_finished(old));
+  EXPECT_TRUE(stores(*attach(last_host.path()), "key", "value"));
+}
+
+TEST(OneJob, ARankNeverJoinsAJobOfAnotherSecret) {
+  const TestJob job(5);
+  const Adjust first = at_rendezvous(free_address(), "the secret of one job");
+  Ranks old = job.open(first);
+  ASSERT_TRUE(stores(*old[0], "key", "value"));
+  ASSERT_TRUE(
+      eventually([&] { return Directory(job.config(3, first).dir).read_job().has_value(); }));
+  const Adjust second = at_rendezvous(free_address(), "the secret of another");
+  EXPECT_THAT(error_of(job.start(3, second)), HasSubstr("a job still runs"));
+
+  old[3].reset();
+  const auto mostly_elsewhere = [&](RankConfig& config) {
+    if (config.rank != 3) config.site.node += "b";
+    second(config);
+  };
+  const Ranks ranks = job.open(mostly_elsewhere);
+  EXPECT_FALSE(ranks[3]->rejoined());
+  EXPECT_EQ(fetch(*ranks[3], "key"), "(no value)");
+}
+
+TEST(OneJob, ARecordThatIsDeletedOrDamagedIsWrittenAgain) {
+  const TestJob job(3);
+  const Ranks ranks = job.open(in_batch_job({"7", 1}));
+  ASSERT_TRUE(stores(*ranks[1], "key", "value"));
+  const JobRecord before = record_in(job);
+  std::filesystem::remove_all(job.dir());
+  ASSERT_TRUE(eventually([&] { return record_in(job).contacts == before.contacts; }));
+  std::ofstream(Directory(job.dir()).job_path()) << "damaged";
+  ASSERT_TRUE(eventually([&] { return record_in(job).contacts == before.contacts; }));
+  EXPECT_EQ(fetch(*attach(job.dir()), "key"), "value");
+}
+
+TEST(OneJob, TheRecordListsEveryDomainHoweverSmall) {
+  std::vector<Site> sites;
+  for (int rank = 0; rank < 1000; ++rank) {
+    const int domain = std::max(0, (rank - 988) / 2);
+    sites.push_back({"n" + std::to_string(rank / 2), "c" + std::to_string(domain)});
+  }
+  const ViewPtr view = View::launch(std::make_shared<Layout>(sites, 0), std::vector<Address>(1000));
+  std::set<std::string> listed;
+  for (const Contact& contact : record_of({}, *view).contacts) {
+    listed.insert(sites[contact.rank.value].domain);
+  }
+  EXPECT_THAT(listed, testing::SizeIs(6));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 tools for good.
 """
 
-# Expected to fail: bug 42.
 
 import os
 import sys

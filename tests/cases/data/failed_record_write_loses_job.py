@@ -3,7 +3,6 @@ the disk is well.
 """
 
 # Needs: root.
-# Expected to fail: bug 42.
 
 import os
 import subprocess

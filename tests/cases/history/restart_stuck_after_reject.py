@@ -3,7 +3,6 @@ false message.
 """
 
 # Needs: root.
-# Expected to fail: bug 46.
 
 import json
 import subprocess

@@ -2,7 +2,6 @@
 directory.
 """
 
-# Expected to fail: bug 47.
 
 import os
 import subprocess

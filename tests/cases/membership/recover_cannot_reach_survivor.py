@@ -2,7 +2,6 @@
 is lost.
 """
 
-# Expected to fail: bug 33.
 
 import os
 import subprocess

@@ -1,6 +1,5 @@
 """With a rendezvous, a rank of a new job joins an older job that has another secret and address."""
 
-# Expected to fail: bug 30.
 
 import socket
 import sys

@@ -2,7 +2,6 @@
 short pause.
 """
 
-# Expected to fail: bug 29.
 
 import os
 import signal
