@@ -2,8 +2,6 @@
 as data.
 """
 
-# Expected to fail: bug 13.
-
 from procs import CONTROL, run
 
 

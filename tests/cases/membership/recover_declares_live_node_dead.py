@@ -3,7 +3,7 @@ its keys.
 """
 
 # Needs: root.
-# Expected to fail: bug 34.
+# Expected to fail in some runs: bug 34.
 
 import os
 import subprocess

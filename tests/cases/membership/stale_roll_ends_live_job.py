@@ -1,6 +1,6 @@
 """A rank that wakes from a short pause ends a live job, and all its data is lost."""
 
-# Expected to fail: bug 28.
+# Expected to fail in some runs: bug 28.
 
 import sys
 import time
