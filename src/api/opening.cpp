@@ -8,6 +8,7 @@
 
 #include "api/failure.h"
 #include "config/options.h"
+#include "config/spelling.h"
 #include "directory/event_log.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
@@ -50,6 +51,7 @@ void share_verdict(const holdfast_options& options, char valid) {
 RankOptions agreed_options(const holdfast_options& given) {
   RankOptions options;
   try {
+    refuse_misspelt_settings(given, environ);
     options = rank_options(given, process_environment);
     retry_for_of(given, process_environment);
   } catch (const std::invalid_argument&) {
