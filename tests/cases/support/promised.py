@@ -1,0 +1,24 @@
+"""Plays a scenario of tests/promises that is known to break one check."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+
+
+def play(scenario, seed, check):
+    """A breach of any other check is a new bug, so it must not pass for the known one."""
+    command = ["tests/promises/run.py", scenario, "--seed", str(seed), "--jobs", "1"]
+    done = subprocess.run(
+        [sys.executable, "-B", *command, "--build", os.environ["HOLDFAST_BUILD"]],
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    print(done.stdout)
+    records = dict(re.findall(r"^  (\w+): \d+ in (.+)$", done.stdout, re.MULTILINE))
+    if done.returncode != 0 and list(records) != [check]:
+        sys.exit(2)
+    for folder in records.values():
+        shutil.rmtree(os.path.dirname(folder))
+    sys.exit(done.returncode)
