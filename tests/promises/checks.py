@@ -15,12 +15,12 @@ from meaning import ANSWERED, UNDECIDED, by_key, settled, show, steps_of, value_
 from record import NEVER, READS, WRITES, Call, Record
 
 CALL_SECONDS = 2.0
-# The manual gives a guest 0.3 s beyond `retry_for`. The rest is for waking the caller.
-RETRY_SLACK = 0.4
+GUEST_SECONDS = 0.3  # What the manual gives a guest beyond the time that it asked for.
 RECOVERY_SECONDS = 30.0
 CLOSE_SECONDS = 45.0
-# No document gives this figure. It is for messages in flight and for the workload's own values.
-MEMORY_SLACK = 384 << 20
+WAKING_SECONDS = 0.1
+# Beyond the budget, the manual allows this and a tenth of the data.
+MEMORY_SLACK = 200 << 20
 UNTIMED: tuple[str, ...] = (
     "scan",
     "snapshot",
@@ -158,10 +158,9 @@ class Checks:
         for call in self.calls:
             if call.op not in UNTIMED:
                 end = min(call.end, killed.get(call.process, NEVER))
-                asked = call.timeout if call.timeout > CALL_SECONDS else 0
-                limit = asked + CALL_SECONDS
-                if self.record.retry_for:
-                    limit = call.timeout + self.record.retry_for + RETRY_SLACK
+                limit = CALL_SECONDS
+                if call.timeout > CALL_SECONDS or self.record.retry_for:
+                    limit = call.timeout + self.record.retry_for + GUEST_SECONDS + WAKING_SECONDS
                 if (took := self.running_time(call, end)) > limit:
                     yield f"{show(call)} took {took:.3f} s"
 
@@ -258,7 +257,7 @@ class Checks:
         budget = self.record.memory_budget
         for process in self.record.processes:
             grown = process.memory_peak - process.memory_at_open
-            if grown > budget + MEMORY_SLACK:
+            if grown > budget + budget // 10 + MEMORY_SLACK:
                 yield f"{process.name} grew by {grown >> 20} MiB on a budget of {budget >> 20} MiB"
 
     def progress(self) -> Breaches:

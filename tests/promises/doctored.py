@@ -140,7 +140,7 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a scan ignores its prefix": ("scans", call(22, key="co")),
     "a wait wakes late": ("wakes", call(27, end=29)),
     "a wait does not survive": ("wakes", call(27, status="unavailable", seen=None)),
-    "a wait outlasts its timeout": ("prompt", call(27, end=90)),
+    "a wait outlasts its timeout": ("prompt", call(27, end=87.5)),
     "a slow call": ("prompt", call(5, end=7.001)),
     "a call that never returns": ("prompt", call(5, status="open", end=NEVER)),
     "an error out of place": ("explicit", call(4, status="closed")),
@@ -170,7 +170,7 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a snapshot is of two instants": ("ensembles", two_instants),
     "an abort": ("good_guest", process(exit_code=-6)),
     "output": ("good_guest", process(stdout_bytes=1)),
-    "memory runs away": ("bounded", process(memory_peak=449 * MIB)),
+    "memory runs away": ("bounded", process(memory_peak=271 * MIB)),
     "nothing works": ("progress", everything_refused),
 }
 

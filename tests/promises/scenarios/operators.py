@@ -38,6 +38,11 @@ def _holders(job: Job, key: str) -> list[int]:
     return [each["rank"] for each in json.loads(job.command("locate", key, "--json"))["holders"]]
 
 
+def _held_only_by(job: Job, ranks: list[int], keys: list[str]) -> set[str]:
+    """The keys that the death of those ranks would lose. It is asked while they still run."""
+    return {key for key in keys if set(_holders(job, key)) <= set(ranks)}
+
+
 def _reset(job: Job, lost: set[str]) -> None:
     began = time.monotonic()
     job.command("recover", "--reset-lost")
@@ -55,13 +60,14 @@ def reset_lost(trial: Trial) -> None:
     trial.demand(job.verdict() == "safe", "status does not call a whole job safe")
     key = trial.dice.choice(keys)
     holders = _holders(job, key)
+    lost = _held_only_by(job, holders, keys)
     job.pause(holders)
     job.kill(holders)
     reader = trial.dice.choice(list(job.alive))
     job.ask([reader], "read", keys=keys, seconds=4)
     trial.demand(job.verdict() == "lost", "status does not say that keys are lost")
-    lost = set(keys) - {call.key for call in job.calls() if call.op == "get" and call.seen}
-    trial.demand(key in lost, f"{key} was read after the death of its holders {holders}")
+    unread = set(keys) - {call.key for call in job.calls() if call.op == "get" and call.seen}
+    trial.demand(unread == lost, f"the death of {holders} does not explain {sorted(unread ^ lost)}")
     told = {call.key for call in job.calls() if call.status == "lost"}
     trial.demand(told == lost, f"{sorted(told ^ lost)} are either unreadable or Lost, but not both")
     _reset(job, lost)
@@ -84,6 +90,7 @@ def reset_under_writes(trial: Trial) -> None:
         guests = [-1, -2, -3]
         trial.restart(guests)
         holders = _holders(job, counters[0])
+        lost = _held_only_by(job, holders, counters)
         reader, *others = trial.dice.sample(trial.others(holders), 9)
         trial.nap(1)
         cables.cut_one_way(holders, others[:4])
@@ -93,8 +100,9 @@ def reset_under_writes(trial: Trial) -> None:
         trial.nap(0.5)
         job.declare_dead(holders)  # The cut hides their deaths from some ranks.
         job.ask([reader], "read", keys=counters, seconds=2)
-        _reset(job, {call.key for call in job.calls() if call.status == "lost"})
-        trial.demand(counters[0] in job.record.lost, f"{counters[0]} outlived {holders}")
+        told = {call.key for call in job.calls() if call.status == "lost"}
+        trial.demand(told == lost, f"the death of {holders} does not explain {sorted(told ^ lost)}")
+        _reset(job, lost)
         cables.mend()
         trial.demand_recovery(hurt=guests)
         trial.nap(2)
