@@ -11,7 +11,7 @@
 #include "config/setting.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
-#include "kademlia/capacity.h"
+#include "kademlia/budget.h"
 #include "kademlia/copies.h"
 #include "kademlia/digits.h"
 #include "kademlia/odds.h"
@@ -24,6 +24,7 @@ using core::Layout;
 using core::Odds;
 
 constexpr double kNotablyFull = 1.5;
+constexpr double kMebibyte = 1 << 20;
 
 struct Question {
   uint32_t nodes = 0;
@@ -33,6 +34,7 @@ struct Question {
   std::string hosts;
   uint32_t copies = 0;
   std::string data = "0";
+  std::string largest_value = "64MiB";
   uint32_t links = core::Settings{}.link_budget;
   bool json = false;
 };
@@ -138,31 +140,17 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
   return advice;
 }
 
-// The budget with which writes do not end Full, even once the copies of a lost domain or of two
-// lost nodes have been made again on the rest. A tenth more is for the tables, and for uneven
-// hashing.
-uint64_t memory_setting_mib(const Layout& layout, double fullest_bytes) {
-  constexpr double kMebibyte = 1 << 20;
-  constexpr double kSlack = 1.1;
-  constexpr uint64_t kSample = 1000;
-  uint32_t lost = 2;
-  for (core::DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
-    lost = std::max(lost, layout.nodes_in(domain));
-  }
-  const double nodes = layout.node_count();
-  // No node holds two copies of a key.
-  const double growth = nodes / std::max<double>(nodes - lost, layout.copies());
-  const double usable = static_cast<double>(core::for_user_data(kSample)) / kSample;
-  return std::llround(
-      std::ceil(fullest_bytes * std::max(growth, 1.0) * kSlack / usable / kMebibyte));
-}
-
 nlohmann::ordered_json answer(const Question& question) {
   const std::optional<double> data_bytes = core::bytes_in(question.data);
   if (!data_bytes || *data_bytes > 1e18) {
     throw std::invalid_argument("--data must be a size from 0 to 1000PB, such as 4TB or 512GiB");
   }
+  const std::optional<double> largest_value = core::bytes_in(question.largest_value);
+  if (!largest_value || *largest_value > core::kMaxValueBytes) {
+    throw std::invalid_argument("--largest-value must be a size from 0 to 64MiB, such as 8MB");
+  }
   const Layout layout(sites_of(question), question.copies);
+  const double budget = core::budget_for(layout, *data_bytes, *largest_value);
   const Odds odds = core::odds_of(layout);
   const auto digits = core::Digits::choose(layout, question.links);
   const double per_rank = *data_bytes * layout.copies() / layout.size();
@@ -179,7 +167,7 @@ nlohmann::ordered_json answer(const Question& question) {
           {"replica_sets", odds.replica_sets},
           {"bytes_per_rank", std::llround(per_rank)},
           {"bytes_on_fullest_rank", std::llround(per_rank * odds.fullest_rank)},
-          {"memory_setting_mib", memory_setting_mib(layout, per_rank * odds.fullest_rank)},
+          {"memory_setting_mib", std::llround(std::ceil(budget / kMebibyte))},
           {"fullest_node_over_mean", odds.fullest_node},
           {"hops", digits.hops()},
           {"routing_links", digits.links},
@@ -201,7 +189,6 @@ void print_table(const nlohmann::ordered_json& plan) {
       fmt::format("{}, in {:.0f} replica sets; {} left after losing a domain", number("copies"),
                   number("replica_sets"), number("copies_after_domain_loss")));
   if (number("bytes_per_rank") > 0) {
-    constexpr double kMebibyte = 1 << 20;
     row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest",
                                      std::ceil(number("bytes_per_rank") / kMebibyte),
                                      std::ceil(number("bytes_on_fullest_rank") / kMebibyte)));
@@ -244,6 +231,9 @@ void declare(CLI::App& app, Question& question) {
       ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
   app.add_option("--data", question.data, "One copy of all keys and values, such as 4TB")
       ->type_name("SIZE");
+  app.add_option("--largest-value", question.largest_value, "Large values spread less evenly")
+      ->type_name("SIZE")
+      ->capture_default_str();
   app.add_option("--links", question.links, "Link budget of a rank")
       ->check(count)
       ->capture_default_str();

@@ -13,8 +13,9 @@ constexpr uint32_t kLongestWalk = 128;
 
 class Chooser {
  public:
-  Chooser(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible)
-      : layout_(layout), target_(layout.id_of(range)), eligible_(eligible) {}
+  Chooser(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible,
+          std::optional<DomainId> down)
+      : layout_(layout), target_(layout.id_of(range)), eligible_(eligible), down_(down) {}
 
   Placement choose() {
     while (!fill() && share_ < layout_.copies()) ++share_;
@@ -45,7 +46,7 @@ class Chooser {
     NodeId end;  // Nodes are numbered by domain.
     for (DomainId domain; domain.value < layout_.domain_count(); domain = domain.next()) {
       NodeId node = std::exchange(end, {end.value + layout_.nodes_in(domain)});
-      if (!has_room(domain)) continue;
+      if (domain == down_ || !has_room(domain)) continue;
       for (; node < end; node = node.next()) {
         if (!is_free(node)) continue;
         for (const Rank rank : layout_.ranks_of(node)) {
@@ -71,14 +72,16 @@ class Chooser {
   const Layout& layout_;
   const KademliaId target_;
   const absl::FunctionRef<bool(Rank)> eligible_;
+  const std::optional<DomainId> down_;
   uint32_t share_ = layout_.domain_share();
   Placement chosen_;
 };
 
 }  // namespace
 
-Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible) {
-  return Chooser(layout, range, eligible).choose();
+Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible,
+                std::optional<DomainId> down) {
+  return Chooser(layout, range, eligible, down).choose();
 }
 
 }  // namespace holdfast::core

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "kademlia/layout.h"
 
 namespace holdfast::core {
@@ -12,7 +14,8 @@ using Placement = absl::InlinedVector<Rank, kMaxCopies>;
 // nodes and with no domain above its share. The share rises, a copy at a time, only if too few
 // domains are eligible. Fewer than layout.copies() only if nodes run out. Making one rank
 // ineligible never displaces another. It takes a short walk, plus time in proportion to the domains
-// that are down.
-Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible);
+// that are down, except `down`, of which no rank may be eligible.
+Placement place(const Layout& layout, RangeId range, absl::FunctionRef<bool(Rank)> eligible,
+                std::optional<DomainId> down = std::nullopt);
 
 }  // namespace holdfast::core

@@ -2,7 +2,6 @@
 tools for good.
 """
 
-
 import os
 import sys
 import time

@@ -2,7 +2,6 @@
 directory.
 """
 
-
 import os
 import subprocess
 import sys

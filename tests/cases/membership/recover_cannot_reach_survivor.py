@@ -2,7 +2,6 @@
 is lost.
 """
 
-
 import os
 import subprocess
 import sys

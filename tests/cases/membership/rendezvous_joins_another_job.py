@@ -1,6 +1,5 @@
 """With a rendezvous, a rank of a new job joins an older job that has another secret and address."""
 
-
 import socket
 import sys
 import time

@@ -2,7 +2,6 @@
 short pause.
 """
 
-
 import os
 import signal
 import socket
