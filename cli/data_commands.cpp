@@ -9,8 +9,9 @@
 #include "cli/guest.h"
 #include "config/options.h"
 #include "holdfast/store.h"
-#include "tools/launcher/job_notes.h"
+#include "snapshot/series.h"
 #include "tools/system/files.h"
+#include "tools/system/interrupts.h"
 #include "tools/system/shown.h"
 
 namespace holdfast::cli {
@@ -120,16 +121,15 @@ int scan(const Arguments& arguments) {
 }
 
 std::string save_in_series(const Arguments& arguments) {
-  // The job's own number to keep counts, or a shell that lacks it would remove the job's snapshots.
-  core::SeriesOptions series = core::series_options(core::process_environment);
-  if (const auto own = tools::JobNotes(arguments.guest.dir).series();
-      own && (series.directory.empty() || series.directory == own->directory)) {
-    series = *own;
-  }
+  // The shell's variables may be those of another job, so they count only if this one has none.
+  const auto job = core::attach(arguments.guest.dir);
+  core::SeriesOptions series = fetch_view(*job)->plan().series;
+  if (series.directory.empty()) series = core::series_options(core::process_environment);
   if (series.directory.empty()) {
     throw std::invalid_argument("name a new directory to save in, or set HOLDFAST_SNAPSHOT_DIR");
   }
-  return core::extend_series(*core::attach(arguments.guest.dir), series).path;
+  const auto log = [](std::string_view line) { fmt::print(stderr, "holdfast: {}\n", line); };
+  return core::extend_series(*job, series, {.log = log}).path;
 }
 
 std::string save_at_path(const Arguments& arguments) {
@@ -141,6 +141,7 @@ std::string save_at_path(const Arguments& arguments) {
 }
 
 int snapshot(const Arguments& arguments) {
+  tools::block_warning_signals();  // `holdfast launch` runs this near the time limit.
   const auto start = std::chrono::steady_clock::now();
   const std::string path =
       arguments.path.empty() ? save_in_series(arguments) : save_at_path(arguments);
@@ -178,7 +179,7 @@ void declare_scan(CLI::App& app, Arguments& given) {
 void declare_snapshot(CLI::App& app, Arguments& given) {
   app.add_option(
       "path", given.path,
-      "A new directory that all ranks can write; by default the next in HOLDFAST_SNAPSHOT_DIR");
+      "A new directory that all ranks can write; by default the next in the job's series");
   given.guest.declare(app);
 }
 

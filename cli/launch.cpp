@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "tools/batch/script.h"
 #include "tools/batch/task.h"
+#include "tools/system/interrupts.h"
 
 namespace holdfast::cli {
 namespace {
@@ -18,6 +19,7 @@ core::Duration from_seconds(double seconds) {
 }
 
 int launch(const Arguments& arguments) {
+  tools::block_warning_signals();
   if (arguments.member) return tools::run_member(arguments.board, *arguments.member);
   if (!arguments.board.empty()) return tools::run_task(arguments.board);
   tools::Orders orders = arguments.orders;

@@ -42,7 +42,7 @@ class ExitCode {
 // Restarts ranks that fail while the job runs.
 class Respawner {
  public:
-  explicit Respawner(tools::Job& job) : job_(job), notes_(job.directory()) { notes_.clear(); }
+  explicit Respawner(tools::Job& job) : job_(job), notes_(job.directory()) {}
 
   bool restarts(const tools::Exit& exit) {
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
@@ -50,24 +50,41 @@ class Respawner {
       return false;
     }
     fmt::print(stderr, "holdfast: {}; restarting it\n", to_text(exit));
+    notes_.note_restarting(exit.rank.value);
+    restarted_for_.insert_or_assign(exit.rank, exit);
     job_.restart(exit.rank);
     return true;
   }
 
-  // A rank that was restarted as the job closed would wait for a new job.
+  // Ends the ranks that were restarted as the job closed, as they would wait for a new job.
   void end_latecomers() {
-    if (budgets_.empty() || job_.running() > budgets_.size()) return;
-    const std::optional<std::set<uint32_t>> rejoined = notes_.rejoined_if_finished();
-    if (!rejoined) return;
-    for (const auto& [rank, budget] : budgets_) {
-      if (!rejoined->contains(rank.value)) job_.signal(rank, SIGKILL);
-    }
+    const bool are_alone = job_.running() <= restarted_for_.size();
+    std::erase_if(restarted_for_, [&](const auto& entry) {
+      const auto& [rank, exit] = entry;
+      if (notes_.has_opened(rank.value)) return true;
+      if (are_alone && notes_.came_too_late(rank.value)) {
+        latecomers_.insert_or_assign(rank, exit);
+        job_.signal(rank, SIGKILL);
+      }
+      return false;
+    });
+  }
+
+  // A latecomer has done none of its work, so the failure that it was restarted for stands.
+  [[nodiscard]] tools::Exit what_counts(const tools::Exit& exit) const {
+    const auto found = latecomers_.find(exit.rank);
+    if (found == latecomers_.end() || exit.ok()) return exit;
+    fmt::print(stderr, "holdfast: the job closed before rank {} could rejoin it\n",
+               exit.rank.value);
+    return found->second;
   }
 
  private:
   tools::Job& job_;
   tools::JobNotes notes_;
   std::map<core::Rank, tools::RespawnBudget> budgets_;
+  std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
+  std::map<core::Rank, tools::Exit> latecomers_;
 };
 
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
@@ -99,8 +116,9 @@ int run(const Arguments& arguments) {
   if (respawns) respawner.emplace(job);
   while (job.running() > 0) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    for (const tools::Exit& exit : job.reap(50ms)) {
+    for (tools::Exit exit : job.reap(50ms)) {
       if (respawner && respawner->restarts(exit)) continue;
+      if (respawner) exit = respawner->what_counts(exit);
       if (!exit.ok()) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
       code.note(exit);
       start.note(exit);

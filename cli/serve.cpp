@@ -4,10 +4,13 @@
 
 #include "api/boundary.h"
 #include "cli/command.h"
+#include "directory/directory.h"
+#include "guest/attach.h"
 #include "holdfast/store.h"
 #include "peer/peer.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/system/interrupts.h"
+#include "wire/codec.h"
 
 namespace holdfast::cli {
 namespace {
@@ -18,35 +21,64 @@ using Clock = std::chrono::steady_clock;
 // How long a signalled rank waits for the others to be signalled too, before it hands its copies
 // over instead of closing.
 constexpr auto kTimeToAgree = 3s;
-constexpr Seconds kTimeToClose = 600s;  // With the last snapshot.
-constexpr auto kPollPerRank = 1ms;      // So all ranks look for the note 1,000 times a second.
+constexpr auto kTimeToConfirm = 10s;
+constexpr auto kPollPerRank = 1ms;  // So all ranks look for the note 1,000 times a second.
 
 struct Arguments {
   std::string dir;
   bool stop = false;
 };
 
+// The note reaches the ranks that share the directory, even without a council. The view reaches
+// all.
 int stop_servers(const std::string& dir) {
-  if (tools::JobNotes(dir).ask_servers_to_stop()) return 0;
-  throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+  if (!tools::JobNotes(dir).ask_servers_to_stop()) {
+    throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+  }
+  std::unique_ptr<core::Endpoint> job;
+  for (const auto deadline = Clock::now() + kTimeToConfirm; Clock::now() < deadline;
+       std::this_thread::sleep_for(50ms)) {
+    if (const auto record = core::Directory(dir).read_job(); record && record->finished) return 0;
+    try {
+      if (!job) job = core::attach({.dir = dir, .timeout = 1s});
+    } catch (const core::StartError&) {
+      continue;
+    }
+    job->run({.op = core::Op::kStop});
+    const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
+    if (view && (view->servers_stop || view->closing)) return 0;
+  }
+  throw std::runtime_error(
+      "the job did not confirm the stop, so only ranks that share this directory know of it; see "
+      "`holdfast status`");
 }
 
 core::LocalRank& rank_of(Store& store) {
   return dynamic_cast<core::LocalRank&>(store.raw()->session->endpoint());
 }
 
-// One may hold its close back, to save the last snapshot.
 bool others_are_closing(Store& store) {
-  size_t open = 0;
-  size_t closing = 0;
+  bool are_closing = true;
   rank_of(store).inspect([&](const core::Peer& peer) {
     for (core::Rank rank; rank.value < peer.view().layout().size(); rank = rank.next()) {
       const core::RankState& state = peer.view().state(rank);
-      if (rank != rank_of(store).self().rank && !state.is_down())
-        ++(state.finished ? closing : open);
+      if (rank != rank_of(store).self().rank && !state.is_down()) are_closing &= state.finished;
     }
   });
-  return open == 0 || (open == 1 && closing > 0);
+  return are_closing;
+}
+
+bool is_told_to_stop(Store& store) {
+  bool stops = false;
+  rank_of(store).inspect([&](const core::Peer& peer) { stops = peer.view().servers_stop(); });
+  return stops;
+}
+
+// A rank that has only left must not report success either, if the job then closed unsaved.
+void leave_in_good_order(Store& store) {
+  const std::shared_ptr<core::Session> session = store.raw()->session;
+  store.leave();
+  session->check_last_snapshot();
 }
 
 // Nothing while the rank is in the job.
@@ -70,6 +102,7 @@ int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
 
+  tools::block_warning_signals();
   tools::Interrupts interrupts;
   const Options options{.dir = arguments.dir};
   holdfast_options raw = options.raw();
@@ -84,8 +117,12 @@ int serve(const Arguments& arguments) {
   for (Clock::time_point next_look; interrupts.take() == 0; std::this_thread::sleep_for(100ms)) {
     if (const std::optional<int> code = exit_code_if_out(store)) {
       if (code != 0) fmt::print(stderr, "holdfast: the job has replaced rank {}\n", store.rank());
-      store.leave();
+      leave_in_good_order(store);
       return *code;
+    }
+    if (is_told_to_stop(store)) {
+      store.close().check();
+      return 0;
     }
     if (Clock::now() < next_look) continue;
     next_look = Clock::now() + store.size() * kPollPerRank;
@@ -100,10 +137,10 @@ int serve(const Arguments& arguments) {
   gives_up = [&, deadline = Clock::now() + kTimeToAgree] {
     return interrupts.take() != 0 || (Clock::now() > deadline && !others_are_closing(store));
   };
-  const Result closed = store.close(kTimeToClose);
+  const Result closed = store.close();
   if (closed.status() != Status::kInterrupted) closed.check();
   gives_up = [&] { return interrupts.take() != 0; };
-  store.leave();
+  leave_in_good_order(store);
   return 0;
 }
 

@@ -94,6 +94,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |
+| [last-snapshot](last-snapshot.md) | Sealing a job for its last snapshot | |
+| [series](series.md) | Who may save and remove in a directory of snapshots | |
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 

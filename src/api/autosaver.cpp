@@ -4,22 +4,56 @@
 
 #include <algorithm>
 
-#include "flow/timing.h"
 #include "peer/peer.h"
+#include "snapshot/series.h"
+#include "snapshot/series_entries.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kSurveyInterval = seconds(1);
-constexpr Duration kClosingSurveyInterval = milliseconds(20);
-constexpr uint32_t kMostFailedProbes = 20;  // They take longer together than kExpectedBack.
+using std::chrono::steady_clock;
+
+constexpr Duration kLookInterval = std::chrono::seconds(1);
+constexpr Duration kLookIntervalNearEnd = std::chrono::milliseconds(20);
+// A periodic save that has failed is repeated after this, doubling up to its own period.
+constexpr Duration kFirstRetry = std::chrono::seconds(5);
+constexpr Duration kLastSaveRetry = std::chrono::seconds(2);
+constexpr Duration kLastSavePatience = std::chrono::seconds(20);
+constexpr Duration kLongestHang = 5 * kSavePatience;
+
+// The view no longer asks this rank for the save that it is making.
+class Relieved : public std::exception {};
+
+// A rank that is leaving saves only if all others are too.
+std::optional<Rank> saver_in(const View& view) {
+  std::optional<Rank> leaver;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (!view.state(rank).is_down()) return rank;
+    if (!leaver && view.is_up(rank)) leaver = rank;
+  }
+  return leaver;
+}
+
+// For a rank that has not seen the closing view, as it was cut off or the council had died.
+bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
+  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
+    if (entry.is_partial || !entry.origin || entry.origin->lineage.launch != plan.lineage.launch) {
+      return false;
+    }
+    const uint64_t sealed_in = entry.origin->sealed_in;
+    return sealed_in > own_view.value ||
+           (last.stage != LastSave::Stage::kOwed && sealed_in == last.sealed_in.value);
+  });
+}
 
 }  // namespace
 
-Autosaver::Autosaver(LocalRank& rank, SeriesOptions series, Log log)
+Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
     : rank_(rank),
-      series_(std::move(series)),
+      plan_(std::move(plan)),
       log_(std::move(log)),
+      periodic_due_(steady_clock::now() + plan_.series.every),
       thread_("holdfast-saver", [this] { work(); }) {}
 
 void Autosaver::stop() {
@@ -29,65 +63,97 @@ void Autosaver::stop() {
   }
   changed_.notify_all();
   thread_.join();
+  attempt_.reset();
 }
 
-// A rank that is paused or cut off may still write, so it is waited for as close waits for it.
-bool Autosaver::may_still_write(const Peer& peer, Rank rank) {
-  const View& view = peer.view();
-  const RankState& state = view.state(rank);
-  const bool is_absent = !view.is_up(rank) && !state.is_gone && !peer.has_exited(view.member(rank));
-  if (is_absent && state.since > last_silence_) {
-    last_silence_ = state.since;
-    silent_until_ = peer.awake() + kExpectedBack;
-  }
-  return !state.is_down() || (is_absent && peer.awake() < silent_until_);
+void Autosaver::expect_end() {
+  const std::scoped_lock lock(mutex_);
+  expects_end_ = has_news_ = true;
+  changed_.notify_all();
 }
 
-Autosaver::Survey Autosaver::survey(const Peer& peer) {
-  const Rank self = rank_.self().rank;
-  const View& view = peer.view();
-  const bool is_out = peer.replaced() || peer.job_ended();
-  Survey found{.is_lowest = !is_out && !view.state(self).is_down()};
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    const RankState& state = view.state(rank);
-    if (rank < self && !state.is_down()) found.is_lowest = false;
-    if (state.finished) continue;
-    if (!found.lowest_open && (rank == self ? !is_out : !state.is_down())) found.lowest_open = rank;
-    if (rank == self) continue;
-    if (found.lowest_open.value_or(self) < self) break;
-    found.others_are_open |= may_still_write(peer, rank);
-  }
-  return found;
-}
-
-// Without a council no view can say that the others have closed, and the dead seats' ranges stay
-// down, so no snapshot could be whole.
-bool Autosaver::has_lost_council() {
-  const Instant now = std::chrono::steady_clock::now();
-  if (now < next_probe_) return false;
-  next_probe_ = now + kSurveyInterval;
-  std::vector<Call> probes;
+Autosaver::Duty Autosaver::duty() {
+  Duty duty;
   rank_.inspect([&](const Peer& peer) {
-    for (const Member seat : peer.view().council()) {
-      probes.push_back({.op = Op::kStats, .target = seat.rank.value});
-    }
+    if (peer.replaced() || peer.job_ended()) return;
+    const View& view = peer.view();
+    const Rank self = rank_.self().rank;
+    duty = {saver_in(view) == self, view.state(self).finished, view.is_sealed()};
+    if (view.awaits_last_save()) duty.last_save = view.last_save().sealed_in;
   });
-  std::vector<Outcome> outcomes(probes.size());
-  rank_.run(probes, outcomes);
-  const auto answers =
-      static_cast<size_t>(std::ranges::count(outcomes, Status::kOk, &Outcome::status));
-  failed_probes_ = 2 * answers > outcomes.size() ? 0 : failed_probes_ + 1;
-  return failed_probes_ >= kMostFailedProbes;
+  return duty;
 }
 
-std::string Autosaver::save() {
-  const Instant began = std::chrono::steady_clock::now();
+void Autosaver::work() {
+  const Duration every = plan_.series.every;
+  const Duration usual_rest = every > Duration{} ? std::min(every, kLookInterval) : kLookInterval;
+  std::unique_lock lock(mutex_);
+  while (!stopped_) {
+    lock.unlock();
+    Duty now;
+    try {
+      now = duty();
+      step(now);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
+    }
+    lock.lock();
+    const bool is_near_end = now.is_saver && (expects_end_ || now.has_finished);
+    changed_.wait_for(lock, is_near_end ? kLookIntervalNearEnd : usual_rest,
+                      [this] { return stopped_ || has_news_; });
+    has_news_ = false;
+  }
+}
+
+void Autosaver::step(const Duty& duty) {
+  if (attempt_) {
+    std::unique_lock lock(mutex_);
+    const std::optional<std::string> failure = attempt_->failure;
+    lock.unlock();
+    if (!failure) return watch_for_stall(duty);
+    conclude(*std::exchange(attempt_, nullptr), *failure);
+  }
+  if (!duty.is_saver) return;
+  const Instant now = steady_clock::now();
+  const bool is_due =
+      duty.last_save ? duty.last_save != reported_ && now >= last_due_
+                     : !duty.is_sealed && plan_.series.every > Duration{} && now >= periodic_due_;
+  if (is_due) begin(duty);
+}
+
+void Autosaver::begin(const Duty& duty) {
+  attempt_ = std::make_unique<Attempt>();
+  attempt_->last_save = duty.last_save;
+  attempt_->stepped = steady_clock::now();
+  const auto run = [this, attempt = attempt_.get()] {
+    std::string failure = save(*attempt);
+    const std::scoped_lock lock(mutex_);
+    attempt->failure = std::move(failure);
+    has_news_ = true;
+    changed_.notify_all();
+  };
   try {
-    const SnapshotSummary saved = extend_series(rank_, series_);
-    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+    attempt_->thread = Thread("holdfast-saving", run);
+  } catch (const std::exception&) {
+    run();
+  }
+}
+
+std::string Autosaver::save(Attempt& attempt) {
+  const auto on_step = [&] {
+    attempt.stepped = steady_clock::now();
+    const Duty now = duty();
+    if (!now.is_saver || now.last_save != attempt.last_save) throw Relieved();
+  };
+  const Instant began = steady_clock::now();
+  try {
+    const SnapshotSummary saved = extend_series(rank_, plan_.series, {on_step, log_, true});
+    const std::chrono::duration<double> took = steady_clock::now() - began;
     log_(fmt::format("saved {} keys in {} ({:.1f} MB, {:.1f} s)", saved.keys,
                      quoted_path(saved.path), static_cast<double>(saved.bytes) / 1e6,
                      took.count()));
+    return {};
+  } catch (const Relieved&) {
+    attempt.was_relieved = true;
     return {};
   } catch (const std::exception& error) {
     log_(fmt::format("the job could not save itself: {}", error.what()));
@@ -95,65 +161,57 @@ std::string Autosaver::save() {
   }
 }
 
-void Autosaver::work() {
-  const bool is_periodic = series_.every > Duration{};
-  const Duration rest = is_periodic ? std::min(series_.every, kSurveyInterval) : kSurveyInterval;
-  Instant due = std::chrono::steady_clock::now() + series_.every;
-  std::unique_lock lock(mutex_);
-  while (!stopped_ && !last_save_) {
-    const bool holds_close = closing_ && !may_close_;
-    lock.unlock();
-    Survey found;
-    rank_.inspect([&](const Peer& peer) { found = survey(peer); });
-    const bool saves_last = found.lowest_open == rank_.self().rank;
-    std::optional<std::string> last;
-    if (holds_close && saves_last && !found.others_are_open) {
-      last = save();
-    } else if (holds_close && saves_last && has_lost_council()) {
-      last = "most of the council's ranks do not answer";
-    } else if (is_periodic && found.is_lowest && std::chrono::steady_clock::now() >= due) {
-      save();
-      due = std::chrono::steady_clock::now() + series_.every;
-    }
-    lock.lock();
-    last_save_ = last;
-    if (holds_close && (last || !saves_last)) {
-      may_close_ = true;
-      awaited_ = found.lowest_open;
-    }
-    changed_.notify_all();
-    if (last) break;
-    changed_.wait_for(lock, holds_close && !may_close_ ? kClosingSurveyInterval : rest,
-                      [&] { return stopped_ || (closing_ && !may_close_ && !holds_close); });
+void Autosaver::conclude(const Attempt& attempt, const std::string& failure) {
+  if (attempt.was_relieved) return;
+  const Instant now = steady_clock::now();
+  const Duration every = plan_.series.every;
+  periodic_retry_ =
+      failure.empty() ? Duration{} : std::min(std::max(2 * periodic_retry_, kFirstRetry), every);
+  periodic_due_ = now + (failure.empty() ? every : periodic_retry_);
+  if (!attempt.last_save) return;
+  if (!last_failing_since_ || last_failing_since_->first != attempt.last_save) {
+    last_failing_since_ = {*attempt.last_save, now};
+  }
+  if (failure.empty() || now >= last_failing_since_->second + kLastSavePatience) {
+    report(*attempt.last_save, failure);
+  } else {
+    last_due_ = now + kLastSaveRetry;
   }
 }
 
-bool Autosaver::may_close(Duration wait) {
-  std::unique_lock lock(mutex_);
-  if (!std::exchange(closing_, true)) changed_.notify_all();
-  return changed_.wait_for(lock, wait, [this] { return may_close_; });
+void Autosaver::watch_for_stall(const Duty& duty) {
+  const auto hang = steady_clock::now() - attempt_->stepped.load();
+  if (hang < kSavePatience) return;
+  const std::string trouble =
+      fmt::format("rank {} has waited {:.0f} s for the file system of {}", rank_.self().rank.value,
+                  std::chrono::duration<double>(hang).count(), quoted_path(plan_.series.directory));
+  if (!std::exchange(attempt_->has_stalled, true)) log_("the save has stalled: " + trouble);
+  if (duty.is_saver && duty.last_save && hang >= kLongestHang) report(*duty.last_save, trouble);
+}
+
+// The rank repeats it to the council until a view has it.
+void Autosaver::report(Epoch sealed_in, const std::string& failure) {
+  if (reported_ == sealed_in) return;
+  const Call call{.op = Op::kSaved, .value = encode_value(SaveReport{sealed_in, failure})};
+  if (rank_.run(call).status == Status::kOk) reported_ = sealed_in;
 }
 
 void Autosaver::check_last_snapshot() {
-  const std::scoped_lock lock(mutex_);
-  if (last_save_ && !last_save_->empty()) {
-    throw SnapshotError("the job has closed, but without its last snapshot: " + *last_save_);
-  }
-  if (last_save_ || !awaited_) return;
-  bool was_lost = false;
+  bool has_ended = false;
+  Epoch own_view;
+  LastSave last;
   rank_.inspect([&](const Peer& peer) {
-    const View& view = peer.view();
-    const RankState& saver = view.state(*awaited_);
-    was_lost = view.closing() && saver.is_down() && !saver.finished;
-    // Only one rank need say so.
-    for (Rank rank; was_lost && rank < rank_.self().rank; rank = rank.next()) {
-      was_lost = view.state(rank).is_down();
-    }
+    has_ended = peer.job_ended();
+    own_view = peer.view().epoch();
+    last = peer.view().last_save();
   });
-  if (!was_lost) return;
-  throw SnapshotError(fmt::format(
-      "the job has closed, but rank {} failed and may not have saved the last snapshot; see {}",
-      awaited_->value, quoted_path(series_.directory)));
+  if (!has_ended) return;
+  const bool is_settled = last.stage == LastSave::Stage::kSettled;
+  if (is_settled ? last.failure.empty() : has_last_snapshot(plan_, own_view, last)) return;
+  throw SnapshotError(
+      fmt::format("the job has closed, but without its last snapshot: {}",
+                  is_settled ? last.failure
+                             : "most of the council's ranks had died, so it could not be saved"));
 }
 
 }  // namespace holdfast::core

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -7,56 +8,69 @@
 
 #include "rank/rank.h"
 #include "runtime/thread.h"
-#include "snapshot/series.h"
+#include "wire/saving.h"
 
 namespace holdfast::core {
 
-// Saves the job every so often, and at close. Each rank has one, and that of the lowest rank that
-// is up does the work.
+// Saves the job every so often, and when the view asks for its last snapshot
+// (membership/view/view_last_save.cpp). Each rank has one, and that of the lowest rank that is up
+// does the work.
 class Autosaver {
  public:
   using Log = std::function<void(std::string_view)>;
 
   // `rank` must last as long as this, and be shut down before stop().
-  Autosaver(LocalRank& rank, SeriesOptions series, Log log);
+  Autosaver(LocalRank& rank, SavePlan plan, Log log);
   ~Autosaver() { stop(); }
   void stop();
 
-  // Call it before Op::kClose, until it is true. The lowest rank that has yet to close keeps the
-  // job open, until all others wait in close and it has saved what they wrote.
-  bool may_close(Duration wait);
-  // Call it once the job has closed. Throws SnapshotError on one rank if that snapshot is missing.
+  void expect_end();  // This rank is closing or leaving, so it looks at the view more often.
+  // Throws SnapshotError if the job has ended without its last snapshot.
   void check_last_snapshot();
 
  private:
   using Instant = std::chrono::steady_clock::time_point;
-  struct Survey {
-    bool is_lowest = true;            // Of the ranks that are up and stay.
-    std::optional<Rank> lowest_open;  // Of those that have not called close.
-    bool others_are_open = false;
+  // What the view asks of this rank.
+  struct Duty {
+    bool is_saver = false;
+    bool has_finished = false;
+    bool is_sealed = false;
+    std::optional<Epoch> last_save;  // The seal that awaits one.
+  };
+  // One try at a save. It has a thread of its own, as a hung file system would hold that for ever.
+  struct Attempt {
+    std::optional<Epoch> last_save;
+    std::atomic<Instant> stepped;
+    std::optional<std::string> failure;  // Set when it ends, under mutex_. Empty for success.
+    bool was_relieved = false;
+    bool has_stalled = false;
+    Thread thread;
   };
 
-  bool may_still_write(const Peer& peer, Rank rank);
-  Survey survey(const Peer& peer);
-  bool has_lost_council();
+  Duty duty();
   void work();
-  std::string save();  // Returns the failure, if any.
+  void step(const Duty& duty);
+  void begin(const Duty& duty);
+  std::string save(Attempt& attempt);
+  void conclude(const Attempt& attempt, const std::string& failure);
+  void watch_for_stall(const Duty& duty);
+  void report(Epoch sealed_in, const std::string& failure);
 
   LocalRank& rank_;
-  const SeriesOptions series_;
+  const SavePlan plan_;
   const Log log_;
-  Instant next_probe_;
-  uint32_t failed_probes_ = 0;
-  Epoch last_silence_;  // The latest view that suspended a rank which may come back.
-  Time silent_until_;   // By Peer::awake.
+  Instant periodic_due_;
+  Duration periodic_retry_{};
+  Instant last_due_;
+  std::optional<std::pair<Epoch, Instant>> last_failing_since_;
+  std::optional<Epoch> reported_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  bool closing_ = false;
-  bool may_close_ = false;
+  bool has_news_ = false;
+  bool expects_end_ = false;
   bool stopped_ = false;
-  std::optional<std::string> last_save_;  // Its failure, or empty.
-  std::optional<Rank> awaited_;           // The rank that this one left that save to.
+  std::unique_ptr<Attempt> attempt_;
   Thread thread_;
 };
 

@@ -80,6 +80,9 @@ holdfast_result holdfast_snapshot(holdfast_store* store, const char* path, holdf
       throw Failure(HOLDFAST_INVALID_ARGUMENT, "the path is empty; name a new directory");
     }
     Session& session = *session_of(store);
+    if (session.call_options().is_snapshot) {
+      throw std::invalid_argument("a snapshot is no job, and cannot be saved; copy its directory");
+    }
     // Resolved now, as the caller may change its working directory while the job runs.
     auto job = [&session, directory = std::filesystem::absolute(path)] {
       return static_cast<int64_t>(take_snapshot(session.endpoint(), directory).keys);

@@ -4,15 +4,15 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <filesystem>
 
 #include "api/failure.h"
+#include "api/outset.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
+#include "directory/launcher_marks.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
-#include "snapshot/restore.h"
 
 namespace holdfast::core {
 namespace {
@@ -62,41 +62,14 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
-// So that a job which could never save fails now, and not hours later.
-void prepare_series(const SeriesOptions& series) {
-  std::error_code error;
-  if (!series.directory.empty()) std::filesystem::create_directories(series.directory, error);
-  if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
-}
-
-// HOLDFAST_RESTORE names a snapshot or a directory of them. Empty if the job is to start empty.
-std::string snapshot_to_restore(const RankOptions& options) {
-  constexpr size_t kMostFileChecks = size_t{1} << 16;  // By all ranks together.
-  const std::filesystem::path named = options.restore;
-  std::error_code ignored;
-  if (named.empty() || exists(named / kManifestName, ignored) || !is_directory(named, ignored)) {
-    return named;
-  }
-  if (const auto newest = newest_in_series(named, kMostFileChecks / options.config.size)) {
-    return *newest;
-  }
-  return equivalent(named, options.series.directory, ignored) ? "" : named;
-}
-
-std::unique_ptr<LocalRank> open_restoring(RankConfig config, const Restore& restore) {
-  config.first_generation = restore.first_generation();
-  config.snapshot_id = restore.snapshot_id();
-  std::unique_ptr<LocalRank> rank;
+std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChooser& outset) {
   try {
-    rank = open_rank(config);
+    return open_rank(config);
   } catch (const StartError&) {
     // An unreadable snapshot makes the start fail with a mismatch of settings. Report the cause.
-    if (restore.problem().empty()) throw;
-    throw StartError(restore.problem());
+    if (outset.problem().empty() || config.restarts.value_or(0) > 0) throw;
+    throw StartError(outset.problem());
   }
-  restore.run(*rank, *rank->layout(),
-              {config.rank, rank->rejoined(), config.open_timeout, config.interrupted});
-  return rank;
 }
 
 }  // namespace
@@ -115,24 +88,33 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
     if (is_shown) log_to_stderr(line);
   };
 
-  prepare_series(options.series);
-  const std::string snapshot = snapshot_to_restore(options);
+  const OutsetChooser outset(options);
+  outset.configure(config);
   const std::function<bool()> interrupted = config.interrupted;
+  SavePlan plan;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
-    return snapshot.empty() ? open_rank(config) : open_restoring(config, Restore(snapshot));
+    std::unique_ptr<LocalRank> started = start_rank(config, outset);
+    if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank});
+    bool is_restoring = false;
+    started->inspect([&](const Peer& peer) {
+      plan = peer.view().plan();
+      is_restoring = peer.view().restoring();
+    });
+    if (is_restoring) {
+      outset.find(plan.source)
+          .run(*started, *started->layout(),
+               {config.rank, config.open_timeout, config.interrupted});
+    }
+    return started;
   });
   if (config.rank == 0 && !rank->rejoined()) {
     config.log(describe_survival(*rank->layout()));
-    if (snapshot != options.restore) {
-      config.log(snapshot.empty() ? quoted_path(options.restore) +
-                                        " has no snapshot yet, so the job starts empty"
-                                  : "the job resumes from " + quoted_path(snapshot));
-    }
+    if (const std::string line = outset.describe(plan.source); !line.empty()) config.log(line);
   }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
   writer->start(session->endpoint());
   session->start_tidying();
-  if (!options.series.directory.empty()) session->start_saving(options.series, config.log);
+  if (plan.series.saves_itself()) session->start_saving(plan, config.log);
   return session;
 }
 

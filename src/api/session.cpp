@@ -118,12 +118,12 @@ void Session::close(Duration timeout) {
   const auto deadline = Clock::now() + timeout;
   const bool gave_up_before = way_out_.is_leaving();
   const auto left = [&] { return std::max(time_until(deadline), Duration(1)); };
-  const auto is_saved = [&](Duration slice) { return !autosaver_ || autosaver_->may_close(slice); };
+  if (autosaver_) autosaver_->expect_end();
   bool closed = false;
   try {
     if (gave_up_before) {
       closed = stop_when_let_go(left(), /*interruptible=*/true);
-    } else if (finish_work(timeout) && block(left(), is_saved)) {
+    } else if (finish_work(timeout)) {
       way_out_.ask_to_close(left());
       closed = stop_when_let_go(left(), /*interruptible=*/true);
     }
@@ -131,13 +131,12 @@ void Session::close(Duration timeout) {
     way_out_.ask_to_leave(Leaving::kInGoodOrder);
     throw;
   }
-  if (closed) {
-    if (autosaver_) autosaver_->check_last_snapshot();
-    return;
-  }
+  if (closed) return check_last_snapshot();
   way_out_.ask_to_leave(Leaving::kInGoodOrder);
   throw Failure(HOLDFAST_TIMEOUT,
                 gave_up_before ? "this rank is still handing its copies over; wait for longer"
+                : autosaver_   ? "not every rank called close in time, or the last snapshot is not "
+                                 "yet whole, so this one is leaving; give close a longer timeout"
                                : "not every rank called close in time, so this one is leaving; "
                                  "give close a longer timeout");
 }
@@ -152,6 +151,7 @@ bool Session::finish_work(Duration timeout) const {
 void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
   closing_ = true;
+  if (autosaver_ && !stopped_) autosaver_->expect_end();
   way_out_.ask_to_leave(std::max(how, leaving_at_exit()));
   while (!stop_when_let_go(1h, interruptible)) continue;
 }

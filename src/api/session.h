@@ -58,8 +58,8 @@ class Session {
           std::function<bool()> interrupted);
   ~Session() { leave(); }
 
-  void start_saving(const SeriesOptions& series, Autosaver::Log log) {
-    autosaver_ = std::make_unique<Autosaver>(*local_, series, std::move(log));
+  void start_saving(const SavePlan& plan, Autosaver::Log log) {
+    autosaver_ = std::make_unique<Autosaver>(*local_, plan, std::move(log));
   }
   void start_tidying() { caretaker_ = std::make_unique<Caretaker>(*this); }
 
@@ -91,6 +91,11 @@ class Session {
   // Hands this rank's copies over, and stops. With `interruptible`, the user can end the wait,
   // which throws Failure. The rank then serves on.
   void leave(Leaving how = Leaving::kInGoodOrder, bool interruptible = false);
+  // Once this rank has stopped: throws SnapshotError if the job has ended without its last
+  // snapshot.
+  void check_last_snapshot() const {
+    if (autosaver_) autosaver_->check_last_snapshot();
+  }
   // For the process's exit, which stops nothing, so that other threads can still make calls.
   [[nodiscard]] WayOut& way_out() { return way_out_; }
   bool abandon_own_wait() { return local_ != nullptr && local_->abandon_own_wait(); }

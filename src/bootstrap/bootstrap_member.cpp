@@ -25,7 +25,9 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
                    .machine = start.machine_facts(),
                    .fixed = has_ip(start.net.identity.source),
                    .process = start.process,
-                   .budget = config.fixed_budget()};
+                   .budget = config.fixed_budget(),
+                   .has_series = config.has_series,
+                   .is_first_life = config.restarts == 0};
   if (meeting_.host == host_name()) {
     std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }

@@ -136,6 +136,10 @@ std::string BootstrapRoot::disagreement(const Registration& theirs) const {
         "HOLDFAST_RESTORE, on a file system that all nodes share",
         rank);
   }
+  if (theirs.has_series && !config_.has_series) {
+    return fmt::format(
+        "rank {} has HOLDFAST_SNAPSHOT_DIR, but rank 0 has none; give every rank the same", rank);
+  }
   return {};
 }
 
@@ -223,8 +227,30 @@ Network BootstrapRoot::network_of(const Interface& leader, size_t index) const {
   return network;
 }
 
+// A rank in its first life shows that the launcher has had no store yet, so the record is older.
+std::optional<DeadJob> BootstrapRoot::dead_job() const {
+  if (config_.restarts.value_or(0) == 0 ||
+      std::ranges::any_of(ranks_, &Registration::is_first_life)) {
+    return std::nullopt;
+  }
+  const std::optional<JobRecord> job = start_.directory.read_job();
+  if (!job || job->finished) return std::nullopt;
+  const JobIdentity identity = job->identity.value_or(JobIdentity{meeting_.batch_job});
+  if (identity.batch_job != meeting_.batch_job) return std::nullopt;
+  return DeadJob{job->launch().value, identity.snapshot_id};
+}
+
+Outset BootstrapRoot::choose_outset() {
+  if (!config_.choose_outset) return {config_.first_generation, {.source = {config_.snapshot_id}}};
+  try {
+    return config_.choose_outset(dead_job());
+  } catch (const StartError& error) {
+    fail(error.what());
+  }
+}
+
 // Leaves every rank ready to run on the best network that connects them all.
-void BootstrapRoot::prepare_on_a_network() {
+void BootstrapRoot::prepare_on_a_network(const Outset& outset) {
   std::vector<Site> sites;
   std::vector<uint64_t> budgets;
   for (const Registration& rank : ranks_) {
@@ -243,7 +269,7 @@ void BootstrapRoot::prepare_on_a_network() {
   Trial trial{start_.process};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    Roster roster{{}, network->addresses, budgets, kernels};
+    Roster roster{{}, network->addresses, budgets, kernels, outset};
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);
     } catch (const std::invalid_argument& error) {
@@ -272,11 +298,12 @@ void BootstrapRoot::prepare_on_a_network() {
 ViewPtr BootstrapRoot::launch(IsOver is_over) {
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
-  prepare_on_a_network();
+  const Outset outset = choose_outset();
+  prepare_on_a_network(outset);
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
   JobRecord record = record_of(tree_->secret(), *tree_->view());
-  record.identity = {meeting_.batch_job, config_.snapshot_id, only_kernel(machines_)};
+  record.identity = {meeting_.batch_job, outset.plan.source.id, only_kernel(machines_)};
   const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
     return !old || is_over(*old) ? std::optional(record) : std::nullopt;
   });

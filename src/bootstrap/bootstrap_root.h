@@ -31,7 +31,9 @@ class BootstrapRoot {
   [[nodiscard]] bool meeting_is_ours() const;
   [[nodiscard]] std::vector<Network> networks() const;
   [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
-  void prepare_on_a_network();
+  [[nodiscard]] std::optional<DeadJob> dead_job() const;
+  Outset choose_outset();
+  void prepare_on_a_network(const Outset& outset);
   ViewPtr launch(IsOver is_over);
   [[noreturn]] void fail(std::string reason);
 

@@ -32,11 +32,13 @@ std::string LaunchTree::build_view() {
   if (!roster || roster->sites.size() != config.size || roster->addresses.size() != config.size) {
     return "the ranks run different versions of Holdfast; use the same one on every node";
   }
+  Outset& outset = roster->outset;
+  outset.plan.lineage.launch = launch_of(secret()).value;
   try {
     view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
-                         roster->addresses, config.first_generation,
-                         /*restoring=*/config.first_generation > Generation{1}, roster->budgets,
-                         roster->kernels);
+                         roster->addresses, outset.first_generation,
+                         /*restoring=*/outset.first_generation > Generation{1}, roster->budgets,
+                         roster->kernels, outset.plan);
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "membership/context.h"
 #include "runtime/address.h"
-#include "wire/batch_job.h"
+#include "wire/start_messages.h"
 
 namespace holdfast::core {
 
@@ -16,6 +16,12 @@ class Peer;
 // Like MPI_Allgather: every rank gives `bytes` bytes, and gets size * bytes in rank order.
 // It may throw.
 using AllGather = std::function<void(const void* mine, void* all, size_t bytes)>;
+
+// The store that a launcher's restarts were meant to rejoin, all of whose ranks have died.
+struct DeadJob {
+  uint64_t launch = 0;
+  uint64_t snapshot_id = 0;  // That it was launched from.
+};
 
 struct RankConfig {
   // Where ranks find each other. With `all_gather` it is optional, and serves guests and restarts.
@@ -39,7 +45,14 @@ struct RankConfig {
   std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
   // All ranks must agree on these two, as on size and copies.
   Generation first_generation{1};
-  uint64_t snapshot_id = 0;  // Of the snapshot to restore; 0 for none.
+  uint64_t snapshot_id = 0;          // Of the snapshot to restore; 0 for none.
+  bool has_series = false;           // Then rank 0 must have one too.
+  std::optional<uint32_t> restarts;  // Of this rank, if its launcher counts them.
+  // If set, rank 0 asks this in place of those two once all ranks have arrived. A StartError fails
+  // the start on all of them.
+  std::function<Outset(const std::optional<DeadJob>& dead)> choose_outset;
+  // Whether a restart could help to load the job's snapshot. If unset, snapshot_id says so.
+  std::function<bool(const RestoreSource&)> has_snapshot;
   Duration open_timeout = std::chrono::seconds(120);
   std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 

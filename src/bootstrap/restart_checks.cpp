@@ -17,8 +17,12 @@ void RestartChecks::check_batch_job() const {
 
 bool RestartChecks::suits_restore() const {
   if (view_.restore().shares.empty()) return true;
-  const uint64_t own = start_.config.snapshot_id;
-  if (own != 0 && job_.identity && own == job_.identity->snapshot_id) return true;
+  const RankConfig& config = start_.config;
+  const RestoreSource& source = view_.plan().source;
+  if (config.has_snapshot ? config.has_snapshot(source)
+                          : source.id != 0 && config.snapshot_id == source.id) {
+    return true;
+  }
   if (!view_.restore().failure.empty()) throw StartError(view_.restore().failure);
   start_.obstacle = fmt::format(
       "the job is still restoring a snapshot, and rank {} is not known to have the same one; give "

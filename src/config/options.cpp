@@ -53,10 +53,7 @@ void read_place(const holdfast_options& options, const Sources& sources, const L
 }
 
 // The outermost system's ID, as one allocation may start a job's ranks in several steps.
-BatchJob read_batch_job(const Sources& sources) {
-  if (const Setting job = sources.text("job", nullptr); job.given()) {
-    return {job.text == kNoBatchJob ? "" : job.as_name()};
-  }
+BatchJob read_system_job(const Sources& sources) {
   if (const Setting job = sources.variable("SLURM_JOB_ID"); job.given()) {
     const Setting restarts = sources.variable("SLURM_RESTART_COUNT");
     return {job.as_name(), 1 + (restarts.given() ? restarts.as_number(0, kMostRequeues) : 0)};
@@ -71,6 +68,25 @@ BatchJob read_batch_job(const Sources& sources) {
     if (const Setting job = sources.variable(name); job.given()) return {job.as_name()};
   }
   return {};
+}
+
+BatchJob read_batch_job(const Sources& sources) {
+  const Setting job = sources.text("job", nullptr);
+  if (!job.given()) return read_system_job(sources);
+  return {job.text == kNoBatchJob ? "" : job.as_name()};
+}
+
+// A member of an ensemble counts its own restarts, which say nothing about a store that it opens.
+std::optional<uint32_t> read_restarts(const Sources& sources) {
+  const Setting restarts = sources.variable("HOLDFAST_RESTARTS");
+  if (!restarts.given() || sources.variable("HOLDFAST_MEMBER").given()) return std::nullopt;
+  return restarts.as_number(0, kMostRequeues);
+}
+
+// What the launcher says is about the store in its own directory, and not about another.
+bool is_launchers_store(const std::string& dir, const Sources& sources) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(dir, sources.variable("HOLDFAST_DIR").text, ignored);
 }
 
 void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
@@ -128,9 +144,21 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
       sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
-  return {std::move(config), sources.text("restore", options.restore).text,
-          sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
-          series_options(environment)};
+  config.restarts = read_restarts(sources);
+  RankOptions read{std::move(config), sources.text("restore", options.restore).text,
+                   sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
+                   series_options(environment), read_system_job(sources)};
+  const Setting series = sources.variable(kLaunchSeriesVariable);
+  const Setting resume = sources.variable(kLaunchResumeVariable);
+  if ((series.given() || resume.given()) && is_launchers_store(read.config.dir, sources)) {
+    if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
+    if (resume.given()) read.restore = resume.text;
+  }
+  return read;
+}
+
+BatchJob batch_job_of(const Environment& environment) {
+  return read_batch_job(Sources(environment));
 }
 
 SeriesOptions series_options(const Environment& environment) {

@@ -6,7 +6,6 @@
 #include "config/launcher.h"
 #include "guest/attach.h"
 #include "holdfast/holdfast.h"
-#include "snapshot/series.h"
 
 // From the user's options and environment to a rank's configuration. Errors are
 // std::invalid_argument, and name the setting, its limit and what to do.
@@ -17,11 +16,18 @@ struct RankOptions {
   std::string restore;  // Empty if there is no snapshot to load.
   bool log = true;
   SeriesOptions series;
+  BatchJob system_job;  // Whatever HOLDFAST_JOB says.
 };
+
+// What `holdfast launch` tells its ranks: where it saves a job that does not save itself, and the
+// snapshot from which a requeued job resumes, whatever else names one.
+inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
+inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 
 // Empty if the options have none.
 AllGather all_gather_of(const holdfast_options& options);
 RankOptions rank_options(const holdfast_options& options, const Environment& environment);
+BatchJob batch_job_of(const Environment& environment);
 SeriesOptions series_options(const Environment& environment);
 Duration retry_for_of(const holdfast_options& options, const Environment& environment);
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment);

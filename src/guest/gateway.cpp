@@ -103,6 +103,7 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
 bool Gateway::is_down(const Call& call) const {
   if (call.op > Op::kAdd || call.op == Op::kWait) return false;
   const View& view = view_();
+  if (view.is_sealed() && is_write(call.op)) return true;
   const RangeId range = view.layout().range_of(call.key);
   return !view.serves(range) && !view.is_lost(range);
 }

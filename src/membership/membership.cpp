@@ -257,6 +257,17 @@ class Membership::Roles {
                                 encode_value(orders_for(context_.self.rank, *context_.view))});
   }
 
+  void on_saved(CallId id, const Call& call) {
+    const auto report = decode_value<SaveReport>(call.value);
+    if (report) council_client_.request({.saves = {*report}});
+    context_.host.complete(id, {report ? Status::kOk : Status::kInvalid});
+  }
+
+  void on_stop(CallId id) {
+    council_client_.request({.stops = {context_.self}});
+    context_.host.complete(id, {});
+  }
+
   // A tick that comes very late means that this process was not running. The silence of others in
   // that time proves nothing, so the roles drop what they concluded from it.
   void notice_own_pause() {
@@ -405,6 +416,8 @@ void Membership::on_call(CallId id, Call&& call) {
   if (call.op >= Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call);
   if (call.op == Op::kLoaded && !roles.replaced()) return roles.on_loaded(id, call);
   if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
+  if (call.op == Op::kSaved) return roles.on_saved(id, call);
+  if (call.op == Op::kStop) return roles.on_stop(id);
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
   if (call.op == Op::kRecover) return roles.recoveries_.on_call(id, call);
   roles.context_.host.complete(id, {Status::kInvalid});

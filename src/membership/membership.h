@@ -22,7 +22,7 @@ class Membership {
   void on_heard(Member from, Epoch epoch);
   void on_message(Member from, Epoch epoch, MembershipMessage&& message);
   void on_link_lost(Member peer, LinkLoss loss);
-  // Op::kJoin, Op::kRecover, Op::kLoaded, Op::kClose and Op::kLeave.
+  // Op::kJoin and all later ones.
   void on_call(CallId id, Call&& call);
 
   // Asks the council, and keeps asking until the range's generation has risen.

@@ -38,6 +38,8 @@ class Peer::Parts final : private RouterHost {
       case Op::kJoin:
       case Op::kRecover:
       case Op::kLoaded:
+      case Op::kSaved:
+      case Op::kStop:
       case Op::kClose:
       case Op::kLeave:
         return membership.on_call(id, std::move(call));

@@ -155,7 +155,7 @@ void RecordKeeper::confirm_end(const View& view) {
 }
 
 void RecordKeeper::post(JobRecord record, const View& view) {
-  record.identity = {config_.batch_job, config_.snapshot_id};
+  record.identity = {config_.batch_job, view.plan().source.id};
   // With a rendezvous, rank 0 has recorded the launch only on its own host.
   const bool is_first = view.epoch() == Epoch{} && !config_.rendezvous.empty() && !record.finished;
   Writer::Draft draft{.record = std::move(record), .may_displace = is_first};

@@ -54,7 +54,10 @@ void Ranges::on(Request&& request) {
   // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
   const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
                      request.op != Op::kSettle;
-  if (primary == nullptr || !primary->serves() || early) {
+  // The job's last snapshot would lack it.
+  const bool late =
+      services_.context.view->is_sealed() && is_write(request.op) && request.op != Op::kSettle;
+  if (primary == nullptr || !primary->serves() || early || late) {
     services_.context.count("request_refused");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else if (request.op == Op::kSnapshot) {
@@ -95,7 +98,8 @@ void Ranges::on_filling(Carrier& carrier) {
   auto* request = std::get_if<Request>(&carrier);
   const Range* range = request != nullptr ? find(request->range) : nullptr;
   Primary* primary = range != nullptr ? range->primary() : nullptr;
-  if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank) {
+  if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank &&
+      !services_.context.view->is_sealed()) {
     primary->on_filling(std::move(*request));
   }
 }

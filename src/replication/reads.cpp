@@ -71,6 +71,7 @@ Outcome Reads::page(const Request& request) {
     replica_.table.walk(from, add);
   } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
     outcome.version = *version;
+    replica_.cuts.keep(request.key, services_.context.now);
   } else {
     return {Status::kConflict};
   }

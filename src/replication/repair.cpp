@@ -66,6 +66,13 @@ Members in_turn(Member self, const Members& holders, const Members& wanted) {
   return others;
 }
 
+// A copy that is made early in a restore takes room that the rest of the snapshot may need. One
+// that is made during the last save only disturbs that.
+bool copies_can_wait(const View& view, RangeId range) {
+  return view.closing() || (view.restoring() && !view.needs_urgent_copy(range)) ||
+         (view.is_sealed() && view.serves(range));
+}
+
 }  // namespace
 
 Repair::Repair(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
@@ -150,7 +157,7 @@ void Repair::plan() {
   }
   const bool meets_floor = context.view->meets_floor(next_list_);
   const RangeState& state = context.view->range(term_.range);
-  if (context.view->closing() || !meets_floor ||
+  if (copies_can_wait(*context.view, term_.range) || !meets_floor ||
       (!state.thin && std::ranges::is_permutation(next_list_, state.holders))) {
     next_list_.clear();
   }

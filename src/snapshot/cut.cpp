@@ -62,6 +62,7 @@ std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
 void StoreCut::await_every_range(Duration patience) {
   std::vector<bool> answered(versions_.size());
   for (Retrier retrier(patience);; std::this_thread::sleep_for(retrier.rest())) {
+    if (on_step_) on_step_();
     const std::vector<Outcome> outcomes = ask_all(Op::kCheckCut);
     for (size_t range = 0; range < outcomes.size(); ++range) {
       if (outcomes[range].status != Status::kUnavailable) answered[range] = true;

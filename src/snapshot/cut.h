@@ -11,8 +11,12 @@ namespace holdfast::core {
 // this is destroyed. replication/cuts.h says why it is one instant.
 class StoreCut {
  public:
-  StoreCut(Endpoint& endpoint, std::string name, size_t ranges)
-      : endpoint_(endpoint), name_(std::move(name)), versions_(ranges) {}
+  // `on_step` runs between the tries of take(), and may throw.
+  StoreCut(Endpoint& endpoint, std::string name, size_t ranges, std::function<void()> on_step = {})
+      : endpoint_(endpoint),
+        name_(std::move(name)),
+        versions_(ranges),
+        on_step_(std::move(on_step)) {}
   StoreCut(const StoreCut&) = delete;
   StoreCut& operator=(const StoreCut&) = delete;
   ~StoreCut();
@@ -29,6 +33,7 @@ class StoreCut {
   Endpoint& endpoint_;
   std::string name_;
   std::vector<Version> versions_;
+  std::function<void()> on_step_;
   uint64_t attempt_ = 0;
 };
 

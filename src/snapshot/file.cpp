@@ -36,6 +36,14 @@ SnapshotError::SnapshotError(std::string_view action, const std::filesystem::pat
     : std::runtime_error(fmt::format("cannot {} {}: {}{}", action, quoted_path(path),
                                      cause.message(), advice_for(cause))) {}
 
+void throw_read_error(std::string_view action, const std::filesystem::path& path,
+                      std::error_code cause) {
+  if (cause == std::errc::no_such_file_or_directory || cause == std::errc::not_a_directory) {
+    throw BrokenSnapshot(action, path, cause);
+  }
+  throw SnapshotError(action, path, cause);
+}
+
 std::string quoted_path(const std::filesystem::path& path) {
   return fmt::format("{:?}", path.native());
 }
@@ -45,7 +53,9 @@ File::File(std::filesystem::path path, Mode mode)
       descriptor_(mode == Mode::kRead
                       ? open_to_read(AT_FDCWD, path_.c_str())
                       : open_at(AT_FDCWD, path_.c_str(), O_WRONLY | O_CREAT | O_EXCL)) {
-  if (descriptor_ < 0) fail(mode == Mode::kRead ? "open" : "create");
+  if (descriptor_ >= 0) return;
+  if (mode == Mode::kCreate) fail("create");
+  throw_read_error("open", path_, {errno, std::generic_category()});
 }
 
 File::~File() {

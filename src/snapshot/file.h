@@ -17,6 +17,16 @@ class SnapshotError : public std::runtime_error {
   SnapshotError(std::string_view action, const std::filesystem::path& path, std::error_code cause);
 };
 
+// A file of a snapshot is missing or damaged. Any other error says nothing about the snapshot.
+class BrokenSnapshot : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
+
+// Throws BrokenSnapshot if `cause` says that the file does not exist, and else SnapshotError.
+[[noreturn]] void throw_read_error(std::string_view action, const std::filesystem::path& path,
+                                   std::error_code cause);
+
 // In quotes, with control characters escaped.
 std::string quoted_path(const std::filesystem::path& path);
 

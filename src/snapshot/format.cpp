@@ -24,7 +24,7 @@ using PreambleBytes = std::array<char, sizeof(Preamble)>;
 constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
 
 [[noreturn]] void refuse(const fs::path& path, std::string_view fault) {
-  throw SnapshotError(
+  throw BrokenSnapshot(
       fmt::format("the snapshot file {} is damaged: {}; restore from another "
                   "snapshot, or from a good copy of this one",
                   quoted_path(path), fault));
@@ -89,6 +89,8 @@ void SnapshotFileWriter::add(const std::vector<Item>& items) {
 
 void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manifest); }
 
+void SnapshotFileWriter::add(const SnapshotOrigin& origin) { add_frame(origin); }
+
 SnapshotPart SnapshotFileWriter::finish() {
   file_.sync_and_close();
   part_.hash = hash_.result();
@@ -119,11 +121,30 @@ SnapshotManifest read_manifest(const fs::path& directory) {
     manifest = std::move(found);
   });
   if (!manifest) refuse(path, "it ends before its list of files");
+  if (manifest->parts.empty()) refuse(path, "it lists no files");
   if (manifest->generation.value >= kMaxGeneration) refuse(path, "its generation is out of range");
   if (!std::ranges::all_of(manifest->parts, is_plain_name)) {
     refuse(path, "it lists a file outside the snapshot");
   }
   return *std::move(manifest);
+}
+
+// The manifest has the hash of every file.
+uint64_t id_of(const SnapshotManifest& manifest) { return hash_of(encode(manifest)) | 1; }
+
+std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
+  const fs::path path = directory / kOriginName;
+  if (std::error_code error; !exists(path, error) && !error) return std::nullopt;
+  std::optional<SnapshotOrigin> origin;
+  read_frames<SnapshotOrigin>(path, [&](SnapshotOrigin&& found) { origin = std::move(found); });
+  if (!origin) refuse(path, "it ends before its record");
+  return origin;
+}
+
+void write_origin(const fs::path& directory, const SnapshotOrigin& origin) {
+  SnapshotFileWriter file(directory / kOriginName);
+  file.add(origin);
+  file.finish();
 }
 
 void read_part(const fs::path& directory, const SnapshotPart& part,

@@ -9,12 +9,14 @@
 #include "base/checksum.h"
 #include "snapshot/file.h"
 #include "wire/call.h"
+#include "wire/saving.h"
 
 // The files of a snapshot. docs/snapshot-format.md gives their bytes.
 namespace holdfast::core {
 
 inline constexpr uint32_t kSnapshotFormat = 1;
 inline constexpr std::string_view kManifestName = "manifest";
+inline constexpr std::string_view kOriginName = "origin";
 
 // One range's file.
 struct SnapshotPart {
@@ -31,6 +33,15 @@ struct SnapshotManifest {
   HOLDFAST_FIELDS(generation, parts)
 };
 
+// Who saved a snapshot of a series. The manifest does not list this file.
+struct SnapshotOrigin {
+  Lineage lineage;
+  uint64_t number = 0;  // That it was given, whatever it is called now.
+  bool by_jobs_saver = false;
+  uint64_t sealed_in = 0;  // If it was to be the job's last, the number of the view that said so.
+  HOLDFAST_FIELDS(lineage, number, by_jobs_saver, sealed_in)
+};
+
 // Writes a new file. Like everything here, it throws SnapshotError.
 class SnapshotFileWriter {
  public:
@@ -38,6 +49,7 @@ class SnapshotFileWriter {
 
   void add(const std::vector<Item>& items);
   void add(const SnapshotManifest& manifest);
+  void add(const SnapshotOrigin& origin);
   SnapshotPart finish();  // Syncs and closes the file.
 
   [[nodiscard]] uint64_t bytes() const { return part_.bytes; }
@@ -53,6 +65,11 @@ class SnapshotFileWriter {
 };
 
 SnapshotManifest read_manifest(const std::filesystem::path& directory);
+// The same for every copy of one snapshot, and for no other. Never 0.
+uint64_t id_of(const SnapshotManifest& manifest);
+
+std::optional<SnapshotOrigin> read_origin(const std::filesystem::path& directory);
+void write_origin(const std::filesystem::path& directory, const SnapshotOrigin& origin);
 
 // Hands over the items a page at a time, each checked first. Only the end of the file shows whether
 // it is the one that the manifest lists, so the items count for nothing if this throws.

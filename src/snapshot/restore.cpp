@@ -64,7 +64,7 @@ class Loader {
   void run(absl::FunctionRef<void(Rank)> read_share) {
     std::set<Rank> tried;
     Retrier retrier(role_.timeout);
-    for (uint32_t left = 0;;) {
+    for (std::pair<uint32_t, uint32_t> progress;;) {
       const LoadOrders orders = ask();
       if (!orders.failure.empty()) {
         // Leaving at once could take the view with the reason away from the others.
@@ -72,7 +72,8 @@ class Loader {
         throw SnapshotError(orders.failure);
       }
       if (orders.shares_left == 0) return;
-      if (std::exchange(left, orders.shares_left) != left) retrier.renew_limit();
+      const uint32_t left = orders.shares_left;
+      if (std::exchange(progress, {left, orders.steps}) != progress) retrier.renew_limit();
       const auto share =
           std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
       if (share == orders.shares.end()) {
@@ -86,6 +87,7 @@ class Loader {
   }
 
   void load(std::vector<Item>&& items) {
+    show_progress();
     for (Item& item : items) {
       batch_bytes_ += item.value.size();
       batch_.push_back(std::move(item));
@@ -96,6 +98,7 @@ class Loader {
  private:
   void load_share(Rank share, absl::FunctionRef<void(Rank)> read_share) {
     LoadReport report{share};
+    share_ = share;
     try {
       read_share(share);
       flush();
@@ -107,6 +110,16 @@ class Loader {
       report.failure = fmt::format("the restore failed on rank {}: {}", role_.rank, error.what());
     }
     ask(encode_value(report));
+  }
+
+  // The ranks that wait would otherwise time out during a long share. One report serves for all.
+  void show_progress() {
+    const Retrier::Clock::time_point now = Retrier::Clock::now();
+    if (now < shown_at_ + role_.timeout / 8) return;
+    shown_at_ = now;
+    const uint32_t steps = ask().steps;
+    if (std::exchange(steps_, steps) < steps) return;
+    ask(encode_value(LoadReport{.share = share_, .step = ++steps_}));
   }
 
   LoadOrders ask(Value report = {}) {
@@ -137,7 +150,10 @@ class Loader {
         if (outcomes[index].status != Status::kOk) calls.push_back(std::move(open[index]));
       }
       if (calls.empty()) return;
-      if (calls.size() < open.size()) retrier.renew();
+      if (calls.size() < open.size()) {
+        retrier.renew();
+        show_progress();
+      }
       open = std::move(calls);
     }
   }
@@ -178,6 +194,9 @@ class Loader {
   const RestoreRole& role_;
   std::vector<Item> batch_;
   size_t batch_bytes_ = 0;
+  Rank share_;
+  uint32_t steps_ = 0;
+  Retrier::Clock::time_point shown_at_ = Retrier::Clock::now();
 };
 
 }  // namespace
@@ -190,12 +209,16 @@ Restore::Restore(std::string path) : path_(std::move(path)) {
   }
 }
 
-// The manifest has the hash of every file.
-uint64_t Restore::snapshot_id() const { return hash_of(encode(manifest_)) | 1; }
+uint64_t Restore::snapshot_id() const { return id_of(manifest_); }
+
+void Restore::expect(uint64_t id) {
+  if (!problem_.empty() || snapshot_id() == id) return;
+  problem_ = fmt::format(
+      "{} is not the snapshot that rank 0 restores; give every rank the same HOLDFAST_RESTORE",
+      quoted_path(path_));
+}
 
 void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
-  // The ranks have agreed on the snapshot's ID, so none of them could read the manifest.
-  if (!problem_.empty() && !role.rejoined) throw SnapshotError(problem_);
   Loader loader(endpoint, layout, role);
   loader.run([&](Rank share) {
     if (!problem_.empty()) throw SnapshotError(problem_);

@@ -11,7 +11,6 @@ namespace holdfast::core {
 
 struct RestoreRole {
   uint32_t rank = 0;
-  bool rejoined = false;  // Such a rank needs the snapshot only if the restore is still under way.
   Duration timeout = std::chrono::seconds(300);  // For any wait in which nothing advances.
   std::function<bool()> interrupted;             // Optional; polled on the calling thread.
 };
@@ -21,14 +20,15 @@ struct RestoreRole {
 // (membership/view/restoring.h).
 class Restore {
  public:
-  // Reads the manifest. A failure is kept for run(), because a rank learns only later whether it
-  // is rejoining, and then it may need no snapshot: the job may have deleted it since.
+  // Reads the manifest. A failure is kept for run(), which tells all ranks of it if this one has a
+  // share to load.
   explicit Restore(std::string path);
 
   // For RankConfig: new versions are above all that the saved job had given out.
   [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
   // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
   [[nodiscard]] uint64_t snapshot_id() const;
+  void expect(uint64_t id);  // Makes it a problem if this is another snapshot.
   // Why the manifest could not be read; empty if it could.
   [[nodiscard]] const std::string& problem() const { return problem_; }
 

@@ -1,24 +1,23 @@
 #include "snapshot/save.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
 #include <thread>
 
-#include "snapshot/cut.h"
-#include "snapshot/retrier.h"
-#include "snapshot/writer.h"
+#include "snapshot/collector.h"
+#include "snapshot/series_entries.h"
 #include "wire/codec.h"
-#include "wire/view_image.h"
 
 namespace holdfast::core {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kPollWindow = 1024;
 constexpr int kMaxCutsLost = 32;
 
 void refuse_if_taken(const fs::path& target) {
@@ -40,7 +39,7 @@ fs::path target_of(const std::string& path) {
 }
 
 fs::path make_staging(const fs::path& target) {
-  fs::path staging = target.native() + ".partial-" + unique_suffix();
+  fs::path staging = fmt::format("{}{}{}", target.native(), kPartialMark, unique_suffix());
   if (staging.native().size() > kMaxKeyBytes) {
     throw std::invalid_argument(fmt::format(
         "a snapshot's absolute path may have at most {} bytes, and this one has {}",
@@ -52,96 +51,13 @@ fs::path make_staging(const fs::path& target) {
   return staging;
 }
 
-size_t count_ranges(Endpoint& endpoint, Retrier retrier) {
-  while (true) {
-    const Outcome outcome = endpoint.run({.op = Op::kView});
-    refuse_if_closed(outcome);
-    if (const auto view = decode_value<ViewImage>(outcome.value)) return view->ranges.size();
-    if (retrier.exhausted()) throw SnapshotError("the job does not answer; is it still running?");
-    std::this_thread::sleep_for(retrier.rest());
-  }
-}
-
-// Takes a cut, and polls each range's primary until it has written its part of it.
-class Collector {
- public:
-  Collector(Endpoint& endpoint, const std::string& staging, size_t ranges, Duration patience)
-      : endpoint_(endpoint), staging_(staging), cut_(endpoint, staging, ranges) {
-    cut_.take(patience);
-    manifest_.parts.resize(ranges);
-    for (uint32_t range = 0; range < ranges; ++range) {
-      pending_.push_back({{range}, Retrier(patience)});
-    }
-  }
-
-  // Returns nothing if a range lost its cut, as it does with its primary, before it was written.
-  std::optional<SnapshotManifest> collect() {
-    for (Retrier pace(Duration::max()); !pace.exhausted();) {
-      for (size_t first = 0; first < pending_.size(); first += kPollWindow) {
-        poll(std::span(pending_).subspan(first, std::min(kPollWindow, pending_.size() - first)));
-      }
-      if (cut_lost_) return std::nullopt;
-      std::erase_if(pending_, [](const Pending& pending) { return pending.written; });
-      if (pending_.empty()) break;
-      std::this_thread::sleep_for(pace.rest());
-    }
-    cut_.forget();
-    return std::move(manifest_);
-  }
-
- private:
-  struct Pending {
-    RangeId range;
-    Retrier retrier;
-    bool written = false;
-  };
-
-  void poll(std::span<Pending> window) {
-    std::vector<Call> calls;
-    for (const Pending& pending : window) {
-      calls.push_back({.op = Op::kSnapshot, .key = staging_, .target = pending.range.value});
-    }
-    std::vector<Outcome> outcomes(calls.size());
-    endpoint_.run(calls, outcomes);
-    for (size_t index = 0; index < window.size(); ++index) record(window[index], outcomes[index]);
-  }
-
-  void record(Pending& pending, const Outcome& outcome) {
-    refuse_if_closed(outcome);
-    std::optional<PartReport> report = decode_value<PartReport>(outcome.value);
-    if (!report) {
-      if (pending.retrier.exhausted()) throw unavailable_range(pending.range);
-      return;
-    }
-    pending.retrier.renew();
-    if (report->state == PartState::kFailed) {
-      throw SnapshotError(fmt::format("saving range {}: {}", pending.range.value, report->error));
-    }
-    if (report->state == PartState::kWriting) return;
-    if (report->state == PartState::kCutLost || report->cut != cut_.version_of(pending.range)) {
-      cut_lost_ = true;
-      return;
-    }
-    pending.written = true;
-    manifest_.generation = std::max(manifest_.generation, report->generation);
-    manifest_.parts[pending.range.value] = std::move(report->part);
-  }
-
-  Endpoint& endpoint_;
-  std::string staging_;
-  StoreCut cut_;
-  bool cut_lost_ = false;
-  std::vector<Pending> pending_;
-  SnapshotManifest manifest_;
-};
-
 // Removes what deposed primaries wrote, and makes sure that this node sees every listed file.
 void sweep(const fs::path& staging, const SnapshotManifest& manifest) {
   std::set<std::string> unseen;
   for (const SnapshotPart& part : manifest.parts) unseen.insert(part.name);
   std::error_code ignored;
   for (const fs::path& file : fs::directory_iterator(staging)) {
-    if (unseen.erase(file.filename()) == 0) remove(file, ignored);
+    if (unseen.erase(file.filename()) == 0 && file.filename() != kOriginName) remove(file, ignored);
   }
   // Opening a file gets past a network file system's cached listing.
   for (const std::string& name : unseen) const File file(staging / name, File::Mode::kRead);
@@ -163,12 +79,23 @@ void publish(const fs::path& staging, const fs::path& target, const SnapshotMani
   File(target.parent_path(), File::Mode::kRead).sync_and_close();
 }
 
-// Renamed first, so that no primary adds a file while the directory is being emptied.
-void discard(const fs::path& staging) {
-  std::error_code error;
-  fs::path doomed = staging.native() + "x";
-  rename(staging, doomed, error);
-  remove_all(error ? staging : doomed, error);
+// A program may name the next snapshot of the job's series itself.
+uint64_t number_in_series(const fs::path& target, const SeriesOptions& series) {
+  std::error_code ignored;
+  if (!equivalent(target.parent_path(), series.directory, ignored)) return 0;
+  return series_number(target.filename().native()).value_or(0);
+}
+
+// Adds a sign of life to each step, by which other savers tell this one from a dead one.
+SaveHooks touching(const fs::path& staging, SaveHooks hooks) {
+  hooks.on_step = [staging, on_step = std::move(hooks.on_step),
+                   next = Retrier::Clock::time_point()]() mutable {
+    if (on_step) on_step();
+    if (Retrier::Clock::now() < next) return;
+    next = Retrier::Clock::now() + std::chrono::seconds(1);
+    utimensat(AT_FDCWD, staging.c_str(), nullptr, 0);
+  };
+  return hooks;
 }
 
 SnapshotSummary summary_of(const fs::path& target, const SnapshotManifest& manifest) {
@@ -182,23 +109,59 @@ SnapshotSummary summary_of(const fs::path& target, const SnapshotManifest& manif
 
 }  // namespace
 
-SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience) {
+ViewImage view_to_save(Endpoint& endpoint, Duration patience) {
+  for (Retrier retrier(patience);; std::this_thread::sleep_for(retrier.rest())) {
+    const Outcome outcome = endpoint.run({.op = Op::kView});
+    refuse_if_closed(outcome);
+    if (auto view = decode_value<ViewImage>(outcome.value)) return *std::move(view);
+    if (retrier.exhausted()) throw SnapshotError("the job does not answer; is it still running?");
+  }
+}
+
+// Renamed first, so that it never seems whole and no primary adds a file while it is emptied.
+void discard_snapshot(const fs::path& path) {
+  const std::string name = path.filename();
+  const fs::path doomed =
+      path.parent_path() / fmt::format("{}{}{}", name.substr(0, name.rfind(kPartialMark)),
+                                       kPartialMark, unique_suffix());
+  std::error_code error;
+  rename(path, doomed, error);
+  remove_all(error ? path : doomed, error);
+}
+
+SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience,
+                              const SaveHooks& hooks, uint64_t number) {
   const fs::path target = target_of(path);
-  for (int cuts = 0; cuts < kMaxCutsLost; ++cuts) {
+  std::set<RangeId> stalled;
+  std::vector<RangeState> ranges_before;
+  // Failovers end some time, so only a cut that is lost while the ranges stand still counts.
+  for (int lost = 0, cuts = 1; lost < kMaxCutsLost; ++cuts) {
     const fs::path staging = make_staging(target);
-    absl::Cleanup abandon = [&] { discard(staging); };
-    const size_t ranges = count_ranges(endpoint, Retrier(patience));
-    const auto manifest = Collector(endpoint, staging, ranges, patience).collect();
+    absl::Cleanup abandon = [&] { discard_snapshot(staging); };
+    const ViewImage view = view_to_save(endpoint, patience);
+    if (std::exchange(ranges_before, view.ranges) == view.ranges) ++lost;
+    if (cuts % kMaxCutsLost == 0 && hooks.log) {
+      hooks.log(fmt::format("the save has begun {} times, as primaries keep changing", cuts));
+    }
+    if (number == 0) number = number_in_series(target, view.plan.series);
+    if (number > 0) {
+      const bool is_last = view.last_save.stage != LastSave::Stage::kOwed;
+      write_origin(staging, {view.plan.lineage, number, hooks.is_jobs_saver,
+                             is_last ? view.last_save.sealed_in.value : 0});
+    }
+    const SaveHooks steps = touching(staging, hooks);
+    const auto manifest =
+        PartCollector(endpoint, staging, view, patience, steps, stalled).collect();
     if (!manifest) continue;
     sweep(staging, *manifest);
     publish(staging, target, *manifest);
     std::move(abandon).Cancel();
     return summary_of(target, *manifest);
   }
-  throw SnapshotError(fmt::format(
-      "the snapshot began again {} times, as primaries kept changing or ran out of memory while "
-      "they wrote it; see `holdfast status`",
-      kMaxCutsLost));
+  throw SnapshotError(
+      fmt::format("the snapshot began again {} times, as primaries ran out of memory while "
+                  "they wrote it; see `holdfast status`",
+                  kMaxCutsLost));
 }
 
 }  // namespace holdfast::core

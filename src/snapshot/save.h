@@ -1,12 +1,17 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 
 #include "runtime/endpoint.h"
 #include "snapshot/format.h"
+#include "wire/view_image.h"
 
 namespace holdfast::core {
+
+inline constexpr std::string_view kPartialMark = ".partial-";
+inline constexpr Duration kSavePatience = std::chrono::seconds(60);
 
 struct SnapshotSummary {
   std::string path;  // Absolute.
@@ -14,11 +19,25 @@ struct SnapshotSummary {
   uint64_t bytes = 0;  // Of the files.
 };
 
+// For a caller that follows a save. The functions are optional.
+struct SaveHooks {
+  std::function<void()> on_step;  // Runs at least every few seconds. Throwing ends the save.
+  std::function<void(std::string_view)> log;
+  bool is_jobs_saver = false;  // The caller is the rank by which the job saves itself.
+};
+
 // Saves one instant of the store in the new directory `path`, which appears whole or not at all.
 // Works for a rank or a guest, and blocks until the directory is synced. It gives up on a range
-// that has been unavailable for `patience`. Throws std::invalid_argument for an unusable path, else
-// SnapshotError.
+// that has been unavailable for `patience`. A snapshot of a series, whose `number` is above 0, gets
+// an origin file. Throws std::invalid_argument for an unusable path, else SnapshotError.
 SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path,
-                              Duration patience = std::chrono::seconds(60));
+                              Duration patience = kSavePatience, const SaveHooks& hooks = {},
+                              uint64_t number = 0);
+
+// Throws SnapshotError if the job gives no view for `patience`.
+ViewImage view_to_save(Endpoint& endpoint, Duration patience = kSavePatience);
+
+// Removes a snapshot or a partial one, and never what a link points to. It reports no failure.
+void discard_snapshot(const std::filesystem::path& path);
 
 }  // namespace holdfast::core

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "snapshot/format.h"
-#include "snapshot/series.h"
+#include "snapshot/series_entries.h"
 #include "wire/codec.h"
 #include "wire/view_image.h"
 

@@ -1,98 +1,165 @@
 #include "snapshot/series.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <vector>
+
+#include "snapshot/series_entries.h"
+#include "snapshot/writer.h"
 
 namespace holdfast::core {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kSeriesPrefix = "snapshot-";
-constexpr std::string_view kPartialMark = ".partial-";
+// A saver touches its partial directory every second, and loses its cut after so long a pause.
+constexpr std::chrono::seconds kAbandonedAfter{30};
+constexpr int kMostNumbersTried = 8;
 
-struct SeriesEntry {
-  uint64_t number = 0;
-  bool is_partial = false;
-  fs::path path;
-};
+Ancestor identity_of(const SeriesEntry& entry) {
+  if (!entry.origin) return {0, entry.number};
+  return {entry.origin->lineage.launch, entry.origin->number};
+}
 
-// Newest first.
-std::vector<SeriesEntry> list_series(const fs::path& directory) {
-  std::vector<SeriesEntry> entries;
+bool includes(const std::vector<Ancestor>& ancestors, Ancestor snapshot) {
+  return std::ranges::any_of(ancestors, [&](const Ancestor& each) {
+    return each.launch == snapshot.launch && snapshot.last <= each.last;
+  });
+}
+
+bool is_own(const SeriesEntry& entry, const Lineage& lineage) {
+  return entry.origin && entry.origin->lineage.launch == lineage.launch;
+}
+
+// Removing a partial directory that is still in use fails that save, and harms nothing else.
+bool is_abandoned(const SeriesEntry& partial, const Lineage& lineage, bool is_jobs_saver) {
+  if (partial.origin) {
+    const Lineage& theirs = partial.origin->lineage;
+    // A claim stands until a whole snapshot says the same.
+    if (partial.origin->number == 0 && theirs.batch_job == lineage.batch_job) return false;
+    // A job has one saver at a time.
+    if (is_own(partial, lineage) && is_jobs_saver && partial.origin->by_jobs_saver) return true;
+    if (includes(lineage.ancestors, {theirs.launch, 0})) return true;
+    if (lineage.batch_job.supersedes(theirs.batch_job)) return true;
+  }
   std::error_code error;
-  for (fs::directory_iterator entry(directory, error); entry != end(entry);
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const size_t mark = name.find(kPartialMark);
-    if (uint64_t number = 0;
-        name.starts_with(kSeriesPrefix) &&
-        absl::SimpleAtoi(name.substr(0, mark).substr(kSeriesPrefix.size()), &number)) {
-      entries.push_back({number, mark != std::string::npos, entry->path()});
-    }
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    throw SnapshotError("list", directory, error);
-  }
-  std::ranges::sort(entries, std::greater{}, &SeriesEntry::number);
-  return entries;
+  const fs::file_time_type touched = last_write_time(partial.path, error);
+  return !error && fs::file_time_type::clock::now() - touched > kAbandonedAfter;
 }
 
-void check_whole(const fs::path& snapshot, size_t most_files) {
-  const SnapshotManifest manifest = read_manifest(snapshot);
-  if (manifest.parts.size() > most_files) return;
-  for (const SnapshotPart& part : manifest.parts) {
-    std::error_code error;
-    const uint64_t bytes = file_size(snapshot / part.name, error);
-    if (error) throw SnapshotError("read", snapshot / part.name, error);
-    if (bytes != part.bytes) {
-      throw SnapshotError(quoted_path(snapshot / part.name) + " has the wrong length");
-    }
+// Nothing if it cannot be read.
+std::optional<bool> wholeness_of(const SeriesEntry& entry) {
+  if (entry.origin_error) return std::nullopt;
+  try {
+    check_whole(entry.path);
+    return true;
+  } catch (const BrokenSnapshot&) {
+    return false;
+  } catch (const SnapshotError&) {
+    return std::nullopt;
   }
 }
 
-// A partial one just before the newest may be that of another asker, who is still at work.
-void prune(const SeriesOptions& series) {
+// A snapshot that cannot be read neither counts nor goes. A broken one does not count.
+void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
+  const std::vector<SeriesEntry> entries = list_series(series.directory);
+  const auto is_later = [&](const SeriesEntry& entry) { return supersedes(entry, lineage); };
+  if (std::ranges::any_of(entries, is_later)) {
+    throw SnapshotError(
+        fmt::format("batch job {} has been requeued, and its later run has taken over {}",
+                    lineage.batch_job.id, quoted_path(series.directory)));
+  }
   uint32_t kept = 0;
-  std::error_code ignored;  // The next save tries again.
-  for (const SeriesEntry& entry : list_series(series.directory)) {
-    if (entry.is_partial ? kept < 2 : kept++ < series.keep) continue;
-    remove(entry.path / kManifestName, ignored);  // First, so that the rest never seems whole.
-    remove_all(entry.path, ignored);
+  uint32_t own_kept = 0;
+  for (const SeriesEntry& entry : entries) {
+    if (entry.is_partial) {
+      const bool is_claim = entry.origin && entry.origin->number == 0;
+      if (own_kept >= (is_claim ? 1 : 2) || is_abandoned(entry, lineage, is_jobs_saver)) {
+        discard_snapshot(entry.path);
+      }
+      continue;
+    }
+    if (!is_own(entry, lineage) && !includes(lineage.ancestors, identity_of(entry))) continue;
+    const std::optional<bool> is_whole = wholeness_of(entry);
+    if (!is_whole) continue;
+    if (kept >= series.keep) {
+      discard_snapshot(entry.path);
+    } else if (*is_whole) {
+      ++kept;
+      own_kept += is_own(entry, lineage) ? 1 : 0;
+    }
   }
+}
+
+uint64_t newest_number(const fs::path& directory) {
+  const std::vector<SeriesEntry> entries = list_series(directory);
+  return entries.empty() ? 0 : entries.front().number;
 }
 
 }  // namespace
 
-SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series) {
+// The number is drawn before the cut. So the highest has every write that was acknowledged before
+// any of the others was asked for.
+SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
+                              const SaveHooks& hooks) {
   std::error_code error;
   fs::create_directories(series.directory, error);
   if (error) throw SnapshotError("create", series.directory, error);
-  const std::vector<SeriesEntry> entries = list_series(series.directory);
-  const uint64_t number = entries.empty() ? 1 : entries.front().number + 1;
-  SnapshotSummary summary = take_snapshot(
-      endpoint, fs::path(series.directory) / fmt::format("{}{:06}", kSeriesPrefix, number));
-  prune(series);
-  return summary;
+  const Lineage lineage = view_to_save(endpoint).plan.lineage;
+  prune(series, lineage, hooks.is_jobs_saver);
+  for (int tries = 1;; ++tries) {
+    const uint64_t number = std::max(newest_number(series.directory), lineage.newest_at_launch) + 1;
+    const fs::path target = fs::path(series.directory) / series_name(number);
+    SnapshotSummary summary;
+    try {
+      summary = take_snapshot(endpoint, target, kSavePatience, hooks, number);
+    } catch (const std::invalid_argument&) {
+      // Another saver has drawn the same number.
+      if (tries < kMostNumbersTried && exists(target, error)) continue;
+      throw;
+    }
+    try {
+      prune(series, lineage, hooks.is_jobs_saver);
+    } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.
+    }
+    return summary;
+  }
 }
 
-std::optional<fs::path> newest_in_series(const fs::path& directory, size_t most_files) {
-  std::string first_fault;
-  for (const SeriesEntry& entry : list_series(directory)) {
-    if (entry.is_partial) continue;
-    try {
-      check_whole(entry.path, most_files);
-      return entry.path;
-    } catch (const SnapshotError& fault) {
-      if (first_fault.empty()) first_fault = fault.what();
-    }
-  }
-  if (first_fault.empty()) return std::nullopt;
-  throw SnapshotError(
-      fmt::format("no snapshot in {} is whole: {}", quoted_path(directory), first_fault));
+void trace_lineage(Lineage& lineage, const fs::path& directory, const RestoreSource& source) {
+  const std::vector<SeriesEntry> entries = list_series(directory);
+  lineage.newest_at_launch = entries.empty() ? 0 : entries.front().number;
+  const auto parent = std::ranges::find_if(entries, [&](const SeriesEntry& entry) {
+    std::error_code ignored;
+    return source.id != 0 && equivalent(entry.path, source.path, ignored);
+  });
+  if (parent == entries.end() || parent->origin_error) return;
+  std::vector<Ancestor> all = {identity_of(*parent)};
+  if (parent->origin) std::ranges::copy(parent->origin->lineage.ancestors, std::back_inserter(all));
+  // Only those that still have a snapshot here are kept, so the list stays short.
+  std::erase_if(all, [&](const Ancestor& ancestor) {
+    return std::ranges::none_of(entries, [&](const SeriesEntry& entry) {
+      return entry.origin_error || identity_of(entry).launch == ancestor.launch;
+    });
+  });
+  lineage.ancestors = std::move(all);
+}
+
+// The claim is a partial directory with nothing but an origin, whose number is 0.
+void claim_series(const fs::path& directory, const BatchJob& job) {
+  if (job.run <= 1) return;
+  const std::vector<SeriesEntry> entries = list_series(directory);
+  const bool is_claimed = std::ranges::any_of(entries, [&](const SeriesEntry& entry) {
+    return entry.origin && entry.origin->lineage.batch_job == job;
+  });
+  if (is_claimed) return;
+  const uint64_t number = entries.empty() ? 1 : entries.front().number + 1;
+  const fs::path claim =
+      directory / fmt::format("{}{}{}", series_name(number), kPartialMark, unique_suffix());
+  std::error_code error;
+  create_directories(claim, error);
+  if (error) throw SnapshotError("create", claim, error);
+  write_origin(claim, {.lineage = {.batch_job = job}});
 }
 
 }  // namespace holdfast::core

@@ -1,26 +1,23 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
 #include "snapshot/save.h"
 
-// A directory of one job's snapshots, named snapshot-NUMBER, of which the newest few are kept.
+// Saving into a series, a directory of snapshots named snapshot-NUMBER. A job removes only what it
+// saved itself or descends from, as each snapshot's origin file shows.
 namespace holdfast::core {
 
-struct SeriesOptions {
-  std::string directory;  // Absolute. Empty if the job does not save itself.
-  Duration every{};       // Zero: only at close.
-  uint32_t keep = 2;
-};
+// Saves the next snapshot, and removes the oldest and what dead savers left behind. Throws
+// SnapshotError, also if a later run of the batch job has taken the series over.
+SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
+                              const SaveHooks& hooks = {});
 
-// Saves the next snapshot, and only then removes the oldest and what failed saves left behind.
-SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series);
+// For a launch that restores `source`: fills in what it descends from in `directory`.
+void trace_lineage(Lineage& lineage, const std::filesystem::path& directory,
+                   const RestoreSource& source);
 
-// The newest snapshot there whose manifest is sound and whose files have their lengths. The lengths
-// are left to the restore if there are more than `most_files`. Throws SnapshotError if the
-// directory cannot be listed, or if it has snapshots and none is whole.
-std::optional<std::filesystem::path> newest_in_series(const std::filesystem::path& directory,
-                                                      size_t most_files = SIZE_MAX);
+// Stops the earlier runs of a requeued job, whose nodes may live on, from saving or removing there.
+void claim_series(const std::filesystem::path& directory, const BatchJob& job);
 
 }  // namespace holdfast::core

@@ -44,6 +44,7 @@ Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string
     wake();
   }
   task->report.generation = generation;
+  task->report.progress = progress_;
   return {.value = encode_value(task->report)};
 }
 
@@ -119,6 +120,7 @@ std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::
       next_check = began + std::chrono::seconds(1);
     }
     const Outcome outcome = endpoint_->run(Call(next));
+    ++progress_;
     if (outcome.status == Status::kClosed) return std::nullopt;
     if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
     if (outcome.status != Status::kOk) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -20,8 +21,9 @@ struct PartReport {
   SnapshotPart part;
   Generation generation;  // Bounds the versions of erased keys too, which the file does not show.
   std::string error;
-  Version cut = 0;  // The version of the cut that was written.
-  HOLDFAST_FIELDS(state, part, generation, error, cut)
+  Version cut = 0;        // The version of the cut that was written.
+  uint64_t progress = 0;  // Rises while the writer advances, also with an earlier range.
+  HOLDFAST_FIELDS(state, part, generation, error, cut, progress)
 };
 
 // For names that no other process picks.
@@ -62,6 +64,7 @@ class SnapshotWriter {
   std::list<Task> tasks_;  // Oldest first.
   Endpoint* endpoint_ = nullptr;
   Thread thread_;
+  std::atomic<uint64_t> progress_ = 0;
   bool working_ = false;
   bool stopped_ = false;
 };

@@ -48,6 +48,8 @@ enum class Op : uint8_t {
   kJoin,     // `value` is a Join; see Joins for the answer.
   kRecover,  // `value` is a Recovery; returns once a view includes it.
   kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
+  kSaved,    // `value` is a SaveReport for the council; returns at once.
+  kStop,     // Asks the council to tell every `holdfast serve` to close; returns at once.
   kClose,    // Returns once the view is closing; kTimeout after `timeout`.
   // Returns once this rank has handed over all that it holds, or the job has closed. With
   // `argument` kAfterError it may return sooner, but never with a last copy.

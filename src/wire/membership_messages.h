@@ -131,8 +131,10 @@ struct Requests {
   std::vector<Leave> leaves;
   std::vector<Complaint> complaints;
   std::vector<Member> exited;
+  std::vector<SaveReport> saves;
+  std::vector<Member> stops;  // The ranks that have passed on `holdfast serve --stop`.
   HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
-                  exited)
+                  exited, saves, stops)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

@@ -44,11 +44,13 @@ struct Registration {
   Address address;                      // At which rank 0 can reach it now.
   bool fixed = false;                   // HOLDFAST_ADDRESS gave the address.
   std::vector<Attachment> attachments;  // One for each address of the meeting.
-  uint64_t process = 0;   // A random number, which tells two claimants of a rank apart.
-  uint64_t replaces = 0;  // An earlier claimant that was found dead.
-  uint64_t budget = 0;    // HOLDFAST_MEMORY, if that is set.
+  uint64_t process = 0;        // A random number, which tells two claimants of a rank apart.
+  uint64_t replaces = 0;       // An earlier claimant that was found dead.
+  uint64_t budget = 0;         // HOLDFAST_MEMORY, if that is set.
+  bool has_series = false;     // HOLDFAST_SNAPSHOT_DIR is set.
+  bool is_first_life = false;  // Its launcher says that it is no restart.
   HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
-                  address, fixed, attachments, process, replaces, budget)
+                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life)
 };
 
 // One try to launch the job, on one network.
@@ -100,13 +102,21 @@ struct RegistrationAnswers {
   HOLDFAST_FIELDS(all)
 };
 
+// What a new job starts from, as rank 0 decides it.
+struct Outset {
+  Generation first_generation{1};
+  SavePlan plan;
+  HOLDFAST_FIELDS(first_generation, plan)
+};
+
 // What view 0 is made from.
 struct Roster {
   std::vector<Site> sites;
   std::vector<Address> addresses;
   std::vector<uint64_t> budgets;
   std::vector<Kernel> kernels;
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels)
+  Outset outset;
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

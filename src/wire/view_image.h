@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "wire/saving.h"
 
 namespace holdfast::core {
 
@@ -190,14 +191,16 @@ struct Fork {
 struct LoadReport {
   Rank share;
   std::string failure;
+  uint32_t step = 0;  // Above 0, it says only that the load advances, as RestoreState's next step.
   bool operator==(const LoadReport&) const = default;
-  HOLDFAST_FIELDS(share, failure)
+  HOLDFAST_FIELDS(share, failure, step)
 };
 
 struct RestoreState {
   std::vector<Rank> shares;  // Those not yet loaded, sorted. While there are any, users must wait.
   std::string failure;
-  HOLDFAST_FIELDS(shares, failure)
+  uint32_t steps = 0;  // Rises now and then while a long share is being loaded.
+  HOLDFAST_FIELDS(shares, failure, steps)
 };
 
 // What the council decides. Every rank derives the next view from it by View::advance.
@@ -217,9 +220,11 @@ struct Change {
   std::optional<Fork> fork;
   std::vector<std::pair<Member, BadPath>> bad_paths;  // For some of `silent`.
   std::vector<Member> exited;                         // By the word of their machine's kernel.
+  std::vector<SaveReport> saves;
+  bool servers_stop = false;
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author, leaves, fork, bad_paths, exited)
+                  loads, author, leaves, fork, bad_paths, exited, saves, servers_stop)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -237,8 +242,11 @@ struct ViewImage {
   std::vector<Epoch> era_ends;  // The last view that counts of each earlier era.
   uint64_t capacity = 0;        // From safe_capacity.
   Kernel only_kernel;           // If the whole job was launched on one.
+  SavePlan plan;
+  LastSave last_save;
+  bool servers_stop = false;  // `holdfast serve --stop` has been run.
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends, capacity, only_kernel)
+                  era_ends, capacity, only_kernel, plan, last_save, servers_stop)
 };
 
 }  // namespace holdfast::core

@@ -68,6 +68,46 @@ TEST_F(Dispatch, OnlyARestartThatJoinedIsWaitedForOnceTheStoreHasFinished) {
   EXPECT_EQ(roster.exit_code, 5);
 }
 
+TEST_F(Dispatch, ARankThatFailsOnItsSpareBeforeItJoinsFailsTheJob) {
+  start();
+  evidence.nodes["b"] = NodeHealth::kGone;
+  decide();
+  exit_ranks({0, 1, 4, 5, 6, 7});
+  exit_ranks({3}, 5, 1);
+  evidence.store = {.has_finished = true};
+  decide();
+  EXPECT_EQ(roster.exit_code, 5);
+}
+
+TEST_F(Dispatch, AFailureOnALostNodeCountsIfASpareWasLeftUnused) {
+  start();
+  evidence.nodes["b"] = NodeHealth::kGone;
+  exit_ranks({0, 1, 2, 4, 5, 6, 7});
+  exit_ranks({3}, 1);
+  evidence.store = {.has_finished = true};
+  decide();
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
+TEST_F(Dispatch, EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot) {
+  start(2);
+  evidence.store.launch = 7;
+  evidence.exit_codes[{true, 0, 0}] = 0;
+  decide();
+  EXPECT_EQ(roster.members[0].exit_code, 0);
+  evidence.store.launch = 8;
+  decide();
+  EXPECT_THAT(roster.members, ElementsAre(MemberRun{1}, MemberRun{1}));
+}
+
+TEST_F(Dispatch, MembersFailIfTheirStoreNeverStarts) {
+  start(2);
+  evidence.store = {};
+  exit_ranks({0, 1, 2, 3, 4, 5, 6, 7}, 1);
+  decide();
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
 TEST_F(Dispatch, ALostNodeThatNoSpareReplacedMayComeBack) {
   start();
   evidence.nodes["s"] = evidence.nodes["c"] = NodeHealth::kSilent;

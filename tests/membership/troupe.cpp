@@ -53,9 +53,11 @@ void Troupe::Actor::step() {
   due_ = std::min({router.tick(), membership.tick()});
 }
 
-Troupe::Troupe(std::vector<Site> sites, uint32_t links) : settings_{.link_budget = links} {
+Troupe::Troupe(std::vector<Site> sites, uint32_t links, SavePlan plan)
+    : settings_{.link_budget = links} {
   auto layout = std::make_shared<Layout>(std::move(sites), 0);
-  latest_ = View::launch(layout, std::vector<Address>(layout->size()));
+  latest_ = View::launch(layout, std::vector<Address>(layout->size()), {1}, false, {}, {},
+                         std::move(plan));
   for (uint32_t index = 0; index < layout->size(); ++index) {
     const Member who{{index}};
     actors_[who] = std::make_unique<Actor>(*this, who, latest_);

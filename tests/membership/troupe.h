@@ -77,7 +77,7 @@ class Troupe {
     Time due_ = Time::min();
   };
 
-  explicit Troupe(std::vector<Site> sites, uint32_t links = 384);
+  explicit Troupe(std::vector<Site> sites, uint32_t links = 384, SavePlan plan = {});
   Troupe(uint32_t nodes, uint32_t ranks_per_node, uint32_t nodes_per_domain, uint32_t links = 384)
       : Troupe(uniform_sites(nodes, ranks_per_node, nodes_per_domain), links) {}
 

@@ -66,7 +66,8 @@ Outcome FakeJob::apply(const Call& call) {
     case Op::kSnapshot:
       return hosts_.at(primary).answer({call.target}, generation, call.key);
     case Op::kView:
-      return {.value = encode_value(ViewImage{.ranges = std::vector<RangeState>(kRanges)})};
+      return {.value = encode_value(
+                  ViewImage{.ranges = std::vector(kRanges, RangeState{generation}), .plan = plan})};
     default:
       return {};
   }

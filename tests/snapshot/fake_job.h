@@ -39,6 +39,7 @@ class FakeJob : public Endpoint {
   // Set these before the first call, or from `intercept`.
   Generation generation{1};
   ViewPtr view;  // For Op::kLoaded.
+  SavePlan plan;
   unsigned fault_percent = 0;
   size_t primary = 0;  // Which of two hosts answers Op::kSnapshot.
   // May answer a call in the job's place. It runs under the job's lock.

@@ -82,8 +82,8 @@ TEST_F(Load, EveryRankHearsThatItDoesNotFit) {
 
 TEST_F(Load, ARejoiningRankLoadsNothingAndNeedsNoSnapshot) {
   launch(2, /*restoring=*/false);
-  Restore(path).run(job, *layout, {.rejoined = true});
-  Restore(root / "deleted").run(job, *layout, {.rejoined = true});
+  Restore(path).run(job, *layout, {});
+  Restore(root / "deleted").run(job, *layout, {});
   EXPECT_TRUE(job.contents().empty());
 }
 
@@ -91,11 +91,12 @@ TEST_F(Load, NobodyOpensAHalfLoadedStore) {
   launch(2);
   const Restore restore(path);
   EXPECT_THAT(thrown([&] {
-                restore.run(job, *layout, {0, false, kShortly});
+                restore.run(job, *layout, {0, kShortly});
               }),
               HasSubstr("only 1 of 2 shares"));
+  // As a restart of that rank would.
   EXPECT_THAT(thrown([&] {
-                restore.run(job, *layout, {0, true, kShortly});
+                restore.run(job, *layout, {0, kShortly});
               }),
               HasSubstr("only 1 of 2 shares"));
 }
@@ -103,7 +104,7 @@ TEST_F(Load, NobodyOpensAHalfLoadedStore) {
 TEST_F(Load, TheLastRankLeftLoadsEveryShare) {
   launch(3);
   job.view = View::advance(job.view, {.silent = {{{1}}}, .dead = {{{2}}}});
-  Restore(path).run(job, *layout, {0, false, kShortly});
+  Restore(path).run(job, *layout, {0, kShortly});
   EXPECT_TRUE(job.contents() == saved);
 }
 

@@ -7,6 +7,7 @@
 #include "flow/timing.h"
 #include "snapshot/save.h"
 #include "snapshot/series.h"
+#include "snapshot/series_entries.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -95,6 +96,45 @@ TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
     resize_file(path / name / read_manifest(path / name).parts[2].name, 20);
   }
   EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("has the wrong length"));
+}
+
+TEST_F(Save, TheAskerWritesARangeWhosePrimaryHasStalledAndSaysSo) {
+  FakeJob job(sample_contents(100));
+  job.intercept = [](const Call& call) -> std::optional<Outcome> {
+    if (call.op != Op::kSnapshot || call.target != 3) return std::nullopt;
+    return Outcome{.value = encode_value(PartReport{})};
+  };
+  std::string log;
+  take_snapshot(job, path, seconds(2), {.log = [&](std::string_view line) { log += line; }});
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_THAT(log, HasSubstr("the save has stalled"));
+}
+
+TEST_F(Save, FailsInTheEndIfNoFileGrows) {
+  FakeJob job(sample_contents(100));
+  job.intercept = [](const Call& call) -> std::optional<Outcome> {
+    if (call.op != Op::kSnapshot) return std::nullopt;
+    return Outcome{.value = encode_value(PartReport{})};
+  };
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path, milliseconds(50)); }),
+              HasSubstr("nothing has been written"));
+  EXPECT_TRUE(is_empty(root));
+}
+
+TEST_F(Save, OutlastsAnyNumberOfFailoversButNotCutsThatAreLostWithoutOne) {
+  for (const bool fails_over : {true, false}) {
+    FakeJob job(sample_contents(10));
+    int cuts = 0;
+    job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+      if (call.target != 3) return std::nullopt;
+      if (call.op == Op::kCut && ++cuts <= 40 && fails_over) job.generation = job.generation.next();
+      if (call.op != Op::kSnapshot || cuts > 40) return std::nullopt;
+      return Outcome{.value = encode_value(PartReport{PartState::kCutLost})};
+    };
+    EXPECT_THAT(thrown([&] { take_snapshot(job, path); }),
+                HasSubstr(fails_over ? kNoError : "began again 32 times"));
+    remove_all(path);
+  }
 }
 
 TEST_F(Save, RecordsGenerationsThatNoSurvivingKeyShows) {

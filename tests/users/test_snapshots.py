@@ -7,7 +7,7 @@ import threading
 import unittest
 
 import holdfast
-from jobs import JobTest, Test, eventually, run_job
+from jobs import HOLDFAST, JobTest, Test, eventually, run_job, shell
 
 # Each writer counts up through its keys in turn, so at any one instant they fall by at most one.
 LANES = 24
@@ -98,6 +98,55 @@ class Series(Test):
         env = {"HOLDFAST_SNAPSHOT_DIR": series}
         output = run_job(sys.executable, "-c", spoil, nodes=1, env=env, code=1)
         self.assertIn("without its last snapshot", output)
+
+
+# All ranks abort together in each of their first two lives. The first saves, if it can.
+ALL_DIE = """
+import holdfast, os, resource, time
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+life = int(os.environ["HOLDFAST_RESTARTS"])
+def meet(place):
+    open(f"{place}.{life}.{os.environ['HOLDFAST_RANK']}", "w").close()
+    while not all(os.path.exists(f"{place}.{life}.{rank}") for rank in range(3)):
+        time.sleep(0.01)
+meet("start")  # So no rank of the last life still runs.
+with holdfast.open(retry_for=60) as store:
+    if life == 0:
+        store.put(f"result/{store.rank}", b"")
+        store.barrier("stored")
+        if store.rank == 0 and "HOLDFAST_SNAPSHOT_DIR" in os.environ:
+            store.snapshot(os.environ["HOLDFAST_SNAPSHOT_DIR"] + "/snapshot-000001").wait()
+        store.barrier("saved")
+    if life < 2:
+        meet("end")
+        os.abort()
+    print(f"found {len(list(store.scan('result/')))} results")
+"""
+
+
+class AllRanksDie(Test):
+    def run_job(self, **options):
+        command = [HOLDFAST, "run", "--nodes", 3, "--respawn", "--", sys.executable, "-c", ALL_DIE]
+        return shell(*command, cwd=self.scratch, **options)
+
+    def test_the_job_resumes_from_its_snapshot_each_time(self):
+        output = self.run_job(env={"HOLDFAST_SNAPSHOT_DIR": self.scratch / "series"})
+        self.assertEqual(output.count("all ranks had died"), 2, output)
+        self.assertEqual(output.count("found 3 results"), 3, output)
+
+    def test_with_no_snapshot_it_fails(self):
+        output = self.run_job(code=1)
+        self.assertIn("starts no empty store", output)
+        self.assertNotIn("found", output)
+
+
+class Ending(Test):
+    def test_a_job_is_saved_though_no_rank_closes(self):
+        series = self.scratch / "series"
+        program = "import holdfast\nwith holdfast.open(retry_for=60) as store:\n"
+        program += "    store.add('count'); store.barrier('counted'); raise SystemExit(3)"
+        run_job(sys.executable, "-c", program, env={"HOLDFAST_SNAPSHOT_DIR": series}, code=3)
+        self.assertEqual(holdfast.open_snapshot(series).get("count").value[0], 6)
 
 
 class Periodic(JobTest):

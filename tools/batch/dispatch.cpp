@@ -15,6 +15,7 @@ class Dispatcher {
 
   std::vector<std::string> run() {
     roster_.needs_nodes = false;
+    review_store();
     for (size_t index = 0; index < roster_.slots.size(); ++index) review_slot(index);
     for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
     roster_.exit_code = exit_code();
@@ -53,6 +54,22 @@ class Dispatcher {
     if (!store.is_running) return health == NodeHealth::kSilent;
     return count_in(store.down, slot) == slot.ranks &&
            (health == NodeHealth::kSilent || (slot.moves == 0 && count_in(store.dead, slot) > 0));
+  }
+
+  // A store that takes the place of a dead one has gone back to a snapshot. So every member must go
+  // back too, even one that has finished.
+  void review_store() {
+    const uint64_t launch = evidence_.store.launch;
+    if (launch == 0) return;
+    const uint64_t before = std::exchange(roster_.launch, launch);
+    if (before == 0 || before == launch || roster_.members.empty()) return;
+    lines_.emplace_back("the store has resumed from a snapshot; restarting all members");
+    for (MemberRun& run : roster_.members) run = {run.attempt + 1};
+  }
+
+  [[nodiscard]] bool has_any_rank_ended() const {
+    return std::ranges::any_of(evidence_.exit_codes,
+                               [](const auto& each) { return !each.first.is_member; });
   }
 
   void review_slot(size_t index) {
@@ -107,6 +124,9 @@ class Dispatcher {
                               });
     if (code == 0) {
       run.exit_code = 0;
+    } else if (roster_.launch == 0 && has_any_rank_ended()) {
+      lines_.push_back(fmt::format("member {} has no store, as that did not start", member));
+      run.exit_code = 1;
     } else if (const bool is_cut_short = std::ranges::any_of(slots, &Slot::is_lost);
                is_cut_short || (code && !evidence_.can_start_steps)) {
       if (evidence_.can_start_steps && evidence_.store.is_running && has_spare_to_come()) return;
@@ -147,9 +167,11 @@ class Dispatcher {
       for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
         const std::optional<uint32_t> code = code_of(slot, rank);
         // A rank that was restarted as the store closed has nothing to join.
-        const bool came_too_late = slot.moves > 0 && evidence_.store.has_finished &&
+        const bool came_too_late = !code && slot.moves > 0 && evidence_.store.has_finished &&
                                    !evidence_.store.restarted.contains(rank);
-        if (code != 0 && (slot.is_lost || came_too_late)) continue;
+        // A failure on a lost node is the node's, unless a spare could have done the work.
+        const bool is_lost = slot.is_lost && (!code || !has_spare_to_come());
+        if (code != 0 && (is_lost || came_too_late)) continue;
         if (!code) return std::nullopt;
         highest = std::max(highest, code);
       }

@@ -22,10 +22,11 @@ struct StoreNews {
   bool is_running = false;
   bool has_finished = false;
   bool is_unreachable = false;  // It has started and not finished, but does not answer.
+  uint64_t launch = 0;          // 0 until the job's own store is on record.
   std::set<uint32_t> down;
   std::set<uint32_t> dead;       // Of those that are down.
   std::set<uint32_t> silent;     // Likewise.
-  std::set<uint32_t> restarted;  // Those that have rejoined at some time.
+  std::set<uint32_t> restarted;  // Of the ranks that have moved, those that have rejoined.
 };
 
 struct Evidence {

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
@@ -13,14 +15,24 @@ namespace {
 // Their tasks hang in MPI, and their srun may have gone with its node.
 void cancel_steps_named(const std::string& name, const Orders& orders) {
   const std::optional<std::string> steps =
-      Errand({{"squeue", "--steps", "--noheader", "--jobs=" + orders.job, "--format=%j|%i"}})
+      Errand(slurm_command(
+                 {"squeue", "--steps", "--noheader", "--jobs=" + orders.job, "--format=%j|%i"}))
           .await();
   for (const auto line : absl::StrSplit(steps.value_or(""), '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, '|');
     if (fields.size() == 2 && fields[0] == name) {
-      Errand({{"scancel", "--signal=KILL", fields[1]}}).await();
+      Errand(slurm_command({"scancel", "--signal=KILL", fields[1]})).await();
     }
   }
+}
+
+// Returns whether it had to wait.
+bool await_controller(const Orders& orders) {
+  bool was_down = false;
+  for (; !Errand(status_query(orders.job)).await(); was_down = true) {
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+  }
+  return was_down;
 }
 
 }  // namespace
@@ -34,7 +46,6 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   }
   const std::string name = fmt::format("member-{}", member);
   const uint32_t attempt = roster->members[member].attempt;
-  if (attempt > 0) cancel_steps_named(name, *orders);
 
   const size_t width = roster->slots_per_member();
   std::vector<std::string> nodes;
@@ -53,8 +64,17 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   Launch launch = step_launch(*orders, words);
   launch.environment["HOLDFAST_MEMBER"] = std::to_string(member);
   launch.environment["HOLDFAST_MEMBERS"] = std::to_string(roster->members.size());
-  launch.environment["HOLDFAST_RESTARTS"] = std::to_string(attempt);
-  return shell_code_of(Process(launch).wait());
+  // No step starts while Slurm's controller is down, which is no failure of the member's.
+  for (uint32_t restarts = attempt;; restarts = std::max(attempt, 1U)) {
+    if (restarts > 0) {
+      await_controller(*orders);
+      cancel_steps_named(name, *orders);
+    }
+    launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
+    const int code = shell_code_of(Process(launch).wait());
+    if (code == 0 || !await_controller(*orders)) return code;
+    board.announce(fmt::format("Slurm answers again; restarting member {}", member));
+  }
 }
 
 }  // namespace holdfast::tools

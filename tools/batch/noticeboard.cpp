@@ -21,12 +21,13 @@ fs::path output_path(const fs::path& directory, Ending process) {
          fmt::format("{}-{}.out", process.is_member ? "member" : "rank", process.number);
 }
 
-void Noticeboard::create(const Orders& orders) const {
-  fs::remove_all(path_);
-  for (const char* folder : {"nodes", "exits"}) fs::create_directories(path_ / folder);
+bool Noticeboard::create(const Orders& orders) const {
+  if (!fs::create_directory(path_)) return false;
   // It says what the tasks run, so no other user may write here.
   fs::permissions(path_, fs::perms::owner_all);
+  for (const char* folder : {"nodes", "exits"}) fs::create_directory(path_ / folder);
   replace("orders", core::encode(orders));
+  return true;
 }
 
 std::string Noticeboard::contents_of(const std::string& name) const {
@@ -42,8 +43,29 @@ std::string Noticeboard::contents_of(const std::string& name) const {
 
 void Noticeboard::replace(const std::string& name, std::string_view bytes) const {
   const fs::path draft = path_ / fmt::format("{}.{:x}", name, core::random_number());
-  write_file(draft, bytes);
-  fs::rename(draft, path_ / name);
+  try {
+    write_file(draft, bytes);
+    fs::rename(draft, path_ / name);
+  } catch (const std::system_error&) {
+    std::error_code ignored;
+    fs::remove(draft, ignored);
+    throw;
+  }
+}
+
+void Noticeboard::post(const Roster& roster) const {
+  try {
+    replace("roster", core::encode(roster));
+  } catch (const std::system_error&) {
+    std::error_code ignored;
+    last_write_time(path_ / "roster", fs::file_time_type::clock::now(), ignored);
+    throw;
+  }
+}
+
+fs::file_time_type Noticeboard::roster_touched() const {
+  std::error_code ignored;
+  return last_write_time(path_ / "roster", ignored);
 }
 
 // The name says it all, so one listing gives every code.

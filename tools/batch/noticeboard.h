@@ -17,7 +17,7 @@ class Noticeboard {
  public:
   explicit Noticeboard(std::filesystem::path path) : path_(std::move(path)) {}
 
-  void create(const Orders& orders) const;  // Replaces whatever is there.
+  [[nodiscard]] bool create(const Orders& orders) const;  // False if the name is taken.
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path job_directory() const { return path_.parent_path(); }
 
@@ -29,7 +29,9 @@ class Noticeboard {
   }
   [[nodiscard]] std::map<Ending, uint32_t> exit_codes() const;
 
-  void post(const Roster& roster) const { replace("roster", core::encode(roster)); }
+  // In a full directory it still changes roster_touched(), which shows that the supervisor lives.
+  void post(const Roster& roster) const;
+  [[nodiscard]] std::filesystem::file_time_type roster_touched() const;
   void post(const std::string& node, const NodeReport& report) const {
     replace("nodes/" + node, core::encode(report));
   }

@@ -1,5 +1,6 @@
 #include "tools/batch/script.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -7,13 +8,12 @@
 #include <algorithm>
 #include <thread>
 
-#include "config/options.h"
 #include "config/sources.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
+#include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
 #include "tools/batch/supervisor.h"
-#include "tools/launcher/job_notes.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
 
@@ -28,7 +28,6 @@ constexpr size_t kFilesRelayedPerTick = 100;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
-constexpr std::string_view kSnapshotDir = "HOLDFAST_SNAPSHOT_DIR";
 
 std::string variable(const char* name) { return core::process_environment(name); }
 
@@ -71,7 +70,7 @@ class Script {
   int run() {
     relay_.follow(directory_ / "launch.out");
     std::optional<Roster> roster;
-    for (uint32_t attempt = 0; !roster; ++attempt) roster = start_step(attempt);
+    while (!roster) roster = start_step();
     for (uint32_t rank = 0; rank < roster->size(); ++rank) {
       relay_.follow(output_path(directory_, {false, rank}));
     }
@@ -133,40 +132,13 @@ class Script {
   }
 
   void prepare_directory(const std::string& id) {
-    const fs::path first =
-        fs::absolute(fs::path(variable("SLURM_SUBMIT_DIR")) / ("holdfast-" + id));
-    const std::string suffix =
-        orders_.restart_count > 0 ? fmt::format(".{}", orders_.restart_count) : "";
-    const std::string named = variable("HOLDFAST_DIR");
-    const fs::path lasting = named.empty() ? first : fs::absolute(named) / ("holdfast-" + id);
-    directory_ = named.empty() ? fs::path(first.native() + suffix) : fs::absolute(named);
-    board_prefix_ = fmt::format("launch-{}{}", id, suffix);
-    for (const fs::path& path : {directory_, lasting}) {
-      std::error_code error;
-      fs::create_directories(path, error);
-      if (!error) continue;
-      throw std::runtime_error(fmt::format(
-          "cannot create {:?}: {}; submit the job from a directory that all nodes can write, or "
-          "set HOLDFAST_DIR to one",
-          path.native(), error.message()));
-    }
-    JobNotes(directory_).clear();
-    environment_["HOLDFAST_DIR"] = directory_;
-
-    const core::SeriesOptions series = core::series_options([&](const char* name) {
-      const bool is_default = name == kSnapshotDir && variable(name).empty();
-      return is_default ? (lasting / "snapshots").native() : variable(name);
-    });
-    JobNotes(directory_).note_series(series);
-    orders_.snapshots = series.directory;
-    if (!(variable("HOLDFAST_SNAPSHOT_EVERY") + variable("HOLDFAST_SNAPSHOT_KEEP")).empty()) {
-      environment_[std::string(kSnapshotDir)] = series.directory;
-    }
-    // A snapshot that was there before the first run is another job's.
-    const fs::path mark = lasting / "earlier-snapshot";
-    const std::string newest = core::newest_in_series(orders_.snapshots).value_or("");
-    if (orders_.restart_count == 0 || !exists(mark)) write_file(mark, newest);
-    if (!newest.empty() && newest != read_file(mark)) environment_["HOLDFAST_RESTORE"] = newest;
+    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1});
+    directory_ = std::move(prepared.path);
+    board_prefix_ = "launch-" + prepared.run_name;
+    environment_ = std::move(prepared.environment);
+    news_ = std::move(prepared.news);
+    orders_.store_job = std::move(prepared.store_job);
+    orders_.earlier_launch = prepared.earlier_launch;
   }
 
   // Slurm tells tasks their place only in the cluster's default topology.
@@ -189,9 +161,10 @@ class Script {
 
   [[nodiscard]] Launch step() const {
     // The site's defaults may end a step when one task ends or runs out of memory.
-    Launch launch{{"srun", "--job-name=ranks", "--no-kill", "--input=none", "--open-mode=append",
-                   "--output=" + (directory_ / "launch.out").native()},
-                  environment_};
+    Launch launch{
+        {"srun", "--job-name=ranks", "--no-kill", "--input=none", "--open-mode=append",
+         "--output=" + absl::StrReplaceAll((directory_ / "launch.out").native(), {{"%", "%%"}})},
+        environment_};
     launch.environment.insert({{"SLURM_KILL_BAD_EXIT", "0"},
                                {"SLURM_WAIT", "0"},
                                {"SLURM_OOM_KILL_STEP", "0"},
@@ -243,9 +216,12 @@ class Script {
   }
 
   // Returns once every node has reported, or nothing if the step must be tried on fewer nodes.
-  std::optional<Roster> start_step(uint32_t attempt) {
-    board_.emplace(directory_ / fmt::format("{}-{}", board_prefix_, attempt));
-    board_->create(orders_);
+  std::optional<Roster> start_step() {
+    // An earlier step's tasks may still use their board, also those of an earlier `launch`.
+    for (uint32_t number = 0;; ++number) {
+      board_.emplace(directory_ / fmt::format("{}-{}", board_prefix_, number));
+      if (board_->create(orders_)) break;
+    }
     srun_.emplace(step());
     std::vector<std::pair<std::string, uint32_t>> heard = nodes_;
     size_t count = 0;
@@ -272,11 +248,9 @@ class Script {
 
   int supervise(Roster roster) {
     // They are meant for the ranks, or mean that Slurm is about to kill this process anyway.
-    Interrupts interrupts{SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2};
+    Interrupts interrupts{SIGTERM, SIGINT, SIGHUP};
     StartWatch start(directory_);
-    if (environment_.contains("HOLDFAST_RESTORE")) {
-      board_->announce(fmt::format("resuming from {:?}", environment_["HOLDFAST_RESTORE"]));
-    }
+    for (const std::string& line : news_) board_->announce(line);
     board_->post(roster);
     std::optional<Supervisor> supervisor(std::in_place, *board_, orders_, std::move(roster));
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
@@ -315,6 +289,7 @@ class Script {
   bool uses_mpi_ = false;
   fs::path directory_;
   std::string board_prefix_;
+  std::vector<std::string> news_;
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;

@@ -73,8 +73,14 @@ Launch step_launch(const Orders& orders, const std::vector<std::string>& words) 
   return launch;
 }
 
+Launch slurm_command(std::vector<std::string> words) {
+  return {.command = std::move(words),
+          .hidden = {"SQUEUE_", "SCANCEL_", "SCONTROL_", "SLURM_CLUSTERS=", "SLURM_TIME_FORMAT="}};
+}
+
 Launch status_query(const std::string& job) {
-  return {{"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%T|%r|%L|%l|%N"}};
+  return slurm_command({"squeue", "--noheader", "--all", "--states=all", "--jobs=" + job,
+                        "--format=job|%T|%r|%L|%l|%N"});
 }
 
 std::optional<JobStatus> parse_status(std::string_view output) {
@@ -90,7 +96,7 @@ std::optional<JobStatus> parse_status(std::string_view output) {
 
 std::string partition_topology(const std::string& partition) {
   const auto show = [](std::string what, std::string name) {
-    Errand errand({{"scontrol", "show", std::move(what), std::move(name)}});
+    Errand errand(slurm_command({"scontrol", "show", std::move(what), std::move(name)}));
     if (const std::optional<std::string> output = errand.await()) return *output;
     throw std::runtime_error("scontrol failed: " + errand.output());
   };

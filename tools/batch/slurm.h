@@ -45,6 +45,8 @@ std::string own_slurm_node();
 // those of the caller's step would shape the new one.
 Launch step_launch(const Orders& orders, const std::vector<std::string>& words);
 
+// A command such as squeue, without the variables by which a user changes what it selects or shows.
+Launch slurm_command(std::vector<std::string> words);
 Launch status_query(const std::string& job);
 std::optional<JobStatus> parse_status(std::string_view output);
 

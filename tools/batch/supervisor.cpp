@@ -1,6 +1,6 @@
 #include "tools/batch/supervisor.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "directory/directory.h"
@@ -21,18 +21,10 @@ constexpr core::Duration kCutOffAfter = 12s;
 
 }  // namespace
 
-bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
-  board.announce(fmt::format("{}; requeueing the job", why));
-  Errand errand({{"scontrol", "requeue", orders.job}});
-  if (errand.await()) return true;
-  board.announce("Slurm did not requeue the job: " + errand.output());
-  return false;
-}
-
 Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster)
     : board_(std::move(board)), orders_(std::move(orders)), roster_(std::move(roster)) {
   // Slurm may yet end a job that has lost its batch node.
-  if (roster_.term > 0) save("as the job has lost its supervisor");
+  if (roster_.term > 0) saves_.ask({"as the job has lost its supervisor"});
 }
 
 NodeHealth Supervisor::examine(const std::string& node) {
@@ -70,10 +62,23 @@ bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
 
 StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
-  if (auto rejoined = JobNotes(directory).rejoined_if_finished()) {
-    return {.has_finished = true, .restarted = *std::move(rejoined)};
+  const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
+  if (!job || job->launch().value == orders_.earlier_launch ||
+      (job->identity && job->identity->batch_job.id != orders_.store_job)) {
+    return {};
   }
-  if (!core::Directory(directory).read_job()) return {};
+  const uint64_t launch = job->launch().value;
+  if (launch != roster_.launch) store_.reset();
+  if (job->finished) {
+    StoreNews news{.has_finished = true, .launch = launch};
+    for (const Slot& slot : roster_.slots) {
+      for (uint32_t seat = 0; slot.moves > 0 && seat < slot.ranks; ++seat) {
+        const uint32_t rank = slot.first_rank + seat;
+        if (JobNotes(directory).has_opened(rank)) news.restarted.insert(rank);
+      }
+    }
+    return news;
+  }
   std::optional<core::ViewImage> view;
   try {
     if (!store_) store_ = core::attach({.dir = directory, .timeout = 1s});
@@ -83,9 +88,9 @@ StoreNews Supervisor::ask_store() {
   }
   if (!view) {
     store_.reset();
-    return {.is_unreachable = true};
+    return {.is_unreachable = true, .launch = launch};
   }
-  StoreNews news{.is_running = !view->closing};
+  StoreNews news{.is_running = !view->closing, .launch = launch};
   for (uint32_t rank = 0; rank < view->ranks.size(); ++rank) {
     const core::RankState& state = view->ranks[rank];
     if (state.is_down()) news.down.insert(rank);
@@ -107,8 +112,9 @@ bool Supervisor::is_cut_off() const {
 
 Evidence Supervisor::gather() {
   Evidence evidence{.exit_codes = board_.exit_codes()};
-  const std::set<uint32_t> drained = JobNotes(board_.job_directory()).drained_ranks();
   evidence.store = ask_store();
+  std::set<uint32_t> drained;
+  if (evidence.store.launch != 0) drained = JobNotes(board_.job_directory()).drained_ranks();
   if (!evidence.store.is_unreachable) store_answered_ = Clock::now();
   bool is_news = evidence.store.is_unreachable;
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
@@ -127,28 +133,34 @@ Evidence Supervisor::gather() {
   }
   evidence.rounds_since_failure = rounds_since_failure_;
   evidence.may_requeue =
-      orders_.requeues && !was_refused_requeue_ && orders_.restart_count < kMostRequeues;
-  follow_slurm(is_news);
+      orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
+  suspects_ = is_news;
   return evidence;
 }
 
-void Supervisor::follow_slurm(bool suspects) {
+void Supervisor::on_status(const std::string& output) {
+  std::optional<JobStatus> status = parse_status(output);
+  if (!std::exchange(has_status_problem_, !status) && !status) {
+    board_.announce("squeue does not give the job's time limit and nodes: " + output);
+  }
+  if (!status || status->nodes.empty()) return;
+  status_ = std::move(status);
+  slurm_answered_ = Clock::now();
+  save_at_.reset();
+  if (!status_->time_left || !status_->time_limit) return;
+  save_at_ =
+      queried_ + *status_->time_left - std::min(orders_.save_before, *status_->time_limit / 4);
+}
+
+void Supervisor::follow_slurm() {
   const Clock::time_point now = Clock::now();
   const bool is_due = save_at_ && now >= *save_at_ && !is_near_limit_;
   if (query_ && query_->exit_code()) {
-    if (auto status = parse_status(query_->output()); status && !status->nodes.empty()) {
-      status_ = std::move(status);
-      slurm_answered_ = now;
-      save_at_.reset();
-      if (status_->time_left && status_->time_limit) {
-        save_at_ = queried_ + *status_->time_left -
-                   std::min(orders_.save_before, *status_->time_limit / 4);
-      }
-    }
+    on_status(query_->output());
     query_.reset();
   }
   // Slurm is asked again first, as the limit may have been raised.
-  const core::Duration interval = suspects ? kUrgentQueryInterval : kCalmQueryInterval;
+  const core::Duration interval = suspects_ || !status_ ? kUrgentQueryInterval : kCalmQueryInterval;
   const bool is_stale = is_due && queried_ < *save_at_ - kUrgentQueryInterval;
   if (!query_ && (queried_ == Clock::time_point() || now >= queried_ + interval || is_stale)) {
     queried_ = now;
@@ -158,25 +170,8 @@ void Supervisor::follow_slurm(bool suspects) {
   if (!save_at_ || now < *save_at_) {
     is_near_limit_ = false;
   } else if (!std::exchange(is_near_limit_, true)) {
-    save("before the time limit", orders_.requeues ? "time is nearly up" : "");
+    saves_.ask({"before the time limit", orders_.requeues ? "time is nearly up" : ""});
   }
-}
-
-void Supervisor::save(std::string_view occasion, std::string requeue_reason) {
-  requeue_reason_ = std::move(requeue_reason);
-  board_.announce(fmt::format("saving the job {}", occasion));
-  saving_.emplace(Launch{{own_program(), "snapshot", "--dir", board_.job_directory()},
-                         {{"HOLDFAST_SNAPSHOT_DIR", orders_.snapshots}}});
-}
-
-void Supervisor::follow_save() {
-  if (!saving_ || !saving_->exit_code()) return;
-  const bool saved = saving_->exit_code() == 0;
-  board_.announce(std::string(absl::StripTrailingAsciiWhitespace(saving_->output())));
-  saving_.reset();
-  // A job that could not be saved goes on for as long as it can.
-  if (requeue_reason_.empty() || (!saved && !roster_.needs_nodes)) return;
-  was_refused_requeue_ = !requeue(board_, orders_, requeue_reason_);
 }
 
 // Slurm requeues a job whose batch node reboots and stays in it, unless a step began in the last
@@ -195,15 +190,23 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
 }
 
 bool Supervisor::run_round() {
+  // Nobody could answer while this process was stopped, as it is when the job is suspended.
+  if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
+    slurm_answered_ = Clock::now();
+  const absl::Cleanup note_end = [&] { round_ended_ = Clock::now(); };
   if (board_.is_claimed(roster_.term + 1)) return false;
+  // First, as these need nothing from the job's directory.
+  follow_slurm();
+  saves_.follow();
   const Evidence evidence = gather();
+  if (evidence.store.has_finished && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
     board_.announce("this node reaches neither the store nor Slurm, so another must supervise");
     roster_.cut_off = own_slurm_node();
     board_.post(roster_);
     return false;
   }
-  const bool needed_nodes = roster_.needs_nodes && !requeue_reason_.empty();
+  const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   const std::vector<std::string> lines = dispatch(roster_, evidence);
   // Gathering may have taken long.
@@ -213,19 +216,20 @@ bool Supervisor::run_round() {
     const Slot& slot = roster_.slots[index];
     for (uint32_t seat = 0; slot.moves != before[index].moves && seat < slot.ranks; ++seat) {
       notes.forget_drain(slot.first_rank + seat);
+      notes.note_restarting(slot.first_rank + seat);
     }
   }
   for (const std::string& line : lines) board_.announce(line);
   const auto has_ended = [](const MemberRun& run) { return run.exit_code.has_value(); };
   if (!roster_.members.empty() && std::ranges::all_of(roster_.members, has_ended) &&
-      !has_stopped_store_) {
-    has_stopped_store_ = notes.ask_servers_to_stop();
+      evidence.store.launch != 0 && evidence.store.launch != stopped_launch_ &&
+      notes.ask_servers_to_stop()) {
+    stopped_launch_ = evidence.store.launch;
   }
   if (roster_.needs_nodes && !needed_nodes) {
-    save("as a member cannot restart",
-         evidence.can_start_steps ? "no spare is left" : "the step manager is lost");
+    saves_.ask({"as a member cannot restart",
+                evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
   }
-  follow_save();
   if (roster_.term > 0) stand_in_for_script(evidence);
   ++roster_.round;
   board_.post(roster_);

@@ -6,7 +6,7 @@
 #include "runtime/endpoint.h"
 #include "tools/batch/dispatch.h"
 #include "tools/batch/noticeboard.h"
-#include "tools/batch/slurm.h"
+#include "tools/batch/save_errands.h"
 
 namespace holdfast::tools {
 
@@ -34,9 +34,8 @@ class Supervisor {
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
-  void follow_slurm(bool suspects);
-  void save(std::string_view occasion, std::string requeue_reason = {});
-  void follow_save();
+  void follow_slurm();
+  void on_status(const std::string& output);
   void stand_in_for_script(const Evidence& evidence);
 
   Noticeboard board_;
@@ -53,18 +52,13 @@ class Supervisor {
   std::optional<JobStatus> status_;
   std::optional<Clock::time_point> save_at_;  // Before the time limit.
   bool is_near_limit_ = false;
-  std::optional<Errand> saving_;
-  std::string requeue_reason_;  // If that is to follow the save.
-  bool was_refused_requeue_ = false;
+  bool has_status_problem_ = false;
+  bool suspects_ = false;  // Something is wrong, so Slurm is asked more often.
+  SaveErrands saves_{board_, orders_.job};
+  Clock::time_point round_ended_ = Clock::now();
   std::optional<Errand> empty_step_;
   Clock::time_point next_empty_step_;
-  bool has_stopped_store_ = false;
+  uint64_t stopped_launch_ = 0;
 };
-
-// A job that has been requeued so often is not requeued for a fault again.
-inline constexpr uint32_t kMostRequeues = 100;
-
-// Asks Slurm to run the job again, and says so. Returns whether it agreed.
-bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
 
 }  // namespace holdfast::tools

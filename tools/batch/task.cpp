@@ -47,6 +47,7 @@ class Task {
           run_round();
         }
         reap();
+        end_latecomers();
       } catch (const std::exception& error) {
         // The file system may recover, and the ranks must not die of it.
         if (std::exchange(last_error_, error.what()) != error.what()) board_.announce(error.what());
@@ -63,6 +64,7 @@ class Task {
     std::unique_ptr<Process> process;
     uint32_t restarts = 0;
     RespawnBudget budget;
+    std::optional<int> restarted_for;  // An exit code, until the restart has opened the store.
   };
 
   [[nodiscard]] bool is_lead() const { return seat_ == 0; }
@@ -113,15 +115,16 @@ class Task {
     if (supervisor_ && !is_terminated_ && !supervisor_->run_round()) supervisor_.reset();
     std::optional<Roster> roster = board_.roster();
     if (!roster) return;
-    const bool is_stale =
-        roster_ && roster_->round == roster->round && roster_->term == roster->term;
+    const auto touched = board_.roster_touched();
+    const bool is_stale = std::exchange(roster_touched_, touched) == touched && roster_ &&
+                          roster_->round == roster->round && roster_->term == roster->term;
     stale_rounds_ = is_stale ? stale_rounds_ + 1 : 0;
     roster_ = std::move(roster);
     if (roster_->exit_code || is_terminated_) return;
     if (!has_slot_) take_slot();
     if (!is_lead()) return;
     watch_other_tasks();
-    if (!roster_->members.empty()) follow_members();
+    if (!roster_->members.empty() && roster_->launch != 0) follow_members();
     // Each further wait allows for a successor that claimed its term and then failed too.
     const uint32_t term =
         roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
@@ -135,8 +138,8 @@ class Task {
       board_.announce("the supervisor is silent, so this node takes over");
       Roster own = *roster_;
       own.term = term;
+      supervisor_.emplace(board_, orders_, own);
       board_.post(own);
-      supervisor_.emplace(board_, orders_, std::move(own));
     }
   }
 
@@ -210,6 +213,8 @@ class Task {
         board_.announce(
             fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
         ++child->restarts;
+        child->restarted_for = code;
+        JobNotes(board_.job_directory()).note_restarting(child->ending.number);
         start(*child++);
       } else {
         if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
@@ -217,6 +222,22 @@ class Task {
         child = children_.erase(child);
       }
     }
+  }
+
+  // A rank that was restarted as the job closed would wait for a new job. It has done none of its
+  // work, so the failure that it was restarted for stands. A server has no work of its own.
+  void end_latecomers() {
+    if (Clock::now() < next_look_for_latecomers_) return;
+    next_look_for_latecomers_ = Clock::now() + orders_.period;
+    const JobNotes notes(board_.job_directory());
+    std::erase_if(children_, [&](Child& child) {
+      const uint32_t rank = child.ending.number;
+      if (child.restarted_for && notes.has_opened(rank)) child.restarted_for.reset();
+      if (!child.restarted_for || !notes.came_too_late(rank)) return false;
+      board_.announce(fmt::format("the job closed before rank {} could rejoin it", rank));
+      board_.post(child.ending, orders_.members > 0 ? 0 : *child.restarted_for);
+      return true;
+    });
   }
 
   bool deserves_respawn(Child& child, int code) {
@@ -259,11 +280,11 @@ class Task {
     board_.announce(fmt::format(
         "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
         *roster_->exit_code));
-    Errand({{"scancel", orders_.job}}).await();
+    Errand(slurm_command({"scancel", orders_.job})).await();
   }
 
   // The ranks get these from Slurm themselves.
-  Interrupts interrupts_{SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGQUIT, SIGALRM, SIGXCPU};
+  Interrupts interrupts_{SIGINT, SIGTERM, SIGHUP};
   const Noticeboard board_;
   const Orders orders_;
   const std::string node_ = own_slurm_node();
@@ -280,6 +301,8 @@ class Task {
   uint64_t beat_ = 0;
   uint32_t stale_rounds_ = 0;
   uint32_t highest_code_ = 0;
+  Clock::time_point next_look_for_latecomers_;
+  std::filesystem::file_time_type roster_touched_;
   bool has_slot_ = false;
   bool is_terminated_ = false;
   std::string last_error_;

@@ -5,39 +5,39 @@
 #include <optional>
 #include <set>
 
-#include "snapshot/series.h"
+#include "directory/launcher_marks.h"
 
 namespace holdfast::tools {
 
-// What operators' commands leave in HOLDFAST_DIR for launchers and for `holdfast serve`.
+// What operators' commands and restarted ranks leave in HOLDFAST_DIR for launchers and for
+// `holdfast serve`. A note names the launch on record, so it means nothing to another.
 class JobNotes {
  public:
   explicit JobNotes(std::filesystem::path directory) : directory_(std::move(directory)) {}
-
-  void clear() const;  // Of an earlier job.
 
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
   void note_draining(uint32_t rank) const;
   void note_drained(uint32_t rank) const;
   void forget_drain(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> drained_ranks() const;
-  // False if the rank is being drained, or the job has finished.
+  // False if the rank is being drained, or the job has finished or is lost for good.
   [[nodiscard]] bool may_restart(uint32_t rank) const;
-  // Once the job has finished, the ranks that it ever took back. No other restart has joined it.
-  [[nodiscard]] std::optional<std::set<uint32_t>> rejoined_if_finished() const;
 
-  // Where the job is saved, for an operator whose shell lacks the batch script's variables.
-  void note_series(const core::SeriesOptions& series) const;
-  [[nodiscard]] std::optional<core::SeriesOptions> series() const;
+  void note_restarting(uint32_t rank) const { marks_.forget_opened({rank}); }
+  [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
+  // Whether the rank's restart has nothing left to join, and would wait for a new job.
+  [[nodiscard]] bool came_too_late(uint32_t rank) const;
 
-  // The note names the job, so it stops no later one. False if no job has started.
+  // False if no job has started.
   [[nodiscard]] bool ask_servers_to_stop() const;
   [[nodiscard]] std::filesystem::path stop_note() const;  // Empty if no job has started.
 
  private:
+  [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
   [[nodiscard]] std::filesystem::path drain_note(uint32_t rank, const char* stage) const;
 
   std::filesystem::path directory_;
+  core::LauncherMarks marks_{directory_};
 };
 
 }  // namespace holdfast::tools

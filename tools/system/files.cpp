@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,6 +53,11 @@ void write_all(const Descriptor& file, std::string_view bytes) {
     bytes.remove_prefix(
         checked(TEMP_FAILURE_RETRY(write(file.get(), bytes.data(), bytes.size())), "cannot write"));
   }
+}
+
+std::optional<uint32_t> owner_of(const fs::path& path) {
+  struct stat status {};
+  return lstat(path.c_str(), &status) == 0 ? std::optional(status.st_uid) : std::nullopt;
 }
 
 std::vector<fs::path> files_below(const fs::path& directory,

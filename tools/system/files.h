@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -35,6 +36,9 @@ void write_all(const Descriptor& file, std::string_view bytes);
 
 std::string read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, std::string_view bytes);  // Replaces it.
+
+// The user ID, without following a link. Nothing if there is no such file.
+std::optional<uint32_t> owner_of(const std::filesystem::path& path);
 
 // The files with one of these extensions, at any depth, sorted.
 std::vector<std::filesystem::path> files_below(const std::filesystem::path& directory,

@@ -10,6 +10,18 @@ struct Interrupted : std::runtime_error {
   Interrupted() : std::runtime_error("interrupted") {}
 };
 
+// Batch systems send a job's warning signal to all its processes, and it is meant for the program.
+// Call this before any thread starts. A program that this process runs gets them again.
+inline void block_warning_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGUSR1, SIGUSR2, SIGALRM, SIGVTALRM, SIGXCPU, SIGPWR, SIGQUIT}) {
+    sigaddset(&signals, number);
+  }
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 // While one exists, Ctrl-C and its kin wait to be taken, so that a launcher can clean up.
 class Interrupts {
  public:

@@ -58,7 +58,7 @@ void CouncilUpkeep::review() {
   const Time now = context_.now;
   const View& view = *context_.view;
   seats_in_question_ = forget_old() || seats_in_question_;
-  closing_ = last_call_.may_close(settled_);
+  closing_ = last_call_.may_close(settled_) && !view.awaits_last_save();
   if (now < calm_at_) {
     review_at_ = calm_at_;
     return;

@@ -100,6 +100,8 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
          [&](const ResumeRequest& each) { return exists(each.member); });
   append(into.finished, from.finished, bound, exists);
   append(into.exited, from.exited, bound, exists);
+  append(into.stops, from.stops, bound, exists);
+  append(into.saves, from.saves, bound, [](const SaveReport&) { return true; });
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.loads, from.loads, bound,
          [&](const LoadReport& each) { return exists({each.share}); });
@@ -127,8 +129,12 @@ void prune(Requests& requests, const View& view) {
   prune_list(requests.finished, std::identity{},
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
   prune_list(requests.exited, std::identity{}, [&](Member who) { return view.is_gone(who); });
-  prune_list(requests.loads, &LoadReport::share,
-             [&](const LoadReport& each) { return is_stale(each, view.restore()); });
+  prune_list(requests.stops, std::identity{}, [&](Member) { return view.servers_stop(); });
+  prune_list(requests.saves, &SaveReport::sealed_in,
+             [&](const SaveReport& each) { return !view.awaits(each); });
+  prune_list(
+      requests.loads, [](const LoadReport& each) { return std::pair(each.share, each.step); },
+      [&](const LoadReport& each) { return is_stale(each, view.restore()); });
   const std::vector<Member> released = releasable(view, requests.leaves);
   prune_list(requests.leaves, &Leave::member, [&](const Leave& each) {
     if (each.step == Departure::kReleased)
@@ -181,7 +187,8 @@ Duration view_spacing(const Requests& requests, const View& view) {
   const bool awaited =
       !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
       !requests.finished.empty() || !requests.leaves.empty() || !requests.loads.empty() ||
-      !requests.exited.empty() || std::ranges::any_of(requests.promotions, hands_over);
+      !requests.saves.empty() || !requests.stops.empty() || !requests.exited.empty() ||
+      std::ranges::any_of(requests.promotions, hands_over);
   return awaited ? longest / 4 : longest;
 }
 
@@ -213,7 +220,9 @@ Change change_for(const Requests& requests, const View& view) {
                 .joins = requests.joins,
                 .loads = requests.loads,
                 .leaves = requests.leaves,
-                .exited = requests.exited};
+                .exited = requests.exited,
+                .saves = requests.saves,
+                .servers_stop = !requests.stops.empty()};
   add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
   const auto add_promotions = [&](bool urgent, size_t most) {

@@ -41,7 +41,7 @@ void Closer::on_view() {
   const View& view = *context_.view;
   const Member self = context_.self;
   if (view.closing() && !std::exchange(saw_closing_, true)) log_absentees();
-  if (!leaving_) return;
+  if (!leaving_ || view.is_sealed()) return;  // It may have to save the job, or a range of it.
   const RankState& state = view.state(self.rank);
   if (state.departure == asked_ && asked_ < Departure::kConfirmed) {
     asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;

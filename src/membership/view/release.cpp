@@ -6,6 +6,7 @@
 namespace holdfast::core {
 
 std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) {
+  if (view.is_sealed()) return {};  // The last snapshot needs every range to serve.
   std::set<Member> going;
   for (const auto& [who, step] : leaves) {
     if (step == Departure::kReleased && view.is_current(who) && !view.is_seated(who) &&

@@ -24,12 +24,17 @@ RestoreState restore_of(const Layout& layout) {
 }
 
 bool is_stale(const LoadReport& report, const RestoreState& state) {
+  if (report.step > 0 && report.step <= state.steps) return true;
   return !state.failure.empty() || !std::ranges::binary_search(state.shares, report.share);
 }
 
 void apply_reports(RestoreState& state, const std::vector<LoadReport>& reports) {
   for (const LoadReport& report : reports) {
     if (is_stale(report, state)) continue;
+    if (report.step > 0) {
+      state.steps = report.step;
+      continue;
+    }
     state.failure = report.failure;
     if (state.failure.empty()) {
       state.shares.erase(std::ranges::lower_bound(state.shares, report.share));
@@ -40,7 +45,8 @@ void apply_reports(RestoreState& state, const std::vector<LoadReport>& reports) 
 LoadOrders orders_for(Rank rank, const View& view) {
   const RestoreState& state = view.restore();
   LoadOrders orders{.shares_left = static_cast<uint32_t>(state.shares.size()),
-                    .failure = state.failure};
+                    .failure = state.failure,
+                    .steps = state.steps};
   for (const Rank share : state.shares) {
     if (loader_of(share, view) == rank) orders.shares.push_back(share);
   }

@@ -15,7 +15,8 @@ struct LoadOrders {
   uint32_t shares_left = 0;
   std::vector<Rank> shares;  // Those of them that the asking rank should load.
   std::string failure;
-  HOLDFAST_FIELDS(shares_left, shares, failure)
+  uint32_t steps = 0;
+  HOLDFAST_FIELDS(shares_left, shares, failure, steps)
 };
 
 // At launch: one share for each rank.

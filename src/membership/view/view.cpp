@@ -23,7 +23,7 @@ void require(bool condition, const char* problem) {
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
-                     std::span<const Kernel> kernels) {
+                     std::span<const Kernel> kernels, SavePlan plan) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -43,6 +43,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
     if (std::ranges::count(kernels, kernels[0]) == layout->size()) view->only_kernel_ = kernels[0];
   }
   if (restoring) view->restore_ = restore_of(*layout);
+  view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
   return view;
@@ -76,6 +77,9 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->capacity_ = image.capacity;
   view->only_kernel_ = image.only_kernel;
   view->closing_ = image.closing;
+  view->plan_ = std::make_shared<SavePlan>(std::move(image.plan));
+  view->last_save_ = std::move(image.last_save);
+  view->servers_stop_ = image.servers_stop;
   view->restore_ = std::move(image.restore);
   view->index_suspended();
   return view;
@@ -94,9 +98,14 @@ ViewPtr View::advance(ViewPtr view, const Change& change) {
 }
 
 ViewImage View::image() const {
-  return {layout_->sites(), layout_->copies(), epoch_,   ranks_,           ranges_,   council_,
-          floor_,           closing_,          restore_, layout_->moves(), era_ends_, capacity_,
-          only_kernel_};
+  return {layout_->sites(), layout_->copies(),
+          epoch_,           ranks_,
+          ranges_,          council_,
+          floor_,           closing_,
+          restore_,         layout_->moves(),
+          era_ends_,        capacity_,
+          only_kernel_,     *plan_,
+          last_save_,       servers_stop_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

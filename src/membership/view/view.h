@@ -33,7 +33,7 @@ class View {
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
                         std::span<const uint64_t> budgets = {},
-                        std::span<const Kernel> kernels = {});
+                        std::span<const Kernel> kernels = {}, SavePlan plan = {});
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -60,6 +60,17 @@ class View {
   [[nodiscard]] Floor floor() const { return floor_; }
   [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
   [[nodiscard]] bool closing() const { return closing_; }
+  [[nodiscard]] const SavePlan& plan() const { return *plan_; }
+  [[nodiscard]] const LastSave& last_save() const { return last_save_; }
+  // Whether the job takes no writes, as it is about to close with its last snapshot.
+  [[nodiscard]] bool is_sealed() const {
+    return last_save_.stage != LastSave::Stage::kOwed && !closing_;
+  }
+  [[nodiscard]] bool awaits_last_save() const {
+    return last_save_.stage == LastSave::Stage::kSealed;
+  }
+  [[nodiscard]] bool awaits(const SaveReport& report) const;
+  [[nodiscard]] bool servers_stop() const { return servers_stop_; }
   [[nodiscard]] const RestoreState& restore() const { return restore_; }
   [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
 
@@ -128,6 +139,7 @@ class View {
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
+  void apply_closing(const Change& change);
   void apply_departures(const Change& change);
   void apply_joins(const Change& change, absl::FunctionRef<void(Member, bool is_gone)> set_dead);
   [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
@@ -161,6 +173,9 @@ class View {
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
   RestoreState restore_;
+  std::shared_ptr<const SavePlan> plan_;
+  LastSave last_save_;
+  bool servers_stop_ = false;
   bool closing_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;

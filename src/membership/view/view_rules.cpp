@@ -36,7 +36,6 @@ void set_full_list(RangeState& range, Members holders) {
 void View::apply(const Change& change) {
   const Epoch before = std::exchange(epoch_, epoch_after(change));
   if (before.era != epoch_.era) era_ends_.push_back(before);
-  closing_ = closing_ || change.closing;
   apply_reports(restore_, change.loads);
   const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
   if (!change.council.empty() && std::ranges::all_of(change.council, exists)) {
@@ -61,6 +60,7 @@ void View::apply(const Change& change) {
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
   if (recovering) waive_floor();
   if (!recovering && !change.promotions.empty()) raise_floor();
+  apply_closing(change);
   last_holders_.reset();
   has_urgent_copies_.reset();
   remember(change);

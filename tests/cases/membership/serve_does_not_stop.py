@@ -1,7 +1,5 @@
 """Two documented ways to end `holdfast serve` leave it running."""
 
-# Expected to fail: bug 73.
-
 import os
 import socket
 import subprocess

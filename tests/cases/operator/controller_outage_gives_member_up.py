@@ -3,7 +3,6 @@ the node's place.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 78.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -3,7 +3,6 @@ lost.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 67.
 
 from slurm import CONTROL, give_up, play, verdict
 

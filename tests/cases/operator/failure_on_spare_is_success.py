@@ -3,7 +3,6 @@ COMPLETED.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 68.
 
 from slurm import CONTROL, give_up, play, verdict
 

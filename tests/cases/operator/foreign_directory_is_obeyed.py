@@ -3,7 +3,6 @@ there.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 69.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -2,8 +2,6 @@
 saved.
 """
 
-# Expected to fail: bug 77.
-
 import os
 import subprocess
 import sys

@@ -2,8 +2,6 @@
 code is 0.
 """
 
-# Expected to fail: bug 57.
-
 import glob
 import os
 import subprocess

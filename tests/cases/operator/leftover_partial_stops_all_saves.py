@@ -3,7 +3,6 @@ asks for.
 """
 
 # Needs: root.
-# Expected to fail: bug 70.
 
 import glob
 import os

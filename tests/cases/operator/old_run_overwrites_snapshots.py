@@ -3,7 +3,6 @@ snapshots.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 64.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -2,8 +2,6 @@
 done.
 """
 
-# Expected to fail: bug 68.
-
 import os
 import subprocess
 import sys

@@ -3,7 +3,6 @@ snapshots.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 53.
 
 import os
 import subprocess

@@ -2,8 +2,6 @@
 exit code 0.
 """
 
-# Expected to fail: bug 56.
-
 import os
 import subprocess
 import sys

@@ -3,7 +3,6 @@ job.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 65.
 
 import sys
 

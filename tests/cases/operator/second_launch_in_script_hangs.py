@@ -3,7 +3,6 @@ in the second.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 72.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -1,7 +1,5 @@
 """`serve` ranks do not hand over after SIGTERM if exactly one rank of the job was not signalled."""
 
-# Expected to fail: bug 73.
-
 import os
 import shutil
 import subprocess

@@ -3,7 +3,6 @@ wrongly.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 66.
 
 from slurm import CONTROL, give_up, play, verdict
 

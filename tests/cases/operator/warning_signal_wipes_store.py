@@ -1,7 +1,6 @@
 """Slurm's usual warning signal empties the store of an ensemble, and then its saved snapshots."""
 
 # Needs: slurm.
-# Expected to fail: bug 54.
 
 import sys
 

@@ -1,7 +1,5 @@
 """A snapshot that is taken of an opened snapshot is valid, and empty."""
 
-# Expected to fail: bug 63.
-
 import os
 import shutil
 

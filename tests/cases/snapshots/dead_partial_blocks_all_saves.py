@@ -1,7 +1,6 @@
 """After a kill in mid-save, the partial snapshot takes the room of every later save."""
 
 # Needs: root.
-# Expected to fail: bug 70.
 
 import os
 import time

@@ -1,7 +1,5 @@
 """One death fails the restore of a full store."""
 
-# Expected to fail: bug 76.
-
 import os
 import shutil
 import time

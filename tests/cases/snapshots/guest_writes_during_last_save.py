@@ -1,7 +1,5 @@
 """A guest's writes are acknowledged after the last snapshot's cut, and lost."""
 
-# Expected to fail: bug 57.
-
 import holdfast
 from saving import CONTROL, HOLDFAST, main
 

@@ -1,7 +1,5 @@
 """In a job of over 256 ranks, a broken newest snapshot fails open though an older one is whole."""
 
-# Expected to fail: bug 74.
-
 import glob
 import os
 

@@ -1,7 +1,6 @@
 """When all ranks crash under launch --respawn, an empty store replaces the snapshots."""
 
 # Needs: root.
-# Expected to fail: bug 53.
 
 import os
 import shutil

@@ -1,7 +1,5 @@
 """Without a council, the job closes with no last snapshot and no error."""
 
-# Expected to fail: bug 58.
-
 import signal
 
 from saving import CONTROL, main, until

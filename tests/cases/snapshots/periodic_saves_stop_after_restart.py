@@ -1,7 +1,5 @@
 """Periodic saves stop in silence after a restart during the last save."""
 
-# Expected to fail: bug 59.
-
 import time
 
 import holdfast

@@ -1,7 +1,6 @@
 """A requeued job with a new HOLDFAST_DIR starts empty, and deletes its own snapshots."""
 
 # Needs: root.
-# Expected to fail: bug 55.
 
 import os
 import subprocess

@@ -1,7 +1,5 @@
 """A restarted rank's writes are acknowledged after the last snapshot's cut, and lost."""
 
-# Expected to fail in some runs: bug 57.
-
 from saving import CONTROL, main
 
 PROGRAM = """

@@ -1,7 +1,5 @@
 """A rank cannot rejoin once the files of the restored snapshot are gone."""
 
-# Expected to fail: bug 75.
-
 import glob
 import os
 

@@ -1,7 +1,6 @@
 """One death fails a restore that is slow but advances."""
 
 # Needs: root.
-# Expected to fail: bug 76.
 
 import glob
 import os

@@ -1,7 +1,5 @@
 """Rotation follows a symbolic link, and destroys an archived snapshot."""
 
-# Expected to fail: bug 61.
-
 import os
 import shutil
 

@@ -1,7 +1,5 @@
 """If rank 0 goes while the others close, there is no last snapshot and no error."""
 
-# Expected to fail: bug 56.
-
 import sys
 
 from saving import CONTROL, main

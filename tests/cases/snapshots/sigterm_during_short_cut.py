@@ -1,7 +1,5 @@
 """SIGTERM to all ranks during a short cut of rank 0 gives no last snapshot and no error."""
 
-# Expected to fail: bug 56.
-
 import sys
 import time
 

@@ -1,7 +1,5 @@
 """`holdfast snapshot` prunes a job that keeps 10 snapshots down to 2."""
 
-# Expected to fail: bug 60.
-
 from saving import CONTROL, HOLDFAST, main, until
 
 

@@ -1,7 +1,6 @@
 """One rank's hung disk stops all saves, with no line in the log."""
 
 # Needs: root.
-# Expected to fail: bug 71.
 
 import time
 

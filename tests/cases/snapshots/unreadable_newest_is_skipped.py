@@ -1,7 +1,6 @@
 """A read error on a sound snapshot resumes from an older one in silence."""
 
 # Needs: root.
-# Expected to fail: bug 62.
 
 import holdfast
 from saving import CONTROL, HOLDFAST, main

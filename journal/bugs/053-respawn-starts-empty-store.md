@@ -1,0 +1,18 @@
+# When all ranks crashed together under `--respawn`, an empty store started and deleted every good snapshot
+
+Rank: 1. Status: fixed. Tests: `cases.operator.respawn_starts_empty_store`, `cases.snapshots.launch_respawn_starts_empty`, `users.snapshots`, `batch.Dispatch.EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot`.
+
+**Found by** a model testing the operator's tools, and a model testing snapshots.
+
+**How it showed.** All ranks aborted in one step and were restarted. They found no keys, saved that twice, and exited with 0.
+
+**Cause.** `open` starts anew over a dead job, and knew nothing of restarts. The snapshot to restore was fixed before the job began.
+
+**Fix.** Rank 0 chooses the snapshot once all ranks have arrived (`api/outset`). If it is a restart, no rank is in its first life, and the record is of a dead store of the same batch job,
+it takes the newest snapshot that this store saved, or was launched from, and says so. With none, the start fails on all ranks, and a mark stops the launcher from restarting them again.
+Under `--members` every member then starts again, also one that had finished, since its results went with the store. Rotation is guarded too (bug 61).
+
+**What was tried or considered.** Only refusing the start was the simpler rule, but it ends a 30-hour job that has a snapshot at hand. Having the launcher restart everything needed each launcher to tell a dead store from a slow one,
+which `open` already does.
+
+**Cost.** A job whose ranks all die goes back to its last snapshot. One with no snapshot now fails, where it used to go on with nothing.

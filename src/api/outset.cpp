@@ -1,0 +1,119 @@
+#include "api/outset.h"
+
+#include <fmt/format.h>
+
+#include "directory/launcher_marks.h"
+#include "snapshot/series.h"
+#include "snapshot/series_entries.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What ranks that name a series agree on. The ID of a snapshot is odd.
+constexpr uint64_t kNewestInSeries = 2;
+
+}  // namespace
+
+OutsetChooser::OutsetChooser(const RankOptions& options) : options_(options) {
+  std::error_code ignored;  // Rank 0 tries again if it launches a job, and then reports it.
+  if (options.series.saves_itself()) fs::create_directories(options.series.directory, ignored);
+  if (options.restore.empty()) return;
+  const fs::path named = options.restore;
+  names_series_ = fs::absolute(named) == options.series.directory ||
+                  (is_directory(named, ignored) && !exists(named / kManifestName, ignored));
+  if (!names_series_) named_.emplace(options.restore);
+}
+
+void OutsetChooser::configure(RankConfig& config) const {
+  config.has_series = options_.series.saves_itself();
+  if (names_series_) config.snapshot_id = kNewestInSeries;
+  if (named_) {
+    config.snapshot_id = named_->snapshot_id();
+    config.first_generation = named_->first_generation();
+  }
+  config.has_snapshot = [this](const RestoreSource& source) {
+    return find(source).problem().empty();
+  };
+  config.choose_outset = [this](const std::optional<DeadJob>& dead) {
+    try {
+      return choose(dead);
+    } catch (const SnapshotError& error) {
+      throw StartError(error.what());
+    }
+  };
+}
+
+Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
+  const SeriesOptions& series = options_.series;
+  if (series.saves_itself()) {
+    // So that a job which could never save fails now, and not hours later.
+    std::error_code error;
+    fs::create_directories(series.directory, error);
+    if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
+    claim_series(series.directory, options_.system_job);
+  }
+  Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
+  if (const std::string path = dead ? newest_of(*dead) : as_told(); !path.empty()) {
+    const Restore restore = named_ && !dead ? *named_ : Restore(path);
+    if (!restore.problem().empty()) throw SnapshotError(restore.problem());
+    outset.first_generation = restore.first_generation();
+    outset.plan.source = {restore.snapshot_id(), fs::absolute(path), dead.has_value()};
+  }
+  if (!series.directory.empty()) {
+    trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
+  }
+  return outset;
+}
+
+// Empty if the job is to start empty.
+std::string OutsetChooser::as_told() const {
+  if (!names_series_) return options_.restore;
+  if (const auto newest = newest_in_series(options_.restore, {.log = options_.config.log})) {
+    return *newest;
+  }
+  std::error_code ignored;
+  return fs::equivalent(options_.restore, options_.series.directory, ignored) ? ""
+                                                                              : options_.restore;
+}
+
+std::string OutsetChooser::newest_of(const DeadJob& dead) const {
+  const auto is_its_own = [&](const SeriesEntry& entry) {
+    return (entry.origin && entry.origin->lineage.launch == dead.launch) ||
+           (dead.snapshot_id != 0 && Restore(entry.path).snapshot_id() == dead.snapshot_id);
+  };
+  const std::string& directory = options_.series.directory;
+  if (!directory.empty()) {
+    if (auto newest = newest_in_series(directory, {is_its_own, options_.config.log}))
+      return *newest;
+  }
+  LauncherMarks(options_.config.dir).mark_lost(dead.launch);
+  throw SnapshotError(
+      "all ranks of the job have died with their data, and it has saved no snapshot to resume "
+      "from. A restarted rank (HOLDFAST_RESTARTS) starts no empty store: start the job anew, with "
+      "HOLDFAST_SNAPSHOT_DIR and HOLDFAST_SNAPSHOT_EVERY");
+}
+
+Restore OutsetChooser::find(const RestoreSource& source) const {
+  Restore restore = source.is_resumed || options_.restore.empty() ? Restore(source.path)
+                    : named_
+                        ? *named_
+                        : Restore(fs::path(options_.restore) / fs::path(source.path).filename());
+  restore.expect(source.id);
+  return restore;
+}
+
+std::string OutsetChooser::describe(const RestoreSource& source) const {
+  if (source.is_resumed) {
+    return fmt::format(
+        "all ranks had died, so the job resumes from {}; what it stored after that snapshot is "
+        "lost",
+        quoted_path(source.path));
+  }
+  if (!names_series_) return {};
+  if (source.id != 0) return "the job resumes from " + quoted_path(source.path);
+  return quoted_path(options_.restore) + " has no snapshot yet, so the job starts empty";
+}
+
+}  // namespace holdfast::core

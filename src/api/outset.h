@@ -1,0 +1,34 @@
+#pragma once
+
+#include "config/options.h"
+#include "snapshot/restore.h"
+
+namespace holdfast::core {
+
+// Which snapshot a job starts from. Rank 0 chooses it for all as it launches the job, so a rank
+// that only rejoins needs no snapshot, and a series is searched once in a job of any size.
+class OutsetChooser {
+ public:
+  // `options` must outlast this.
+  explicit OutsetChooser(const RankOptions& options);
+
+  // Sets what `config` says about snapshots. It refers to this until open_rank has returned.
+  void configure(RankConfig& config) const;
+  // Why the snapshot that HOLDFAST_RESTORE names cannot be read; empty if it can, or names none.
+  [[nodiscard]] std::string problem() const { return named_ ? named_->problem() : ""; }
+  // This rank's way to the snapshot that rank 0 chose. If it has none, that has a problem().
+  [[nodiscard]] Restore find(const RestoreSource& source) const;
+  // For the log; empty if the job did just as it was told.
+  [[nodiscard]] std::string describe(const RestoreSource& source) const;
+
+ private:
+  [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead) const;
+  [[nodiscard]] std::string newest_of(const DeadJob& dead) const;
+  [[nodiscard]] std::string as_told() const;
+
+  const RankOptions& options_;
+  bool names_series_ = false;
+  std::optional<Restore> named_;  // If HOLDFAST_RESTORE names one snapshot.
+};
+
+}  // namespace holdfast::core

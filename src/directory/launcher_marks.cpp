@@ -1,0 +1,41 @@
+#include "directory/launcher_marks.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+namespace holdfast::core {
+namespace {
+
+constexpr const char* kMarksFolder = "holdfast.marks";
+
+std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
+std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", launch); }
+
+}  // namespace
+
+void LauncherMarks::mark(const std::string& name) const {
+  if (directory_.empty()) return;
+  std::error_code ignored;
+  create_directory(directory_ / kMarksFolder, ignored);
+  const std::ofstream file(directory_ / kMarksFolder / name, std::ios::app);
+}
+
+bool LauncherMarks::is_marked(const std::string& name) const {
+  // Opening the folder gets past an NFS client's memory of a name that was missing.
+  std::error_code ignored;
+  const std::filesystem::directory_iterator afresh(directory_ / kMarksFolder, ignored);
+  return exists(directory_ / kMarksFolder / name, ignored);
+}
+
+void LauncherMarks::mark_opened(Rank rank) const { mark(opened_mark(rank)); }
+bool LauncherMarks::has_opened(Rank rank) const { return is_marked(opened_mark(rank)); }
+void LauncherMarks::forget_opened(Rank rank) const {
+  std::error_code ignored;
+  remove(directory_ / kMarksFolder / opened_mark(rank), ignored);
+}
+
+void LauncherMarks::mark_lost(uint64_t launch) const { mark(lost_mark(launch)); }
+bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(launch)); }
+
+}  // namespace holdfast::core

@@ -1,0 +1,41 @@
+// The last snapshot is part of closing. In a job that saves itself, the council's first decision to
+// close only seals the view. Any rank may then save the job and report on it, and the next such
+// decision closes. A rank that joins or returns with work to do opens the job again.
+//
+// Sealing raises every generation. So a range answers the snapshot only once all its holders have
+// the sealed view, and from then on no write commits.
+
+#include <algorithm>
+
+#include "membership/view/view.h"
+
+namespace holdfast::core {
+
+bool View::awaits(const SaveReport& report) const {
+  return awaits_last_save() && report.sealed_in == last_save_.sealed_in;
+}
+
+void View::apply_closing(const Change& change) {
+  using Stage = LastSave::Stage;
+  servers_stop_ = servers_stop_ || change.servers_stop;
+  if (closing_) return;
+  if (!plan_->series.saves_itself() || restoring()) {
+    closing_ = change.closing;
+    return;
+  }
+  if (!change.closing && !is_sealed()) return;
+  const auto works = [](const RankState& rank) { return !rank.is_down() && !rank.finished; };
+  if (std::ranges::any_of(ranks_, works)) {
+    last_save_ = {};
+  } else if (last_save_.stage == Stage::kOwed) {
+    last_save_ = {Stage::kSealed, epoch_};
+    for (RangeState& range : ranges_) range.generation = range.generation.next();
+  } else if (last_save_.stage == Stage::kSettled) {
+    closing_ = change.closing;
+  }
+  for (const SaveReport& report : change.saves) {
+    if (awaits(report)) last_save_ = {Stage::kSettled, report.sealed_in, report.failure};
+  }
+}
+
+}  // namespace holdfast::core

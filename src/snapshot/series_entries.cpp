@@ -1,0 +1,100 @@
+#include "snapshot/series_entries.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "snapshot/save.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSeriesPrefix = "snapshot-";
+
+// An earlier run may finish a save just after a later one has claimed the series.
+bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) {
+  return entry.origin && std::ranges::any_of(all, [&](const SeriesEntry& other) {
+           return !other.is_partial && supersedes(other, entry.origin->lineage);
+         });
+}
+
+}  // namespace
+
+std::string series_name(uint64_t number) { return fmt::format("{}{:06}", kSeriesPrefix, number); }
+
+std::optional<uint64_t> series_number(std::string_view name) {
+  uint64_t number = 0;
+  if (!name.starts_with(kSeriesPrefix) ||
+      !absl::SimpleAtoi(std::string(name.substr(kSeriesPrefix.size())), &number)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+std::vector<SeriesEntry> list_series(const fs::path& directory) {
+  std::vector<SeriesEntry> entries;
+  std::error_code error;
+  for (fs::directory_iterator file(directory, error); file != end(file); file.increment(error)) {
+    const std::string name = file->path().filename();
+    const size_t mark = name.find(kPartialMark);
+    const std::optional<uint64_t> number = series_number(name.substr(0, mark));
+    if (!number) continue;
+    SeriesEntry entry{*number, mark != std::string::npos, file->path()};
+    try {
+      entry.origin = read_origin(entry.path);
+    } catch (const SnapshotError&) {
+      entry.origin_error = std::current_exception();
+    }
+    entries.push_back(std::move(entry));
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    throw SnapshotError("list", directory, error);
+  }
+  std::ranges::sort(entries, std::greater{}, &SeriesEntry::number);
+  return entries;
+}
+
+// The numbers tell a later run from an old job that happened to have the same ID.
+bool supersedes(const SeriesEntry& other, const Lineage& lineage) {
+  return other.origin && other.origin->lineage.batch_job.supersedes(lineage.batch_job) &&
+         other.number > lineage.newest_at_launch;
+}
+
+void check_whole(const fs::path& snapshot) {
+  for (const SnapshotPart& part : read_manifest(snapshot).parts) {
+    std::error_code error;
+    const uint64_t bytes = file_size(snapshot / part.name, error);
+    if (error) throw_read_error("read", snapshot / part.name, error);
+    if (bytes != part.bytes) {
+      throw BrokenSnapshot(quoted_path(snapshot / part.name) + " has the wrong length");
+    }
+  }
+}
+
+std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {
+  std::string first_fault;
+  const std::vector<SeriesEntry> entries = list_series(directory);
+  for (const SeriesEntry& entry : entries) {
+    const auto is_wanted = [&] { return !search.wants || search.wants(entry); };
+    if (entry.is_partial || (entry.origin && !is_wanted())) continue;
+    try {
+      if (search.wants && entry.origin_error) std::rethrow_exception(entry.origin_error);
+      // One with no origin may have lost that with its other files, so it is checked first.
+      check_whole(entry.path);
+      if (is_wanted() && !is_outdated(entry, entries)) return entry.path;
+    } catch (const BrokenSnapshot& fault) {
+      if (first_fault.empty()) first_fault = fault.what();
+      if (!search.log) continue;
+      search.log(fmt::format("passing over {}, which is not whole: {}", quoted_path(entry.path),
+                             fault.what()));
+    }
+  }
+  if (first_fault.empty()) return std::nullopt;
+  throw SnapshotError(
+      fmt::format("no snapshot in {} is whole: {}", quoted_path(directory), first_fault));
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "snapshot/format.h"
+
+// What a series holds, and which of its snapshots to resume from.
+namespace holdfast::core {
+
+struct SeriesEntry {
+  uint64_t number = 0;
+  bool is_partial = false;
+  std::filesystem::path path;
+  std::optional<SnapshotOrigin> origin;  // Nothing if it has none, or that cannot be read.
+  std::exception_ptr origin_error;       // Set in the latter case.
+};
+
+std::string series_name(uint64_t number);
+std::optional<uint64_t> series_number(std::string_view name);
+// Newest first. A directory that does not exist is empty. Throws SnapshotError.
+std::vector<SeriesEntry> list_series(const std::filesystem::path& directory);
+
+// Whether `other` was made by a later run of the batch job, after `lineage` was launched.
+bool supersedes(const SeriesEntry& other, const Lineage& lineage);
+
+// Throws BrokenSnapshot unless the manifest is sound and the files have their lengths, and
+// SnapshotError if that cannot be told.
+void check_whole(const std::filesystem::path& snapshot);
+
+struct SeriesSearch {
+  std::function<bool(const SeriesEntry&)> wants;  // If unset, any will do.
+  std::function<void(std::string_view)> log;      // Hears of each broken one that is passed over.
+};
+
+// The newest whole snapshot there. Throws SnapshotError if a newer one cannot be read, or if the
+// only ones that may be wanted are broken.
+std::optional<std::filesystem::path> newest_in_series(const std::filesystem::path& directory,
+                                                      const SeriesSearch& search = {});
+
+}  // namespace holdfast::core

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "wire/batch_job.h"
+
+// What a job's view says about its snapshots.
+namespace holdfast::core {
+
+// A directory of one job's snapshots, named snapshot-NUMBER, of which the newest few are kept.
+struct SeriesOptions {
+  std::string directory;  // Absolute. Empty if the job has none.
+  Duration every{};       // Zero: no periodic saves.
+  uint32_t keep = 2;
+  bool at_close = true;  // Otherwise only `holdfast launch` and `holdfast snapshot` save there.
+
+  [[nodiscard]] bool saves_itself() const { return at_close && !directory.empty(); }
+  HOLDFAST_FIELDS(directory, every, keep, at_close)
+};
+
+// The snapshots of one launch, up to a number. Launch 0 stands for those that have no origin file.
+struct Ancestor {
+  uint64_t launch = 0;
+  uint64_t last = 0;
+  HOLDFAST_FIELDS(launch, last)
+};
+
+// Which store this is, and what it descends from. It is stored: see docs/snapshot-format.md.
+struct Lineage {
+  uint64_t launch = 0;  // Its LaunchId.
+  BatchJob batch_job;
+  uint64_t newest_at_launch = 0;  // The highest number in its series.
+  std::vector<Ancestor> ancestors;
+  HOLDFAST_FIELDS(launch, batch_job, newest_at_launch, ancestors)
+};
+
+// The snapshot that a job was launched from.
+struct RestoreSource {
+  uint64_t id = 0;          // 0 for none.
+  std::string path;         // As rank 0 sees it.
+  bool is_resumed = false;  // It takes the place of HOLDFAST_RESTORE, as the last store died.
+  HOLDFAST_FIELDS(id, path, is_resumed)
+};
+
+// Rank 0 decides this at the launch, for all ranks and for their restarts.
+struct SavePlan {
+  SeriesOptions series;
+  Lineage lineage;
+  RestoreSource source;
+  HOLDFAST_FIELDS(series, lineage, source)
+};
+
+// How far a job that saves itself has come with its last snapshot.
+struct LastSave {
+  enum class Stage : uint8_t {
+    kOwed,     // The job takes writes.
+    kSealed,   // All ranks have finished, and it takes none.
+    kSettled,  // The snapshot is whole, or has failed. The job may close.
+    kLast = kSettled
+  };
+  Stage stage = Stage::kOwed;
+  Epoch sealed_in;
+  std::string failure;
+  HOLDFAST_FIELDS(stage, sealed_in, failure)
+};
+
+// A rank has saved the job as it was sealed in that view, or says why it cannot.
+struct SaveReport {
+  Epoch sealed_in;
+  std::string failure;
+  bool operator==(const SaveReport&) const = default;
+  HOLDFAST_FIELDS(sealed_in, failure)
+};
+
+}  // namespace holdfast::core

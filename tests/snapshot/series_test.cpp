@@ -1,0 +1,149 @@
+#include "snapshot/series.h"
+
+#include <gmock/gmock.h>
+
+#include "fake_job.h"
+#include "snapshot/series_entries.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Series : public SnapshotTest {
+ protected:
+  // A launch that saves in `path`, and resumes from snapshot `from` there unless that is 0.
+  FakeJob& launch(uint64_t from = 0, const BatchJob& batch_job = {}) {
+    FakeJob& job = jobs.emplace_back(sample_contents(20));
+    job.plan.lineage = {jobs.size(), batch_job};
+    claim_series(path, batch_job);
+    trace_lineage(job.plan.lineage, path, {from, path / series_name(from)});
+    return job;
+  }
+
+  void save(FakeJob& job, int times = 1) {
+    for (int count = 0; count < times; ++count) {
+      extend_series(job, {.directory = path, .keep = 2}, {.is_jobs_saver = true});
+    }
+  }
+
+  // Those of partial directories are negative.
+  [[nodiscard]] std::vector<int> numbers() const {
+    std::vector<int> found;
+    for (const SeriesEntry& entry : list_series(path)) {
+      found.insert(found.begin(), static_cast<int>(entry.number) * (entry.is_partial ? -1 : 1));
+    }
+    return found;
+  }
+
+  void lose_a_file(uint64_t number) const {
+    const std::filesystem::path snapshot = path / series_name(number);
+    remove(snapshot / read_manifest(snapshot).parts[1].name);
+  }
+
+  // Reading the file then fails, though it is neither missing nor damaged.
+  void make_unreadable(uint64_t number, std::string_view name) const {
+    const std::filesystem::path file = path / series_name(number) / name;
+    remove(file);
+    create_symlink(file, file);
+  }
+
+  std::list<FakeJob> jobs;
+};
+
+TEST_F(Series, AJobRemovesOnlyWhatItSavedOrDescendsFrom) {
+  save(launch(), 2);
+  save(launch(), 3);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2, 4, 5));
+  save(launch(4));
+  save(launch(6), 2);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2, 5, 7, 8)) << "5 came after the branch";
+}
+
+TEST_F(Series, SnapshotsWithNoOriginAreResumedAndRotatedLikeAnyOthers) {
+  save(launch(), 2);
+  for (const uint64_t number : {1, 2}) remove(path / series_name(number) / kOriginName);
+  save(launch(), 3);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2, 4, 5));
+  save(launch(2));
+  EXPECT_THAT(numbers(), ElementsAre(2, 4, 5, 6));
+  save(launch(6));
+  EXPECT_THAT(numbers(), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(Series, RotationRemovesALinkAndNotWhatItPointsTo) {
+  save(launch());
+  rename(path / series_name(1), root / "archive");
+  create_symlink(root / "archive", path / series_name(1));
+  save(launch(1), 2);
+  EXPECT_THAT(numbers(), ElementsAre(2, 3));
+  EXPECT_TRUE(contents_of(root / "archive") == jobs.front().contents());
+}
+
+TEST_F(Series, NeitherABrokenSnapshotNorAnUnreadableOneCountsAsKept) {
+  FakeJob& job = launch();
+  save(job, 2);
+  lose_a_file(2);
+  save(job);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2, 3));
+  make_unreadable(3, kManifestName);
+  save(job, 3);
+  EXPECT_THAT(numbers(), ElementsAre(3, 5, 6));
+}
+
+TEST_F(Series, OnlyABrokenSnapshotIsPassedOverAndThatIsLogged) {
+  save(launch(), 2);
+  lose_a_file(2);
+  std::vector<std::string> log;
+  EXPECT_EQ(newest_in_series(path, {.log = [&](auto line) { log.emplace_back(line); }}),
+            path / series_name(1));
+  EXPECT_THAT(log, ElementsAre(HasSubstr("snapshot-000002\", which is not whole")));
+  make_unreadable(2, kManifestName);
+  EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("snapshot-000002/manifest"));
+}
+
+TEST_F(Series, AnEarlierRunNeitherSavesNorRemovesOnceALaterOneHasBegun) {
+  FakeJob& earlier = launch(0, {"7", 1});
+  save(earlier, 2);
+  FakeJob& later = launch(2, {"7", 2});
+  EXPECT_THAT(thrown([&] { save(earlier); }), HasSubstr("has been requeued"));
+  save(later);
+  EXPECT_THAT(numbers(), ElementsAre(2, 4));
+  EXPECT_THAT(thrown([&] { save(earlier); }), HasSubstr("has been requeued"));
+  save(launch(4, {"7", 1}));  // Another job, which has been given the same ID.
+  EXPECT_EQ(newest_in_series(path), path / series_name(5));
+}
+
+TEST_F(Series, WhatADeadSaverLeftGoesBeforeTheNextSaveNeedsTheRoom) {
+  FakeJob& job = launch();
+  const auto leave = [&](const char* name, bool by_jobs_saver) {
+    create_directories(path / name);
+    write_origin(path / name, {job.plan.lineage, 1, by_jobs_saver});
+  };
+  leave("snapshot-000001.partial-rank", true);
+  leave("snapshot-000002.partial-idle", false);
+  leave("snapshot-000003.partial-busy", false);
+  last_write_time(path / "snapshot-000002.partial-idle",
+                  std::filesystem::file_time_type::clock::now() - std::chrono::minutes(1));
+  std::vector<int> while_saving;
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op == Op::kCut) while_saving = numbers();
+    return std::nullopt;
+  };
+  save(job);
+  EXPECT_THAT(while_saving, ElementsAre(-3, -4));
+}
+
+TEST_F(Series, ASaverWhoseNumberIsTakenDrawsAnother) {
+  FakeJob& job = launch();
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op == Op::kCut) create_directories(path / series_name(1) / "theirs");
+    return std::nullopt;
+  };
+  save(job);
+  EXPECT_EQ(newest_in_series(path), path / series_name(2));
+}
+
+}  // namespace
+}  // namespace holdfast::core

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "wire/batch_job.h"
+
+namespace holdfast::tools {
+
+// Where one run of a batch job meets, saves, and resumes from.
+struct JobDirectory {
+  std::filesystem::path path;
+  std::string run_name;                            // JOBID, or JOBID.N after N requeues.
+  std::map<std::string, std::string> environment;  // For the ranks.
+  std::string store_job;                           // These two are as in Orders.
+  uint64_t earlier_launch = 0;
+  std::vector<std::string> news;  // For the job's events.
+};
+
+// Makes the directory, from the batch script's variables. Throws, having changed nothing there, if
+// it belongs to another user or another job's store runs in it.
+JobDirectory prepare_job_directory(const core::BatchJob& job);
+
+}  // namespace holdfast::tools

@@ -1,0 +1,78 @@
+#include "tools/batch/save_errands.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+namespace holdfast::tools {
+namespace {
+
+constexpr std::chrono::seconds kErrandRetry{2};
+constexpr uint32_t kSavesBeforeRequeue = 5;
+constexpr uint32_t kMostRefusals = 3;
+
+Launch requeue_command(const Noticeboard& board, const std::string& job, std::string_view why) {
+  board.announce(fmt::format("{}; requeueing the job", why));
+  return slurm_command({"scontrol", "requeue", job});
+}
+
+}  // namespace
+
+void requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
+  Errand errand(requeue_command(board, orders.job, why));
+  if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
+}
+
+bool SaveErrands::was_refused_requeue() const { return refusals_ >= kMostRefusals; }
+
+void SaveErrands::ask(Wish wish) {
+  if (errand_ && is_requeueing_) return;
+  board_.announce(fmt::format("saving the job {}", wish.occasion));
+  if (wish.requeue_reason.empty() && is_to_requeue()) return;
+  wish_ = std::move(wish);
+  errand_.reset();
+  failures_ = 0;
+  next_try_ = {};
+}
+
+void SaveErrands::follow() {
+  if (errand_ && errand_->exit_code()) {
+    const bool is_done = errand_->exit_code() == 0;
+    const std::string output(absl::StripTrailingAsciiWhitespace(errand_->output()));
+    errand_.reset();
+    next_try_ = Clock::now() + kErrandRetry;
+    is_requeueing_ ? on_requeued(is_done, output) : on_saved(is_done, output);
+  }
+  if (errand_ || !wish_ || Clock::now() < next_try_) return;
+  is_requeueing_ = false;
+  errand_.emplace(Launch{{own_program(), "snapshot", "--dir", board_.job_directory()}});
+}
+
+void SaveErrands::on_saved(bool is_whole, const std::string& output) {
+  if (is_whole) {
+    board_.announce(output);
+  } else if (++failures_ <= kSavesBeforeRequeue || output != last_failure_) {
+    board_.announce(fmt::format("the job could not save itself, and tries again: {}", output));
+  }
+  last_failure_ = output;
+  if (!wish_) return;
+  if (!is_whole && (!wish_->requeues_unsaved || failures_ < kSavesBeforeRequeue)) return;
+  if (!is_to_requeue()) return wish_.reset();
+  is_requeueing_ = true;
+  errand_.emplace(requeue_command(board_, job_, wish_->requeue_reason));
+}
+
+// The job has run on meanwhile, so another try begins with another save.
+void SaveErrands::on_requeued(bool is_granted, const std::string& output) {
+  if (is_granted) {
+    next_try_ = Clock::time_point::max();
+    return;
+  }
+  board_.announce("Slurm did not requeue the job: " + output);
+  const bool was_unreachable =
+      absl::StrContains(output, "Unable to contact") || absl::StrContains(output, "timed out");
+  if (!was_unreachable) ++refusals_;
+  if (was_refused_requeue()) wish_.reset();
+}
+
+}  // namespace holdfast::tools

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <chrono>
+
+#include "tools/batch/noticeboard.h"
+#include "tools/batch/slurm.h"
+
+namespace holdfast::tools {
+
+// A job that has been requeued so often is not requeued for a fault again.
+inline constexpr uint32_t kMostRequeues = 100;
+
+// Saves the job for the supervisor, and then requeues it if asked. Both are repeated if they fail.
+// It never blocks, and needs no room in the job's directory.
+class SaveErrands {
+ public:
+  struct Wish {
+    std::string occasion;
+    std::string requeue_reason;  // If that is to follow the save.
+    // A job that could not be saved goes on for as long as it can, unless it cannot go on.
+    bool requeues_unsaved = false;
+  };
+
+  SaveErrands(Noticeboard board, std::string job)
+      : board_(std::move(board)), job_(std::move(job)) {}
+
+  void ask(Wish wish);  // Takes the place of an earlier one.
+  void call_off() { wish_.reset(); }
+  void follow();  // Call it every round.
+
+  [[nodiscard]] bool is_to_requeue() const { return wish_ && !wish_->requeue_reason.empty(); }
+  [[nodiscard]] bool was_refused_requeue() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void on_saved(bool is_whole, const std::string& output);
+  void on_requeued(bool is_granted, const std::string& output);
+
+  Noticeboard board_;
+  std::string job_;
+  std::optional<Wish> wish_;
+  std::optional<Errand> errand_;
+  bool is_requeueing_ = false;  // What errand_ does.
+  Clock::time_point next_try_;
+  uint32_t failures_ = 0;
+  uint32_t refusals_ = 0;
+  std::string last_failure_;
+};
+
+// Asks Slurm to run the job again, says so, and waits for the answer.
+void requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
+
+}  // namespace holdfast::tools
