@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <optional>
 #include <thread>
 
+#include "api/failure.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "guest/attach.h"
@@ -32,20 +35,37 @@ void print(const Arguments& arguments, const tools::HealthReport& health) {
   std::fflush(stdout);
 }
 
+// Empty if the job has ended. Its ranks then stop answering, which says nothing about its health.
+std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::ViewPtr& last) {
+  try {
+    core::Reading reading = core::read_job(job, fetch_view(job, last));
+    const bool all_answered =
+        std::ranges::all_of(reading.ranks, [](const auto& stats) { return stats.has_value(); });
+    const core::ViewPtr after = all_answered ? reading.view : fetch_view(job, reading.view);
+    if (!after->closing()) return reading;
+  } catch (const core::Failure& failure) {
+    if (failure.status != HOLDFAST_CLOSED) throw;
+  }
+  return std::nullopt;
+}
+
 int status(const Arguments& arguments) {
   const auto job = core::attach(arguments.guest.dir);
   core::Reading earlier = core::read_job(*job, fetch_view(*job));
-  while (true) {
+  int exit_code = 0;
+  do {
     std::this_thread::sleep_until(earlier.time +
                                   std::chrono::duration<double>(arguments.interval_seconds));
-    core::Reading now = core::read_job(*job, fetch_view(*job, earlier.view));
-    const tools::HealthReport health = core::assess(earlier, now);
+    std::optional<core::Reading> now = arguments.watch
+                                           ? read_unless_ended(*job, earlier.view)
+                                           : core::read_job(*job, fetch_view(*job, earlier.view));
+    if (!now) break;
+    const tools::HealthReport health = core::assess(earlier, *now);
     print(arguments, health);
-    if (!arguments.watch || now.view->closing()) {
-      return health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;
-    }
-    earlier = std::move(now);
-  }
+    exit_code = health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;
+    earlier = std::move(*now);
+  } while (arguments.watch);
+  return exit_code;
 }
 
 void declare(CLI::App& app, Arguments& arguments) {

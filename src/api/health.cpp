@@ -122,7 +122,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
     // Only holders that have just answered count: a job with no majority cannot update its view.
     std::set<NodeId> nodes;
     std::set<DomainId> domains;
-    bool serves = view.serves(range);
+    bool serves = view.serves(range) && !view.restoring();
     for (const Member holder : view.range(range).holders) {
       if (view.is_up(holder) && now.ranks[holder.rank.value]) {
         nodes.insert(layout.node_of(holder.rank));
@@ -272,6 +272,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
                    {"domains", layout.domain_count()}, {"copies", layout.copies()},
                    {"view", now.view->epoch().value},  {"closing", now.view->closing()}};
+  health["job"]["restoring"] = now.view->restoring();
   health["job"]["domains_known"] = domains_known(layout);
   health["job"]["on_one_host"] = layout.on_one_host();
   health["ranks"] = assess_ranks(now);

@@ -44,6 +44,9 @@ std::string headline(const HealthReport& health) {
         "not behind a firewall, those keys are lost: say so with `holdfast recover`.",
         ranges("in_doubt"));
   }
+  if (health["job"]["restoring"] == true) {
+    return "UNAVAILABLE: the job has yet to load all of its snapshot.";
+  }
   if (health["verdict"] == "unavailable") {
     const bool majority = 2 * count(health, "council", "up") > count(health, "council", "seats");
     return fmt::format(

@@ -1,0 +1,16 @@
+# `status --watch` exited with 1 when a healthy job ended
+
+Rank: 3. Status: fixed. Tests: `cases.operator.status_watch_fails_at_end`.
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** The ranks closed well, and the watcher failed with "closed".
+
+**Cause.** It stopped only on seeing the closing view, which lasts for milliseconds. Its next question nearly always met a job that had finished.
+
+**Fix.** `Closed` ends the watch, with the code of the last report. By reading, there was a second way to fail: a job that closes between the view and the questions to
+its ranks looks unavailable. So a reading in which a rank was silent is now dropped if the job has ended since. That race was not reproduced.
+
+**Test.** The case failed before the fix. A job that is killed still fails the watch.
+
+**Cost.** One more fetch of the view for each report while ranks are down.
