@@ -7,7 +7,7 @@ list(REMOVE_DUPLICATES suites)
 
 # The other suites start real threads and processes, so `ctest -j` leaves them room.
 set(deterministic_suites
-  base batch flow kademlia layers membership peer replication sim storage transfer wire)
+  base batch flow kademlia layers membership peer recipes replication sim storage transfer wire)
 set(real_properties PROCESSORS 4 LABELS real)
 add_custom_target(real_tests)
 add_dependencies(real_tests ring_c ring_cpp tidewater)

@@ -411,7 +411,7 @@ contains
     allocate (room(store%size))
     call adopt(raw_barrier(store%raw, name, len_trim(name, c_size_t), seconds(timeout), room, &
                            size(room, kind=c_size_t)), outcome)
-    if (present(ranks)) ranks = room(:outcome%size)
+    if (present(ranks)) ranks = room(:min(outcome%size, size(room, kind=kind(outcome%size))))
   end function
 
   type(holdfast_result) function barrier64(store, name, ranks, timeout) result(outcome)

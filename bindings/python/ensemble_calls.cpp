@@ -7,6 +7,7 @@
 
 #include "arguments.h"
 #include "handle.h"
+#include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 
 namespace holdfast::python {
@@ -90,11 +91,15 @@ py::object erase_array(const py::capsule& store, py::handle key) {
   return returned(HOLDFAST_ERASE, on_name(holdfast_erase_array, store, key));
 }
 
+py::object get_as_one_value(const py::capsule& store, py::handle key) {
+  return returned(HOLDFAST_GET, on_name(holdfast_get_as_one_value, store, key));
+}
+
 std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle timeout) {
   std::vector<int> ranks(holdfast_size(store.get_pointer<holdfast_store>()));
   const holdfast_result result =
       on_name(holdfast_barrier, store, name, seconds_of(timeout), ranks.data(), ranks.size());
-  ranks.resize(checked(result).size);
+  ranks.resize(std::min(checked(result).size, ranks.size()));
   return ranks;
 }
 
@@ -174,6 +179,7 @@ void define_ensemble(py::module_& module) {
   module.def("put_array", put_array)
       .def("get_array", get_array)
       .def("erase_array", erase_array)
+      .def("get_as_one_value", get_as_one_value)
       .def("barrier", barrier);
   py::class_<Checkpoints>(module, "Checkpoints")
       .def(py::init(&Checkpoints::open))

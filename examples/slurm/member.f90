@@ -13,7 +13,7 @@ program member
   type(holdfast_checkpoints) :: saved
   type(holdfast_result) :: found
   double precision :: x(points), total
-  integer :: part, parts, cycles, seconds, done, number, error
+  integer :: part, parts, cycles, seconds, done, number, highest(2), error
   character(32) :: name, word
 
   call MPI_Init(error)
@@ -27,20 +27,27 @@ program member
   call holdfast_check(holdfast_attach(store))
 
   call holdfast_check(store%checkpoints("member/"//trim(name), parts, saved))
-  found = saved%latest()
-  if (found%status == HOLDFAST_NOT_FOUND) then
+  ! A process of the member's last life may wake and finish a step, between two processes' looks.
+  ! So all look until they agree. That also keeps any part from being put before all have resumed.
+  do
     done = 0
+    found = saved%latest()
+    if (found%status /= HOLDFAST_NOT_FOUND) then
+      call found%check()
+      done = int(found%number)
+    end if
+    if (part == 0) print '("member ", a, " starts after cycle ", i0)', trim(name), done
+    flush (6)
+    call MPI_Allreduce([done, -done], highest, 2, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD, error)
+    if (highest(1) == -highest(2)) exit
+  end do
+  if (done == 0) then
     read (name, *) number
     x = forcing
     x(1) = forcing + 0.01d0*(1 + number*parts + part)
   else
-    call found%check()
-    done = int(found%number)
     call holdfast_check(saved%get(done, part, x))
   end if
-  if (part == 0) print '("member ", a, " starts after cycle ", i0)', trim(name), done
-  flush (6)
-  call MPI_Barrier(MPI_COMM_WORLD, error)  ! No part is put before all have resumed.
 
   do while (done < cycles)
     call integrate()

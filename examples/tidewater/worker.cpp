@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // During a step its tasks read one state of a member and write the next, so two are kept.
-holdfast::Checkpoints states_of(holdfast::Store& store, int member) {
-  return store.checkpoints("member/" + std::to_string(member), 1, 2).value();
+holdfast::Checkpoints states_of(holdfast::Store& store, int member, int keep = 2) {
+  return store.checkpoints("member/" + std::to_string(member), 1, keep).value();
 }
 
 // False if the ensemble has moved on, as it does while a rank is paused.
@@ -22,10 +22,15 @@ bool advance(holdfast::Store& store, const Ensemble& ensemble, Task task) {
       load_state(store, ensemble.partner_of(task.member), task.step);
   if (!state || !partner) return false;
   Ensemble::advance(task.member, task.step, *state, *partner);
-  // Every rank that computes this state gets the same bits, so a late put does no harm.
+  // Every rank that computes this state gets the same bits, so a late put does no harm. It replaces
+  // the rank that is saving the member just then, which saves it again.
   const holdfast::ArrayView block(state->block());
-  states_of(store, task.member).put(task.step + 1, 0, block).check();
-  return true;
+  while (true) {
+    const holdfast::Result saved = states_of(store, task.member).put(task.step + 1, 0, block);
+    if (saved.status() == holdfast::Status::kConflict) continue;
+    saved.check();
+    return true;
+  }
 }
 
 }  // namespace
@@ -55,7 +60,7 @@ holdfast::Ledger ledger_of(holdfast::Store& store, const Settings& settings, int
 
 std::optional<Flood> load_state(holdfast::Store& store, int member, int step) {
   if (step == 0) return Ensemble::initial_state(member);
-  auto block = states_of(store, member).get<double>(step, 0);
+  auto block = states_of(store, member, 0).get<double>(step, 0);
   if (block.status() == holdfast::Status::kNotFound) return std::nullopt;
   return Flood(block.value().elements());
 }

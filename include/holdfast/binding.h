@@ -24,6 +24,11 @@ typedef struct holdfast_conversion {
 /* For a store with retry_for, a binding converts all calls however long that takes. */
 HOLDFAST_API int holdfast_retries(const holdfast_store* store);
 
+/* For a binding's mapping syntax, in which `a = b` must copy all. Like holdfast_get, but an array
+ * of 8 to 64 MiB comes with its elements, and takes as long as holdfast_get_array. */
+HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key,
+                                                       size_t key_size);
+
 /* Otherwise like holdfast_batch, holdfast_start and holdfast_submit. */
 HOLDFAST_API holdfast_status holdfast_batch_converted(holdfast_store* store,
                                                       const holdfast_call* calls, size_t count,

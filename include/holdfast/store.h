@@ -110,7 +110,7 @@ class Store {
   Expected<std::vector<int>> down_ranks() {
     std::vector<int> ranks(static_cast<std::size_t>(size()));
     Result result(holdfast_down_ranks(raw(), ranks.data(), ranks.size()));
-    ranks.resize(result.size());
+    if (result.size() < ranks.size()) ranks.resize(result.size());
     return {std::move(result), std::move(ranks)};
   }
 
@@ -215,7 +215,7 @@ class Store {
     std::vector<int> ranks(static_cast<std::size_t>(size()));
     Result result(holdfast_barrier(raw(), name.data(), name.size(), timeout.count(), ranks.data(),
                                    ranks.size()));
-    ranks.resize(result.size());
+    if (result.size() < ranks.size()) ranks.resize(result.size());
     return {std::move(result), std::move(ranks)};
   }
   Expected<Ledger> ledger(std::string_view name, std::int64_t count, Seconds lease = Seconds(60)) {

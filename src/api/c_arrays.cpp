@@ -6,6 +6,8 @@
 #include <cstring>
 
 #include "api/boundary.h"
+#include "api/translate.h"
+#include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 #include "recipes/checkpoints.h"
 #include "recipes/hidden_keys.h"
@@ -151,6 +153,19 @@ holdfast_result holdfast_erase_array(holdfast_store* store, const char* key, siz
     const std::string text(key, key_size);
     const bool existed = erase_arrays(client_of(store), {&text, 1}) > 0;
     return result_of(existed ? HOLDFAST_OK : HOLDFAST_NOT_FOUND);
+  });
+}
+
+holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key, size_t key_size) {
+  holdfast_result got = holdfast_get(store, key, key_size);
+  if (got.status != HOLDFAST_OK ||
+      !ArrayHead::names_chunks({static_cast<const char*>(got.value), got.size})) {
+    return got;
+  }
+  holdfast_release(&got);
+  return guarded([&] {
+    return translate(Shape(holdfast_call{.op = HOLDFAST_GET}),
+                     get_as_one_value(client_of(store), {key, key_size}));
   });
 }
 

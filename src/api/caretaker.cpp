@@ -7,7 +7,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr std::chrono::seconds kCaretakerRest{10};
+constexpr std::chrono::seconds kCaretakerRest{6};
 // A writer that shows no progress for so long is taken for dead, and must start its array again. So
 // this is far longer than a chunk takes on the slowest link.
 constexpr std::chrono::seconds kPatienceWithWriters{60};
@@ -30,17 +30,18 @@ Caretaker::~Caretaker() {
 
 void Caretaker::work() {
   UploadCollector collector(client_, kPatienceWithWriters);
-  while (rest()) {
+  for (bool is_soon = false;
+       rest(is_soon ? UploadCollector::kPatienceWithSilent : kCaretakerRest);) {
     try {
-      collector.look();
+      is_soon = collector.look();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
     }
   }
 }
 
-bool Caretaker::rest() {
+bool Caretaker::rest(Duration span) {
   std::unique_lock lock(mutex_);
-  return !stopping_.wait_for(lock, kCaretakerRest, [&] { return is_stopped_; });
+  return !stopping_.wait_for(lock, span, [&] { return is_stopped_; });
 }
 
 }  // namespace holdfast::core

@@ -16,7 +16,7 @@ class Caretaker {
 
  private:
   void work();
-  bool rest();  // False once stopped.
+  bool rest(Duration span);  // False once stopped.
 
   SessionClient client_;
   std::mutex mutex_;

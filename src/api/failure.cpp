@@ -78,7 +78,10 @@ holdfast_result result_of_exception() noexcept {
   } catch (const Failure& failure) {
     return remembered(failure.status, failure);
   } catch (const CallFailed& failed) {
-    if (*failed.what() != '\0') return remembered(translate(failed.outcome.status), failed);
+    if (*failed.what() != '\0') {
+      const Outcome& outcome = failed.outcome;
+      return remembered(outcome.is_lost ? HOLDFAST_LOST : translate(outcome.status), failed);
+    }
     holdfast_result result =
         translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
     if (result.status == HOLDFAST_UNKNOWN) {

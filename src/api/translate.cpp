@@ -5,6 +5,7 @@
 #include <new>
 
 #include "api/failure.h"
+#include "recipes/array_head.h"
 #include "runtime/bulk_yield.h"
 #include "runtime/call_source.h"
 
@@ -73,6 +74,11 @@ const char* fault_in(const holdfast_call& call) {
   }
   if (stores_value(call.op) && call.value == nullptr && call.value_size > 0) {
     return "the value is a null pointer or, in Fortran, an array of the wrong or no known size";
+  }
+  if (stores_value(call.op) &&
+      ArrayHead::names_chunks({static_cast<const char*>(call.value), call.value_size})) {
+    return "the value is only the head of an array above 8 MiB, without its elements; copy an "
+           "array with get_array and put_array";
   }
   if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
     return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size";

@@ -24,8 +24,9 @@ Value ArrayHead::with(std::string_view elements) const {
   return Value::copy_of(elements, tail);
 }
 
-std::optional<ArrayHead> ArrayHead::of(const Value& value) {
-  std::string_view rest = value.bytes();
+namespace {
+
+std::optional<ArrayHead> head_in(std::string_view rest) {
   HeadLength length = 0;
   if (!rest.ends_with(kArrayMark) || rest.size() < kArrayMark.size() + sizeof length) return {};
   rest.remove_suffix(kArrayMark.size() + sizeof length);
@@ -35,10 +36,22 @@ std::optional<ArrayHead> ArrayHead::of(const Value& value) {
   if (!head || head->shape.extents.size() > kMaxDimensions) return {};
   const bool is_whole = head->upload == 0
                             ? head->shape.bytes() == rest.size() - length
-                            : head->chunk_bytes > kChunkBytes / 2 &&
+                            : head->chunk_bytes > ArrayHead::kChunkBytes / 2 &&
                                   head->chunk_bytes <= kMaxValueBytes &&
                                   head->chunk_bytes % head->shape.element_bytes() == 0;
   return is_whole ? head : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<ArrayHead> ArrayHead::of(const Value& value) { return head_in(value.bytes()); }
+
+bool ArrayHead::names_chunks(std::string_view value) {
+  try {
+    return head_in(value).value_or(ArrayHead{}).upload != 0;
+  } catch (const std::exception&) {
+    return false;  // Its shape makes no sense, so no array has it.
+  }
 }
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index) {

@@ -21,6 +21,8 @@ struct ArrayHead {
   [[nodiscard]] Value with(std::string_view elements) const;
   // Nothing if the value is not an array.
   static std::optional<ArrayHead> of(const Value& value);
+  // Whether a value only names chunks, and so means nothing under another key or at a later time.
+  static bool names_chunks(std::string_view value);
   HOLDFAST_FIELDS(shape, upload, chunk_bytes)
 };
 

@@ -9,9 +9,10 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kChunkWindow = 4;
+constexpr uint32_t kMostReadTries = 32;
 
-// For work after the outcome is decided. What it leaves is freed by an UploadCollector, or by the
-// key's next write.
+// For work after the outcome is decided, while the writer's note stands. What it leaves is freed by
+// an UploadCollector.
 void tidy(absl::FunctionRef<void()> work) {
   try {
     work();
@@ -24,7 +25,7 @@ void tidy(absl::FunctionRef<void()> work) {
 void overwrite(Client& client, std::span<const std::string> keys, Client::Make make,
                Client::Take take) {
   std::vector<size_t> with_chunks;
-  size_t written = 0;
+  bool has_written = false;
   try {
     client.run_all(
         2 * keys.size(), kSmallCallWindow,
@@ -35,76 +36,128 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
         [&](size_t index, Outcome&& outcome) {
           if (index % 2 == 0 && outcome.status == Status::kOk) with_chunks.push_back(index / 2);
           if (index % 2 == 0) return;
-          ++written;
+          has_written = true;
           take(index / 2, std::move(outcome));
         });
-  } catch (const CallFailed&) {
-    if (written < keys.size()) throw;
-  }
-  for (const size_t index : with_chunks) tidy([&] { Uploads(client, keys[index]).sweep(); });
-}
-
-// Returns false if the upload was given up by a process that took this one for dead.
-bool upload(Client& client, Uploads& uploads, NoteKeeper& note, const std::string& key,
-            const ArrayHead& head, std::string_view elements, Version replaces) {
-  const auto give_up = [&] {
-    tidy([&] {
-      uploads.give_up(head.upload, head.chunks());
-      note.remove();
-    });
-  };
-  try {
-    uploads.begin(head.upload, head.chunks(), replaces);
-    client.run_all(
-        head.chunks(), kChunkWindow,
-        [&](size_t index) {
-          note.keep(head.upload, head.chunks());
-          return Call{Op::kPut, chunk_key(key, head.upload, index),
-                      Value::copy_of(elements.substr(index * head.chunk_bytes, head.chunk_bytes))};
-        },
-        [](size_t, Outcome&&) {});
-    if (uploads.seal(head.upload)) return true;
+    for (const size_t index : with_chunks) Uploads(client, keys[index]).sweep();
   } catch (CallFailed& failed) {
-    give_up();
-    // Whatever became of that write, the array has not changed.
-    if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
+    // Only a repeat frees the chunks, so the call fails. But it must not deny the write.
+    if (has_written && failed.outcome.status == Status::kUnavailable) {
+      failed.outcome = {Status::kUnknown};
+    }
     throw;
   }
-  give_up();
-  return false;
 }
 
-// A writer that finds the key changed does not try again. The other write happened during this
-// one, so this one counts as having come just before it.
-Version put_in_chunks(Client& client, const std::string& key, const ArrayShape& shape,
-                      std::string_view elements) {
-  Uploads uploads(client, key);
-  tidy([&] { uploads.sweep(); });  // What a dead writer left may be the room that this one needs.
-  const Version replaces = client.get(key).version;
-  ArrayHead head{shape, client.random(),
-                 ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()};
-  NoteKeeper note(client, key);
-  while (!upload(client, uploads, note, key, head, elements, replaces)) {
-    if (const Version now = client.get(key).version; now != replaces) return now;
-    head.upload = client.random();
-  }
-  const Outcome outcome = client.run({Op::kPutIf, key, head.with({}), replaces});
-  tidy([&] {
-    if (outcome.status != Status::kOk) {
-      uploads.give_up(head.upload, head.chunks());
-    } else {
-      uploads.sweep();
-      // The key was absent, written and erased again meanwhile, and these chunks went with it.
-      if (!uploads.keeps(head.upload)) client.run({Op::kEraseIf, key, {}, outcome.version});
+// One call that puts an array in chunks.
+class ChunkedPut {
+ public:
+  ChunkedPut(Client& client, const std::string& key, const ArrayShape& shape,
+             std::string_view elements)
+      : client_(client),
+        key_(key),
+        elements_(elements),
+        head_{shape, 0, ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()},
+        uploads_(client, key),
+        note_(client, key) {}
+
+  Version run() {
+    tidy([&] { uploads_.sweep(); });  // What a dead writer left may be the room that this needs.
+    first_version_ = client_.get(key_).version;
+    while (true) {
+      head_.upload = client_.random();
+      commit_ = {};
+      try {
+        store_chunks();
+        if (const std::optional<Version> version = commit()) return *version;
+        give_up();
+      } catch (CallFailed& failed) {
+        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown) {
+          if (failed.outcome.status == Status::kUnavailable) failed.outcome = {Status::kUnknown};
+          throw;
+        }
+        tidy([&] { give_up(); });
+        // Whatever became of that write, the array has not changed.
+        if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
+        throw;
+      }
     }
-    note.remove();
-  });
-  return outcome.version;
-}
+  }
 
-// Returns false if a chunk is gone.
+ private:
+  void store_chunks() {
+    uploads_.begin(head_.upload, head_.chunks());
+    client_.run_all(
+        head_.chunks(), kChunkWindow,
+        [&](size_t index) {
+          note_.keep(head_.upload, head_.chunks());
+          return Call{
+              Op::kPut, chunk_key(key_, head_.upload, index),
+              Value::copy_of(elements_.substr(index * head_.chunk_bytes, head_.chunk_bytes))};
+        },
+        [](size_t, Outcome&&) {});
+  }
+
+  // Returns nothing if another process has given the upload up.
+  std::optional<Version> commit() {
+    for (Version replaces = first_version_;;) {
+      if (uploads_.seal(head_.upload, replaces)) {
+        const Outcome outcome = client_.run({Op::kPutIf, key_, head_.with({}), replaces}, &commit_);
+        if (outcome.status == Status::kOk) return conclude(replaces, outcome.version);
+      }
+      const Outcome current = client_.get(key_);
+      if (is_later_array(current)) {
+        tidy([&] { give_up(); });
+        return current.version;
+      }
+      if (!uploads_.is_open(head_.upload)) return std::nullopt;
+      replaces = current.version;
+    }
+  }
+
+  std::optional<Version> conclude(Version replaces, Version version) {
+    if (replaces == 0 && uploads_.confirm(head_.upload) == Uploads::Stage::kVoid) {
+      client_.run({Op::kEraseIf, key_, {}, version});
+      commit_ = {};
+      return std::nullopt;
+    }
+    tidy([&] {
+      uploads_.sweep();
+      // An erase_prefix has taken the list, and with it the chunks.
+      if (!uploads_.keeps(head_.upload)) client_.run({Op::kEraseIf, key_, {}, version});
+      note_.remove();
+    });
+    return version;
+  }
+
+  // Another large array was put during this call, so this one may count as having come just before
+  // it. Any other value may be from a conditional write, which must not have seen this one.
+  bool is_later_array(const Outcome& current) {
+    const uint64_t upload = ArrayHead::of(current.value).value_or(ArrayHead{}).upload;
+    return current.version != first_version_ && upload != 0 &&
+           uploads_.confirm(upload) == Uploads::Stage::kCommitted;
+  }
+
+  void give_up() {
+    uploads_.give_up(head_.upload, head_.chunks());
+    note_.remove();
+  }
+
+  Client& client_;
+  const std::string& key_;
+  std::string_view elements_;
+  ArrayHead head_;
+  Uploads uploads_;
+  NoteKeeper note_;
+  Version first_version_ = 0;
+  WriteFate commit_;
+};
+
+// Returns false if a chunk is gone. A read that `is_hurried` keeps the chunks until it has all, so
+// that a slow transposition gives no writer the time to replace them.
 bool read_chunks(Client& client, const std::string& key, const ArrayHead& head,
-                 const Selection& selection, char* out) {
+                 const Selection& selection, char* out, bool is_hurried) {
+  std::vector<std::pair<uint64_t, Value>> kept;
   std::vector<uint64_t> needed;
   for (uint64_t index = 0; index < head.chunks(); ++index) {
     if (selection.needs(index * head.chunk_bytes, head.chunk_bytes)) needed.push_back(index);
@@ -116,9 +169,14 @@ bool read_chunks(Client& client, const std::string& key, const ArrayHead& head,
   client.run_all(needed.size(), kChunkWindow, ask, [&](size_t index, Outcome&& chunk) {
     const uint64_t offset = needed[index] * head.chunk_bytes;
     is_whole &= chunk.value.size() == std::min(head.chunk_bytes, head.shape.bytes() - offset);
-    if (is_whole) selection.copy(offset, chunk.value.bytes(), out);
+    if (is_whole && is_hurried)
+      kept.emplace_back(offset, std::move(chunk.value));
+    else if (is_whole)
+      selection.copy(offset, chunk.value.bytes(), out);
   });
-  return is_whole;
+  if (!is_whole) return false;
+  for (const auto& [offset, chunk] : kept) selection.copy(offset, chunk.bytes(), out);
+  return true;
 }
 
 }  // namespace
@@ -126,7 +184,8 @@ bool read_chunks(Client& client, const std::string& key, const ArrayHead& head,
 Version put_array(Client& client, const std::string& key, const ArrayShape& shape,
                   const char* elements) {
   const std::string_view bytes(elements, shape.bytes());
-  if (bytes.size() > ArrayHead::kMostInlineBytes) return put_in_chunks(client, key, shape, bytes);
+  if (bytes.size() > ArrayHead::kMostInlineBytes)
+    return ChunkedPut(client, key, shape, bytes).run();
   Version version = 0;
   overwrite(
       client, {&key, 1},
@@ -148,15 +207,57 @@ size_t erase_arrays(Client& client, std::span<const std::string> keys) {
   return erased;
 }
 
+bool is_intact(Client& client, const std::string& key) {
+  const std::optional<ArrayHead> head = ArrayHead::of(client.get(key).value);
+  bool has_all = head.has_value();
+  client.run_all(
+      head && head->upload != 0 ? head->chunks() : 0, kChunkWindow,
+      [&](size_t index) {
+        return Call{Op::kGet, chunk_key(key, head->upload, index)};
+      },
+      [&](size_t, Outcome&& chunk) { has_all &= chunk.status == Status::kOk; });
+  return has_all;
+}
+
+Outcome get_as_one_value(Client& client, const std::string& key) {
+  while (true) {
+    Outcome got = client.get(key);
+    if (!ArrayHead::names_chunks(got.value.bytes())) return got;
+    ArrayHead head{ArrayHead::of(got.value).value().shape};
+    if (head.shape.bytes() + got.value.size() > kMaxValueBytes) return got;
+    std::string elements;
+    const auto place = [&](const ArrayShape& shape) -> char* {
+      if (shape.bytes() > kMaxValueBytes) return nullptr;
+      elements.resize(shape.bytes());
+      return elements.data();
+    };
+    const Version version = get_array(client, key, {{}, {}, place});
+    if (version == 0) return {Status::kNotFound};
+    if (version == got.version) return {.version = version, .value = head.with(elements)};
+  }
+}
+
 Version get_array(Client& client, const std::string& key, const ArrayRead& read) {
-  for (Version broken = 0;;) {
+  Version broken = 0;
+  for (uint32_t tries = 0;; ++tries) {
     const Outcome got = client.get(key);
-    // A head that stays while its chunks go is being erased.
-    if (got.status != Status::kOk || got.version == broken) return 0;
+    if (got.status != Status::kOk) return 0;
+    if (got.version == broken) throw_missing(fmt::format("a chunk of the array {:?}", key));
+    if (tries == kMostReadTries) {
+      throw CallFailed({Status::kUnavailable},
+                       fmt::format("the array {:?} was replaced {} times while it was being read; "
+                                   "repeat the call, or give each of its states a key",
+                                   key, tries));
+    }
     const std::optional<ArrayHead> head = ArrayHead::of(got.value);
     if (!head) {
       throw std::invalid_argument(
           fmt::format("{:?} holds plain bytes, which have no shape; read them with get", key));
+    }
+    if (head->upload != 0 &&
+        Uploads(client, key).confirm(head->upload) >= Uploads::Stage::kGivenUp) {
+      if (client.get(key).version == got.version) return 0;
+      continue;
     }
     const Selection selection(head->shape, read.slices,
                               read.as_column_major.value_or(head->shape.is_column_major));
@@ -166,7 +267,7 @@ Version get_array(Client& client, const std::string& key, const ArrayRead& read)
       selection.copy(0, got.value.bytes().substr(0, head->shape.bytes()), out);
       return got.version;
     }
-    if (read_chunks(client, key, *head, selection, out)) return got.version;
+    if (read_chunks(client, key, *head, selection, out, tries > 1)) return got.version;
     broken = got.version;
   }
 }

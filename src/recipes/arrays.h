@@ -21,7 +21,14 @@ struct ArrayRead {
   absl::FunctionRef<char*(const ArrayShape& selected)> place;
 };
 
-// Returns the array's version, or 0 if there is none.
+// Like a get, but an array in chunks comes as the value that it would be without them, if that is
+// not too large for one.
+Outcome get_as_one_value(Client& client, const std::string& key);
+
+// Whether the key has an array with all its chunks. It reads them.
+bool is_intact(Client& client, const std::string& key);
+
+// Returns the array's version, or 0 if there is none. Throws if a chunk that it needs is missing.
 Version get_array(Client& client, const std::string& key, const ArrayRead& read);
 
 }  // namespace holdfast::core

@@ -24,26 +24,32 @@ struct Attendance {
 
 uint64_t mark_of(Rank rank) { return uint64_t{1} << rank.value % kRanksPerCounter * kBitsPerRank; }
 
+bool has_arrived(uint64_t bits, Rank rank) {
+  return bits / mark_of(rank) % (1U << kBitsPerRank) != 0;
+}
+
 bool has_arrived(const Outcome& counter, Rank rank) {
   uint64_t bits = 0;
   if (counter.value.size() == sizeof bits) {
     std::memcpy(&bits, counter.value.bytes().data(), sizeof bits);
   }
-  return bits / mark_of(rank) % (1U << kBitsPerRank) != 0;
+  return has_arrived(bits, rank);
 }
 
 class Barrier {
  public:
   Barrier(Client& client, const std::string& name, Rank self)
       : client_(client),
-        name_(name),
+        prefix_(hidden_key(name, fmt::format("barrier/{}/", client.crew()->job().value))),
         self_(self),
-        attendance_(client, hidden_key(name, "barrier")) {}
+        attendance_(client, prefix_) {}
 
   std::optional<std::vector<Rank>> pass(Time deadline) {
     counters_.resize((client_.crew()->size() + kRanksPerCounter - 1) / kRanksPerCounter);
     arrive();
     while (!is_open()) {
+      if (has_lost_keys()) arrive();
+      if (is_open()) break;
       gathers() ? gather(deadline) : stand_by(deadline);
       if (!is_open() && client_.now() >= deadline) return std::nullopt;
     }
@@ -58,11 +64,17 @@ class Barrier {
  private:
   [[nodiscard]] bool is_open() const { return attendance_.version() != 0; }
   [[nodiscard]] std::string counter_key(uint32_t counter) const {
-    return hidden_key(name_, fmt::format("arrived/{}", counter));
+    return fmt::format("{}{}", prefix_, counter);
   }
+  [[nodiscard]] std::string hint_key() const { return prefix_ + "awaited"; }
+
+  [[nodiscard]] bool has_lost_keys() const { return client_.crew()->losses() != losses_; }
 
   void arrive() {
+    losses_ = client_.crew()->losses();
     const std::string own = counter_key(self_.value / kRanksPerCounter);
+    // Threads that all found no mark would all add one, and carry into the next rank's bits.
+    const std::scoped_lock lock(client_.mutex_for(own));
     bool is_marked = false;
     client_.run_all(
         2, 2,
@@ -74,8 +86,16 @@ class Barrier {
           if (index == 1) attendance_.adopt(outcome);
         });
     if (is_open() || is_marked) return;
-    client_.run({Op::kAdd, own, {}, mark_of(self_)});
+    const auto bits =
+        static_cast<uint64_t>(client_.run({Op::kAdd, own, {}, mark_of(self_)}).number);
     has_added_ = true;
+    fills_counter_ = true;
+    const CrewPtr crew = client_.crew();
+    const uint32_t first = self_.value - self_.value % kRanksPerCounter;
+    for (Rank rank{first}; rank.value < std::min(first + kRanksPerCounter, crew->size());
+         rank = rank.next()) {
+      fills_counter_ &= has_arrived(bits, rank) || !crew->works(rank);
+    }
   }
 
   [[nodiscard]] uint32_t working_ranks_below(uint32_t most) const {
@@ -101,18 +121,33 @@ class Barrier {
   }
 
   // The gatherer may have arrived and then given up waiting. So the others look too, each the more
-  // seldom the higher its rank: in all, some 40 gets a second at 16,000 ranks.
+  // seldom the higher its rank: in all, some 40 gets a second at 16,000 ranks. A rank that may have
+  // been the last to arrive looks soon, and every rank looks before it gives up.
   void stand_by(Time deadline) {
-    const Time look_at =
-        client_.now() + kLookSpacing * std::max(working_ranks_below(UINT32_MAX), 1U);
-    watch({}, std::min(look_at, deadline), [&] { return gathers(); });
-    if (is_open() || client_.now() < look_at) return;
+    const uint32_t below = working_ranks_below(UINT32_MAX);
+    const Duration delay = std::exchange(fills_counter_, false)
+                               ? kLookSpacing + kLookSpacing * below / 1000
+                               : kLookSpacing * std::max(below, 1U);
+    const Time look_at = std::min(client_.now() + delay, deadline);
+    watch({}, look_at, [&] { return gathers() || has_lost_keys(); });
+    if (!is_open() && client_.now() >= look_at) look();
+  }
+
+  // Reads one counter, unless that one is complete. A hint says which was last found lacking.
+  void look() {
     const CrewPtr crew = client_.crew();
     if (!crew->works(self_)) return;  // Its view may be long out of date.
-    const uint32_t first = awaited_counter_;
-    counters_[first] = client_.get(counter_key(first));
-    const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
-    if (!std::ranges::binary_search(lacking, first)) try_to_decide(*crew);
+    if (counters_.size() > 1) {
+      const uint32_t first = std::min<size_t>(
+          decode_value<uint32_t>(client_.get(hint_key()).value).value_or(0), counters_.size() - 1);
+      counters_[first] = client_.get(counter_key(first));
+      const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
+      if (std::ranges::binary_search(lacking, first)) return;
+    }
+    const std::optional<uint32_t> lacking = try_to_decide(*crew);
+    if (!lacking || counters_.size() == 1) return;
+    client_.begin_flight()->start(0, {{Op::kPut, hint_key(), encode_value(*lacking)}});
+    has_hinted_ = true;
   }
 
   // Returns the first counter that still lacks a working rank, if there is one.
@@ -125,7 +160,7 @@ class Barrier {
         },
         [&](size_t index, Outcome&& outcome) { counters_[open[index]] = std::move(outcome); });
     open = counters_that_lack([&](Rank rank) { return crew.works(rank); });
-    if (!open.empty()) return awaited_counter_ = open.front();
+    if (!open.empty()) return open.front();
     decide(crew.size());
     return std::nullopt;
   }
@@ -166,16 +201,21 @@ class Barrier {
     for (uint32_t counter = 0; has_decided_ && counter < counters_.size(); ++counter) {
       erases.push_back({Op::kErase, counter_key(counter)});
     }
+    if (has_hinted_ || (has_decided_ && counters_.size() > 1))
+      erases.push_back({Op::kErase, hint_key()});
     if (came_late) erases.push_back({Op::kErase, counter_key(self_.value / kRanksPerCounter)});
     if (!erases.empty()) client_.begin_flight()->start(0, std::move(erases));
   }
 
   Client& client_;
-  const std::string& name_;
+  // It names the job, as a snapshot brings the barriers of the job that saved it.
+  const std::string prefix_;
   Rank self_;
   SharedRecord<Attendance> attendance_;
   std::vector<Outcome> counters_;  // As this rank last read them.
-  uint32_t awaited_counter_ = 0;
+  uint64_t losses_ = 0;            // When it arrived. A reset may have emptied its counter since.
+  bool fills_counter_ = false;
+  bool has_hinted_ = false;
   bool has_added_ = false;
   bool has_decided_ = false;
 };

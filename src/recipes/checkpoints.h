@@ -1,19 +1,23 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "recipes/arrays.h"
+#include "recipes/checkpoint_record.h"
 #include "recipes/shared_record.h"
 
 namespace holdfast::core {
 
-// One writer's or reader's handle on the saved steps of a model. A run is the time from one start
-// of the model to the next, and a step is whole once one run has put all its parts. Thread-safe.
+// One writer's or reader's handle on the saved steps of a model. A step is whole once one life of
+// the model has put all its parts; checkpoint_writers.h has the rule. Thread-safe.
 class Checkpoints {
  public:
   static constexpr uint32_t kMostParts = 4096;
 
+  // With `keep` 0 it can only read, and is never taken for a writer.
   Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep);
+  ~Checkpoints();
 
   // Throws CallFailed with kConflict if the model has been restarted without this writer.
   void put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements);
@@ -22,42 +26,51 @@ class Checkpoints {
   Version get(int64_t step, int64_t part, const ArrayRead& array);
 
  private:
-  struct Step {
-    int64_t number = 0;
-    uint64_t run = 0;
-    std::vector<uint32_t> parts;  // Those that are stored. Emptied once it is whole.
-    bool is_whole = false;
-    HOLDFAST_FIELDS(number, run, parts, is_whole)
+  using Record = SharedRecord<CheckpointRecord>;
+  // A writer's call of `latest`. What the writer does next shows whether it polled or resumed.
+  struct Revisit {
+    ResumeLook look;
+    bool has_read_own_part = false;
+    bool has_read_other_part = false;
   };
-  struct Writer {
-    uint32_t part = 0;
-    uint64_t handle = 0;
-    uint64_t ticket = 0;
-    Owner owner;
-    HOLDFAST_FIELDS(part, handle, ticket, owner)
+  // A put that ended in an error.
+  struct FailedPut {
+    StepId id;
+    size_t hash = 0;  // Of its elements.
   };
-  struct State {
-    uint32_t parts = 0;
-    uint64_t run = 0;
-    uint64_t tickets_before = 0;   // So many were taken by processes of earlier runs.
-    uint64_t restarts_before = 0;  // Of the job's ranks, when this run began.
-    std::vector<Writer> writers;   // Of this run.
-    std::vector<Step> steps;
-    std::vector<Step> dropped;  // Their parts have yet to be erased.
-    HOLDFAST_FIELDS(parts, run, tickets_before, restarts_before, writers, steps, dropped)
-  };
-  using Record = SharedRecord<State>;
 
   Record read();
+  uint64_t read_tickets();
   [[nodiscard]] uint32_t checked(int64_t part) const;
-  [[nodiscard]] std::string key_of(const Step& step, uint32_t part) const;
-  uint64_t announce(Record& record, int64_t step, uint32_t part);
-  bool join(State& state, uint32_t part);
-  [[nodiscard]] bool shows_restart(const State& state) const;
-  void begin_run(State& state) const;
-  void drop_old_steps(State& state) const;
+  [[nodiscard]] std::string key_of(StepId id, uint32_t part) const;
   void erase_dropped(Record& record);
-  [[noreturn]] void refuse();
+
+  // Reading.
+  StepId newest_intact(Record& record);
+  void drop_broken_steps(Record& record);
+  bool has_all_parts(const SavedStep& step);
+  void look(Record& record, StepId base);
+  Moment take_ticket(const Record& record);
+  void note_read(const SavedStep& step, uint32_t part);
+
+  // Writing.
+  void save(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements, StepId& id);
+  bool has_saved_before(int64_t step, uint32_t part, std::string_view elements);
+  std::pair<uint64_t, StepId> announce(Record& record, int64_t step, uint32_t part);
+  [[nodiscard]] bool writes(const CheckpointRecord& state, uint32_t part) const;
+  [[nodiscard]] bool is_replaced(const CheckpointRecord& state) const;
+  bool enter(CheckpointRecord& state, std::optional<PartWriter> newcomer, int64_t step,
+             uint32_t part);
+  void judge_revisit(Record& record, int64_t step, uint32_t part);
+  PartWriter as_newcomer(const Record& record);
+  bool clear_way(Record& record, const PartWriter& newcomer, uint32_t part);
+  bool note_stored(Record& record, uint64_t handle, StepId id, uint32_t part);
+  PartWriters::Handles doubted_in(const CheckpointRecord& state);
+  void note_put(int64_t step, uint32_t part);
+  bool make_room();
+  void resume_as(const ResumeLook& look);
+  void end_life(Record& record);
+  [[noreturn]] void refuse(std::string_view cause);
 
   Client& client_;
   const std::string name_;
@@ -66,10 +79,15 @@ class Checkpoints {
 
   std::mutex mutex_;  // For the rest.
   uint64_t handle_ = client_.random();
-  uint64_t seen_run_ = 0;  // When this handle, not yet writing, last looked for a step to resume.
-  uint64_t own_run_ = 0;   // Once it writes.
-  uint64_t ticket_ = 0;    // Counts the handles that have looked for a step to resume.
+  ResumeLook look_;
+  std::vector<bool> read_parts_;  // Of the step that it last looked at. Empty if none.
+  IdleLook idle_;
+  bool has_joined_ = false;
   bool is_refused_ = false;
+  std::optional<Revisit> revisit_;
+  std::optional<uint64_t> losses_;                                 // As this handle last knew them.
+  std::map<uint32_t, int64_t> highest_put_;                        // By part.
+  std::map<std::pair<int64_t, uint32_t>, FailedPut> failed_puts_;  // By step and part.
 };
 
 }  // namespace holdfast::core

@@ -16,13 +16,31 @@ bool is_answer(Status status) {
 
 }  // namespace
 
-Outcome Client::run(Call call) {
+void throw_missing(const std::string& what) {
+  throw CallFailed({.status = Status::kUnavailable, .is_lost = true},
+                   what + " is missing, as after `recover --reset-lost` or an erase_prefix");
+}
+
+Outcome Client::run(Call call, WriteFate* fate) {
+  if (fate != nullptr) *fate = {};
   Outcome answer;
   call.is_alone = true;
   run_all(
       1, 1, [&](size_t) { return std::move(call); },
-      [&](size_t, Outcome&& outcome) { answer = std::move(outcome); });
+      [&](size_t, Outcome&& outcome) { answer = std::move(outcome); }, fate);
   return answer;
+}
+
+bool Client::has_happened(WriteFate& fate) {
+  if (fate.status == Status::kUnknown) {
+    const Status status = run_bare({.op = Op::kSettle, .argument = fate.ticket}).status;
+    if (status == Status::kClosed) throw CallFailed({status});
+    if (status == Status::kUnknown || status == Status::kUnavailable) {
+      throw CallFailed({.status = Status::kUnknown, .ticket = fate.ticket});
+    }
+    fate.status = status;
+  }
+  return fate.status == Status::kOk;
 }
 
 Outcome Client::run_bare(Call call) {
@@ -63,14 +81,20 @@ std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<siz
   return std::nullopt;
 }
 
-void Client::run_all(size_t count, size_t window, Make make, Take take) {
+void Client::note_outcomes(const Flight::Arrivals& arrived, const std::vector<size_t>& key_hashes,
+                           WriteFate* fate) {
+  for (const auto& [index, outcome] : arrived) {
+    if (outcome.status == Status::kUnknown) unsettled_.add(key_hashes[index], outcome.ticket);
+    if (fate != nullptr) *fate = {outcome.status, outcome.ticket};
+  }
+}
+
+void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFate* fate) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
   std::vector<size_t> key_hashes;  // Of the calls that have been made.
   const auto note_unknown = [&](Flight::Arrivals arrived) {
-    for (const auto& [index, outcome] : arrived) {
-      if (outcome.status == Status::kUnknown) unsettled_.add(key_hashes[index], outcome.ticket);
-    }
+    note_outcomes(arrived, key_hashes, fate);
     return arrived;
   };
   try {

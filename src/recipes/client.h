@@ -2,12 +2,15 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
+#include <mutex>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "recipes/crew.h"
+#include "recipes/idle_looks.h"
 #include "recipes/unsettled_writes.h"
 #include "wire/call.h"
 
@@ -21,6 +24,15 @@ class CallFailed : public std::runtime_error {
 
   Outcome outcome;
 };
+
+// What became of a write, for the repeat of a recipe that failed after making it.
+struct WriteFate {
+  Status status = Status::kUnavailable;
+  uint64_t ticket = 0;
+};
+
+// For data that the library's own keys name, and that is not there.
+[[noreturn]] void throw_missing(const std::string& what);
 
 // Plain calls, on which arrays and the other recipes are built. A process's store and the simulator
 // each provide them. Every method blocks, and may be called by several threads.
@@ -56,10 +68,13 @@ class Client {
   virtual uint64_t random() = 0;  // Not 0, and unlike that of any other process.
 
   // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
-  Outcome run(Call call);
+  // `fate` is filled in even if this throws.
+  Outcome run(Call call, WriteFate* fate = nullptr);
+  // Settles the write if need be.
+  [[nodiscard]] bool has_happened(WriteFate& fate);
   Outcome get(std::string key) { return run({.op = Op::kGet, .key = std::move(key)}); }
   // Makes `count` calls, `window` at a time. After a failure, those under way are awaited.
-  void run_all(size_t count, size_t window, Make make, Take take);
+  void run_all(size_t count, size_t window, Make make, Take take, WriteFate* fate = nullptr);
   void erase_all(size_t count, absl::FunctionRef<std::string(size_t index)> key_of);
 
   struct Watch {
@@ -75,9 +90,17 @@ class Client {
   }
 
   Owner self();
+  [[nodiscard]] bool is_snapshot() const { return !member() && !is_guest(); }
+  // For plain calls on `key` that this process's threads must not make side by side.
+  std::mutex& mutex_for(const std::string& key) {
+    return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
+  }
+  IdleLooks& idle_looks() { return idle_looks_; }
 
  private:
   Outcome run_bare(Call call);
+  void note_outcomes(const Flight::Arrivals& arrived, const std::vector<size_t>& key_hashes,
+                     WriteFate* fate);
   // Returns the failure that keeps a call on `key` from starting, if any.
   std::optional<Outcome> settle_writes_to(const std::string& key);
   // Makes the next calls before index `end`, and notes their keys. Stops at such a failure.
@@ -85,6 +108,8 @@ class Client {
                                     std::vector<Call>& calls);
 
   UnsettledWrites unsettled_;
+  IdleLooks idle_looks_;
+  std::array<std::mutex, 16> key_mutexes_;
 };
 
 inline constexpr size_t kSmallCallWindow = 1024;

@@ -2,16 +2,26 @@
 
 #include <algorithm>
 
+#include "membership/view/reset.h"
+
 namespace holdfast::core {
 
 Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size()) {
+  Generation youngest;
+  uint64_t births = 0;
   for (Rank rank; rank.value < size_; rank = rank.next()) {
     const RankState& state = view.state(rank);
     if (state.is_down()) down_.push_back(rank);
+    if (view.is_dead(view.member(rank)) && !state.finished) dead_.push_back(rank);
     if (state.finished) finished_.push_back(rank);
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
-    job_ = std::min(job_, view.range({rank.value}).born);
+    const Generation born = view.range({rank.value}).born;
+    job_ = std::min(job_, born);
+    youngest = std::max(youngest, born);
+    births += born.value;
   }
+  // A restored job begins above every generation of the one that saved it.
+  if (youngest.value >= kGenerationsSkippedByReset) losses_ = (uint64_t{job_.value} << 40) + births;
 }
 
 uint64_t Crew::restarts() const {
@@ -24,12 +34,22 @@ bool Crew::works(Rank rank) const {
   return !std::ranges::binary_search(down_, rank) && !std::ranges::binary_search(finished_, rank);
 }
 
+Incarnation Crew::incarnation_of(Rank rank) const {
+  const auto restart = std::ranges::lower_bound(restarted_, rank, {}, &Member::rank);
+  return restart != restarted_.end() && restart->rank == rank ? restart->incarnation
+                                                              : Incarnation{};
+}
+
+bool Crew::has_died(const Owner& owner) const {
+  if (!has_failed(owner)) return false;
+  return owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
+         std::ranges::binary_search(dead_, owner.member.rank);
+}
+
 bool Crew::has_failed(const Owner& owner) const {
   if (owner.job != job_) return true;
   if (!owner.is_rank) return false;
-  const auto restart = std::ranges::lower_bound(restarted_, owner.member.rank, {}, &Member::rank);
-  const bool was_restarted = restart != restarted_.end() && restart->rank == owner.member.rank;
-  const Incarnation current = was_restarted ? restart->incarnation : Incarnation{};
+  const Incarnation current = incarnation_of(owner.member.rank);
   // A later one has joined in a view that is newer than this.
   if (owner.member.incarnation != current) return owner.member.incarnation < current;
   return std::ranges::binary_search(down_, owner.member.rank);

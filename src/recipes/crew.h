@@ -31,13 +31,22 @@ class Crew {
   [[nodiscard]] bool has_failed(const Owner& owner) const;
   // The same, or it has closed.
   [[nodiscard]] bool has_stopped(const Owner& owner) const;
+  // Whether its process died or was replaced. One that is silent, or that left, does not count.
+  [[nodiscard]] bool has_died(const Owner& owner) const;
+  // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
+  // change with a restore.
+  [[nodiscard]] uint64_t losses() const { return losses_; }
 
  private:
+  [[nodiscard]] Incarnation incarnation_of(Rank rank) const;
+
   Epoch epoch_;
   Generation job_{UINT32_MAX};
   uint32_t size_;
+  uint64_t losses_ = 0;
   // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.
   std::vector<Rank> down_;
+  std::vector<Rank> dead_;
   std::vector<Rank> finished_;
   std::vector<Member> restarted_;
 };

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMostResultBytesInPage = 64;
 constexpr size_t kMostSightings = 65536;
+constexpr uint64_t kNewSightingsPerEviction = 16;
+constexpr size_t kMostUnreportedFinishes = 65536;
 // A process looks at so many random pages for one of its own, before it shares another's.
 constexpr uint32_t kLooksForOwnPage = 3;
 // With nothing to claim, a process reads so many pages between pauses.
@@ -27,23 +29,60 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       lease_(lease),
       self_(client.self()),
       handle_(client.random()),
-      is_over_(tasks == 0 || pages_.header().read().is_over),
       page_(pages_.page(0)) {
+  start_over();
   if (is_over_) return;
   here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
                         : client.random() % pages_.count();
   page_ = pages_.page(here_);
 }
 
+// Forgets what this process knew to be finished.
+void Ledger::start_over() {
+  const uint64_t losses = pages_.losses();
+  SharedRecord<LedgerPages::Header> end = pages_.end(losses);
+  is_over_ = pages_.count() == 0 || pages_.is_over(end);
+  page_ = pages_.page(here_);
+  losses_ = losses;
+}
+
 std::optional<TaskClaim> Ledger::claim() {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (const auto found = search_nearby(); found || is_over_) return found;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (const auto found = recover_claim()) return found;
+    if (const auto found = search_nearby()) return found;
+    if (pages_.losses() != losses_) {
+      start_over();
+      continue;
+    }
+    if (is_over_) return std::nullopt;
+    const uint64_t losses = losses_;
+    lock.unlock();
+    LedgerWatch watch(client_, pages_, losses, handle_);
+    const std::optional<TaskClaim> found = watch_for_task(watch, losses);
+    try {
+      watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt);
+    } catch (const std::exception&) {
+      lock.lock();
+      if (found) unreported_claims_.push_back(*found);
+      throw;
+    }
+    if (found) return found;
   }
-  LedgerWatch watch(client_, pages_, handle_);
-  const std::optional<TaskClaim> found = watch_for_task(watch);
-  watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt);
-  return found;
+}
+
+// Nobody else takes a task that belongs to a process which is up.
+std::optional<TaskClaim> Ledger::recover_claim() {
+  while (!unreported_claims_.empty()) {
+    const TaskClaim claim = unreported_claims_.back();
+    LedgerPages::Page page = pages_.page(claim.task / pages_.page_tasks());
+    const size_t place = claim.task % pages_.page_tasks();
+    const bool stands = place < page.read().slots.size() && page->slots[place].claim == claim.id;
+    unreported_claims_.pop_back();
+    if (page.key() == page_.key()) page_ = page;
+    if (stands) return claim;
+  }
+  return std::nullopt;
 }
 
 std::optional<TaskClaim> Ledger::search_nearby() {
@@ -66,20 +105,16 @@ std::optional<TaskClaim> Ledger::search_nearby() {
   return std::nullopt;
 }
 
-std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch) {
+std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses) {
   PageSpan part;
   std::optional<PageSpan> finished_part;
   for (uint32_t pauses = 0;; ++pauses) {
     const bool goes_on = watch.advance();
     if (std::exchange(part, watch.part()) != watch.part()) pauses = 0;
     std::unique_lock lock(mutex_);
+    if (losses != losses_ || losses != pages_.losses()) return std::nullopt;
     is_over_ |= !goes_on;
-    if (const auto lead = watch.take_lead(); lead && !is_over_) {
-      const PageSpan near{*lead, std::min(*lead + kPagesPerLead, pages_.count())};
-      if (const auto found = move_on_in(near) ? search_part(near, near.end) : std::nullopt) {
-        return found;
-      }
-    }
+    if (const auto found = follow_lead(watch.take_lead())) return found;
     if (!is_over_ && part != finished_part) {
       if (const uint64_t last = here_; !move_on_in(part)) {
         finished_part = part;
@@ -93,6 +128,12 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch) {
     const Duration pause = doubled(kFirstPause, pauses, kLongestPause);
     watch.wait(part == finished_part ? kNever : client_.now() + pause);
   }
+}
+
+std::optional<TaskClaim> Ledger::follow_lead(std::optional<uint64_t> lead) {
+  if (!lead || is_over_) return std::nullopt;
+  const PageSpan near{*lead, std::min(*lead + kPagesPerLead, pages_.count())};
+  return move_on_in(near) ? search_part(near, near.end) : std::nullopt;
 }
 
 // Goes round the part's unfinished pages, from the one that this process is on to `last`.
@@ -109,9 +150,10 @@ std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last) {
 }
 
 bool Ledger::mark_if_finished() {
-  const auto finished = std::ranges::count_if(page_->slots, &TaskSlot::is_finished);
-  if (std::cmp_not_equal(finished, pages_.tasks_in(here_))) return false;
-  if (pages_.done().mark(here_)) announce_end();
+  if (page_->finished() != pages_.tasks_in(here_)) return false;
+  if (losses_ != 0) pages_.reopen_lost(here_, page_);
+  if (page_->finished() != pages_.tasks_in(here_)) return false;
+  if (pages_.done(losses_).mark(here_)) announce_end();
   return true;
 }
 
@@ -125,7 +167,7 @@ bool Ledger::move_on_in(PageSpan part) {
 }
 
 bool Ledger::move_into(PageSpan span) {
-  const std::optional<uint64_t> next = pages_.done().first_unmarked(span);
+  const std::optional<uint64_t> next = pages_.done(losses_).first_unmarked(span);
   if (!next) return false;
   LedgerPages::Page page = pages_.page(*next);
   page.read();
@@ -136,9 +178,13 @@ bool Ledger::move_into(PageSpan span) {
 }
 
 void Ledger::announce_end() {
-  SharedRecord<LedgerPages::Header> header = pages_.header();
-  header.read();
-  header.update([](LedgerPages::Header& state) { return !std::exchange(state.is_over, true); });
+  SharedRecord<LedgerPages::Header> end = pages_.end(losses_);
+  end.read();
+  end.update([&](LedgerPages::Header& state) {
+    // A header that is gone is not made again from nothing.
+    return (losses_ != 0 || state.page_tasks != 0) && !std::exchange(state.is_over, true);
+  });
+  if (losses_ != 0) pages_.erase_if_retired(end.key(), client_.random());
   is_over_ = true;
 }
 
@@ -153,10 +199,14 @@ std::optional<TaskClaim> Ledger::claim_here() {
     next.slots.resize(std::max(next.slots.size(), *place + 1));
     next.slots[*place] = {TaskSlot::Stage::kClaimed, id, self_,
                           static_cast<uint64_t>(std::chrono::ceil<milliseconds>(lease_).count())};
-    if (!page_.replace(std::move(next))) continue;
+    const TaskClaim claim{static_cast<int64_t>(here_ * pages_.page_tasks() + *place), id};
+    unreported_claims_.push_back(claim);  // It stays there if the write ends in an error.
+    const bool has_won = page_.replace(std::move(next));
+    unreported_claims_.pop_back();
+    if (!has_won) continue;
     if (is_new) busy_pages_met_ = 0;
     has_claimed_here_ = true;
-    return TaskClaim{static_cast<int64_t>(here_ * pages_.page_tasks() + *place), id};
+    return claim;
   }
 }
 
@@ -176,8 +226,13 @@ std::optional<size_t> Ledger::pick(const TaskPage& page) {
 }
 
 bool Ledger::is_abandoned(uint64_t task, const TaskSlot& slot) {
-  if (client_.crew()->has_stopped(slot.owner)) return true;
-  if (sightings_.size() >= kMostSightings) sightings_.clear();
+  if (slot.stage == TaskSlot::Stage::kFree || client_.crew()->has_stopped(slot.owner)) return true;
+  if (sightings_.size() >= kMostSightings && !sightings_.contains(task)) {
+    // Most must last until their pages come round again, and those that never will must go in time.
+    if (client_.random() / 2 % kNewSightingsPerEviction != 0) return false;
+    const auto some = sightings_.lower_bound(client_.random() % (sightings_.rbegin()->first + 1));
+    sightings_.erase(some);
+  }
   Sighting& seen = sightings_[task];
   const Time now = client_.now();
   if (seen.claim != slot.claim || seen.renewals != slot.renewals) {
@@ -187,7 +242,7 @@ bool Ledger::is_abandoned(uint64_t task, const TaskSlot& slot) {
 }
 
 // Returns the slot as it is afterwards. That of a retired ledger is free.
-TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit) {
+TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate) {
   const std::scoped_lock lock(mutex_);
   const uint64_t number = task / pages_.page_tasks();
   const uint64_t place = task % pages_.page_tasks();
@@ -195,7 +250,10 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit) {
   LedgerPages::Page& page = number == here_ ? page_ : elsewhere;
   if (place >= page->slots.size()) page.read();
   page.update(
-      [&](TaskPage& state) { return place < state.slots.size() && edit(state.slots[place]); });
+      [&](TaskPage& state) {
+        return !state.is_closed() && place < state.slots.size() && edit(state.slots[place]);
+      },
+      fate);
   return place < page->slots.size() ? page->slots[place] : TaskSlot{};
 }
 
@@ -216,16 +274,38 @@ bool Ledger::finish(TaskClaim claim, std::string_view result) {
   if (result.size() > kMaxValueBytes) {
     throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
   }
+  WriteFate fate;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (auto earlier = unreported_finishes_.extract(claim.id)) fate = earlier.mapped();
+  }
+  try {
+    // The page cannot tell, once the ledger is retired.
+    return client_.has_happened(fate) || store_result(claim, result, fate);
+  } catch (const std::exception&) {
+    const std::scoped_lock lock(mutex_);
+    if (fate.status == Status::kOk || fate.status == Status::kUnknown) {
+      if (unreported_finishes_.size() >= kMostUnreportedFinishes) {
+        unreported_finishes_.erase(unreported_finishes_.begin());
+      }
+      unreported_finishes_[claim.id] = fate;
+    }
+    throw;
+  }
+}
+
+bool Ledger::store_result(TaskClaim claim, std::string_view result, WriteFate& fate) {
   const bool is_apart = result.size() > kMostResultBytesInPage;
   const std::string apart = is_apart ? pages_.result_key(claim.task, claim.id) : "";
   if (is_apart) client_.run({Op::kPut, apart, Value::copy_of(result)});
-  const TaskSlot after = change(claim.task, [&](TaskSlot& slot) {
+  const auto finish_slot = [&](TaskSlot& slot) {
     if (slot.is_finished()) return false;
     slot = {.stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
             .claim = claim.id,
             .result = std::string(is_apart ? "" : result)};
     return true;
-  });
+  };
+  const TaskSlot after = change(claim.task, finish_slot, &fate);
   const bool has_won = after.is_finished() && after.claim == claim.id;
   if (is_apart && !has_won) client_.run({Op::kErase, apart});
   return has_won;

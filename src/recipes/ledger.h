@@ -33,8 +33,11 @@ class Ledger {
     Time since;
   };
 
+  void start_over();
+  std::optional<TaskClaim> recover_claim();
   std::optional<TaskClaim> search_nearby();
-  std::optional<TaskClaim> watch_for_task(LedgerWatch& watch);
+  std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses);
+  std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
   std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
   bool mark_if_finished();
   std::optional<TaskClaim> claim_here();
@@ -43,7 +46,8 @@ class Ledger {
   bool move_on_in(PageSpan part);
   bool move_into(PageSpan span);
   void announce_end();
-  TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit);
+  bool store_result(TaskClaim claim, std::string_view result, WriteFate& fate);
+  TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate = nullptr);
 
   Client& client_;
   LedgerPages pages_;
@@ -51,13 +55,17 @@ class Ledger {
   const Owner self_;
   const uint64_t handle_;
 
-  std::mutex mutex_;  // For the rest.
+  std::mutex mutex_;     // For the rest.
+  uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.
   bool is_over_ = false;
   uint64_t here_ = 0;       // The page that this process works on,
   LedgerPages::Page page_;  // as it last saw it.
   bool has_claimed_here_ = false;
   uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
   std::map<uint64_t, Sighting> sightings_;
+  // What calls that ended in an error may have done, for their repeats.
+  std::vector<TaskClaim> unreported_claims_;
+  std::map<uint64_t, WriteFate> unreported_finishes_;  // By claim.
 };
 
 }  // namespace holdfast::core

@@ -1,7 +1,9 @@
 #include "recipes/ledger_pages.h"
 
 #include <algorithm>
+#include <charconv>
 #include <iterator>
+#include <span>
 
 #include "recipes/hidden_keys.h"
 
@@ -14,16 +16,19 @@ constexpr uint64_t kPagesPerRank = 4;  // In a small ledger, so that few ranks s
 constexpr uint64_t kPagesPerSeal = 32;
 constexpr uint64_t kMostSeals = 1024;
 constexpr std::string_view kSeatFolder = "seat/";
+constexpr std::string_view kResultFolder = "result/";
 
 }  // namespace
+
+uint64_t TaskPage::finished() const {
+  return is_closed() ? slots[0].renewals : std::ranges::count_if(slots, &TaskSlot::is_finished);
+}
 
 LedgerPages::LedgerPages(Client& client, const std::string& name, int64_t tasks)
     : client_(client),
       name_(name),
       prefix_(hidden_key(name, "tasks/")),
-      shape_(agree_on_shape(client, name, tasks)),
-      done_(client, prefix_, count(),
-            [this](const std::string& key) { erase_if_retired(key, client_.random()); }) {}
+      shape_(agree_on_shape(client, name, tasks)) {}
 
 LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::string& name,
                                                 int64_t tasks) {
@@ -60,12 +65,32 @@ LedgerPages::Page LedgerPages::page(uint64_t number) const {
 }
 
 std::string LedgerPages::result_key(uint64_t task, uint64_t claim) const {
-  return fmt::format("{}result/{}/{:x}", prefix_, task, claim);
+  return fmt::format("{}{}{}/{:x}", prefix_, kResultFolder, task, claim);
 }
 
-std::string LedgerPages::seat_key(uint64_t width, uint64_t number) const {
-  return fmt::format("{}{}{}/{}", prefix_, kSeatFolder, width, number);
+std::string LedgerPages::summary_prefix(uint64_t losses) const {
+  return losses == 0 ? prefix_ : fmt::format("{}reset/{:x}/", prefix_, losses);
 }
+
+std::string LedgerPages::seat_key(uint64_t losses, uint64_t width, uint64_t number) const {
+  return fmt::format("{}{}{}/{}", summary_prefix(losses), kSeatFolder, width, number);
+}
+
+DoneTree LedgerPages::done(uint64_t losses) {
+  return {client_, summary_prefix(losses), count(),
+          [this](const std::string& key) { erase_if_retired(key, client_.random()); }};
+}
+
+SharedRecord<LedgerPages::Header> LedgerPages::end(uint64_t losses) const {
+  return losses == 0 ? header() : SharedRecord<Header>(client_, summary_prefix(losses) + "end");
+}
+
+bool LedgerPages::is_over(SharedRecord<Header>& end) {
+  SharedRecord<Header> own = header();
+  return end.read().is_over || (end.key() != own.key() && own.read().finished_when_retired);
+}
+
+uint64_t LedgerPages::losses() const { return client_.crew()->losses(); }
 
 SharedRecord<LedgerPages::Header> LedgerPages::header() const {
   return {client_, hidden_key(name_, "ledger")};
@@ -90,7 +115,29 @@ bool LedgerPages::erase_if_retired(const std::string& key, uint64_t number) {
 // Only a look after the key exists is safe, as this process may be paused at any point before.
 bool LedgerPages::confirm(uint64_t number, Page& page) {
   while (page.version() == 0 && !page.replace({})) page.read();
-  return page->is_confirmed || !erase_if_retired(page.key(), number);
+  return page->is_confirmed || (!page->is_closed() && !erase_if_retired(page.key(), number));
+}
+
+std::vector<size_t> LedgerPages::lost_results(uint64_t number, const TaskPage& page) {
+  std::vector<size_t> lost;
+  for (size_t place = 0; place < page.slots.size(); ++place) {
+    const TaskSlot& slot = page.slots[place];
+    if (slot.stage == TaskSlot::Stage::kFinishedApart &&
+        client_.get(result_key(number * page_tasks() + place, slot.claim)).status != Status::kOk) {
+      lost.push_back(place);
+    }
+  }
+  return lost;
+}
+
+void LedgerPages::reopen_lost(uint64_t number, Page& page) {
+  page.read();
+  page.update([&](TaskPage& state) {
+    const std::vector<size_t> lost = lost_results(number, state);
+    if (lost.empty() || header().read().finished_when_retired) return false;
+    for (const size_t place : lost) state.slots[place] = {};
+    return true;
+  });
 }
 
 std::optional<Value> LedgerPages::result(int64_t task) {
@@ -101,48 +148,126 @@ std::optional<Value> LedgerPages::result(int64_t task) {
   const TaskSlot& slot = state.slots[place];
   if (slot.stage == TaskSlot::Stage::kFinished) return Value::copy_of(slot.result);
   Outcome apart = client_.get(result_key(task, slot.claim));
-  return apart.status == Status::kOk ? std::optional(std::move(apart.value)) : std::nullopt;
+  if (apart.status == Status::kOk) return std::move(apart.value);
+  if (header().read().finished_when_retired || page(task / page_tasks()).read().is_closed()) {
+    return std::nullopt;
+  }
+  throw_missing(fmt::format("the result of task {} of the ledger {:?}", task, name_));
 }
 
 uint64_t LedgerPages::progress() {
-  const std::vector<uint64_t> open = done_.all_unmarked();
+  const uint64_t losses = this->losses();
+  const std::vector<uint64_t> open = done(losses).all_unmarked();
   uint64_t finished = shape_.tasks;
-  client_.run_all(
-      open.size(), kSmallCallWindow,
-      [&](size_t index) {
-        return Call{Op::kGet, page(open[index]).key()};
-      },
-      [&](size_t index, Outcome&& outcome) {
-        const TaskPage state = page(open[index]).adopt(outcome);
-        finished -=
-            tasks_in(open[index]) - std::ranges::count_if(state.slots, &TaskSlot::is_finished);
-      });
+  for (size_t first = 0; first < open.size(); first += kSmallCallWindow) {
+    const auto some =
+        std::span(open).subspan(first, std::min(kSmallCallWindow, open.size() - first));
+    std::vector<TaskPage> states(some.size());
+    client_.run_all(
+        some.size(), kSmallCallWindow,
+        [&](size_t index) {
+          return Call{Op::kGet, page(some[index]).key()};
+        },
+        [&](size_t index, Outcome&& outcome) { states[index] = page(some[index]).adopt(outcome); });
+    for (size_t index = 0; index < some.size(); ++index) {
+      finished -= tasks_in(some[index]) - states[index].finished();
+      if (losses != 0) finished -= lost_results(some[index], states[index]).size();
+    }
+  }
   // Read last, since the pages mean nothing once their erasure has begun.
   return header().read().finished_when_retired.value_or(finished);
 }
 
-void LedgerPages::retire() {
-  SharedRecord<Header> record = header();
-  if (!record.read().finished_when_retired) {
-    const uint64_t finished = progress();
-    record.update([&](Header& state) {
-      if (state.finished_when_retired) return false;
-      state.is_over = true;
-      state.finished_when_retired = finished;
-      return true;
-    });
-  }
+// The seals keep new pages from use, and closing the others ends their claims. Only then is the
+// count final, and only once that is stored may anything be erased.
+void LedgerPages::seal() {
   client_.run_all(
       shape_.seals, kSmallCallWindow,
       [&](size_t index) {
         return Call{Op::kPut, seal_key(index)};
       },
       [](size_t, Outcome&&) {});
+  SharedRecord<Header> record = header();
+  if (record.read().finished_when_retired) return;
+  std::vector<uint64_t> open = done(losses()).all_unmarked();
+  std::ranges::sort(open);
+  std::vector<uint64_t> numbers = pages_among(client_.keys_with(prefix_));
+  std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
+  close(std::move(numbers));
+  const uint64_t finished = progress();
+  record.update([&](Header& state) {
+    if (state.finished_when_retired) return false;
+    state = shape_;  // A reset may have taken it.
+    state.is_over = true;
+    state.finished_when_retired = finished;
+    return true;
+  });
+}
+
+std::vector<uint64_t> LedgerPages::pages_among(const std::vector<std::string>& keys) const {
+  std::vector<uint64_t> numbers;
+  for (const std::string& key : keys) {
+    uint64_t number = 0;
+    const char* end = key.data() + key.size();
+    if (std::from_chars(key.data() + prefix_.size(), end, number).ptr == end) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+// A page that nobody has confirmed is erased instead, as closing it would need room.
+void LedgerPages::close(std::vector<uint64_t> numbers) {
+  while (!numbers.empty()) {
+    std::vector<std::pair<uint64_t, Call>> writes;
+    client_.run_all(
+        numbers.size(), kSmallCallWindow,
+        [&](size_t index) {
+          return Call{Op::kGet, page(numbers[index]).key()};
+        },
+        [&](size_t index, Outcome&& outcome) {
+          Page read = page(numbers[index]);
+          if (read.adopt(outcome).is_closed() || read.version() == 0) return;
+          Call write{Op::kEraseIf, read.key(), {}, read.version()};
+          if (read->is_confirmed) {
+            write.op = Op::kPutIf;
+            write.value = encode_value(TaskPage::closed(read->finished()));
+          }
+          writes.emplace_back(numbers[index], std::move(write));
+        });
+    numbers.clear();
+    client_.run_all(
+        writes.size(), kSmallCallWindow, [&](size_t index) { return writes[index].second; },
+        [&](size_t index, Outcome&& outcome) {
+          if (outcome.status == Status::kConflict) numbers.push_back(writes[index].first);
+        });
+  }
+}
+
+// Without the seals a page that is erased would be made again. So all pages are closed, which
+// shrinks them, and then the results that they named are erased.
+void LedgerPages::make_room() {
+  std::vector<std::string> keys = client_.keys_with(prefix_);
+  close(pages_among(keys));
+  std::erase_if(keys, [&](std::string_view key) {
+    return !key.substr(prefix_.size()).starts_with(kResultFolder);
+  });
+  client_.erase_all(keys.size(), [&](size_t index) { return keys[index]; });
+}
+
+void LedgerPages::retire() {
+  try {
+    seal();
+  } catch (const CallFailed& failed) {
+    if (failed.outcome.status != Status::kFull) throw;
+    make_room();
+    seal();
+  }
   const std::vector<std::string> keys = client_.keys_with(prefix_);
   // An erasure ends no wait, so those who wait for a seat are told first.
   std::vector<std::string> seats;
   std::ranges::copy_if(keys, std::back_inserter(seats), [&](std::string_view key) {
-    return key.substr(prefix_.size()).starts_with(kSeatFolder);
+    return key.find(kSeatFolder, prefix_.size()) != std::string_view::npos;
   });
   client_.run_all(
       seats.size(), kSmallCallWindow,

@@ -25,10 +25,18 @@ struct TaskPage {
   // and so end all that holders of its version can do. Until then the page takes no claim.
   bool is_confirmed = false;
   std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
+
+  // What retiring makes of a page before it erases it. It is no longer than any page with a claim.
+  static TaskPage closed(uint64_t finished) { return {false, {{.renewals = finished}}}; }
+  [[nodiscard]] bool is_closed() const { return !is_confirmed && !slots.empty(); }
+  [[nodiscard]] uint64_t finished() const;
   HOLDFAST_FIELDS(is_confirmed, slots)
 };
 
 // The keys of a ledger, and what does not depend on who works on it. Thread-safe.
+//
+// The tree of finished pages, the seats and the news of the end only sum the pages up. A reset may
+// empty a page and leave those, so each value of Crew::losses has its own.
 class LedgerPages {
  public:
   using Page = SharedRecord<TaskPage>;
@@ -56,15 +64,20 @@ class LedgerPages {
   [[nodiscard]] uint64_t tasks_in(uint64_t page) const;
   [[nodiscard]] Page page(uint64_t number) const;
   [[nodiscard]] std::string result_key(uint64_t task, uint64_t claim) const;
-  [[nodiscard]] std::string seat_key(uint64_t width, uint64_t number) const;
+  [[nodiscard]] std::string seat_key(uint64_t losses, uint64_t width, uint64_t number) const;
   [[nodiscard]] SharedRecord<Header> header() const;
-  [[nodiscard]] DoneTree& done() { return done_; }
+  [[nodiscard]] SharedRecord<Header> end(uint64_t losses) const;  // Only `is_over` counts.
+  [[nodiscard]] DoneTree done(uint64_t losses);
+  [[nodiscard]] uint64_t losses() const;
+  bool is_over(SharedRecord<Header>& end);
   void check_task(int64_t task) const;
 
   // Makes the page fit for claims, or returns false as the ledger is retired.
   bool confirm(uint64_t number, Page& page);
   // For a key that the caller has just made. `number` picks the seal to read.
   bool erase_if_retired(const std::string& key, uint64_t number);
+  // Frees the tasks whose results are gone, so that they are claimed again.
+  void reopen_lost(uint64_t number, Page& page);
   std::optional<Value> result(int64_t task);
   uint64_t progress();
   void retire();
@@ -72,12 +85,17 @@ class LedgerPages {
  private:
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
   [[nodiscard]] std::string seal_key(uint64_t number) const;
+  [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
+  std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
+  void seal();
+  [[nodiscard]] std::vector<uint64_t> pages_among(const std::vector<std::string>& keys) const;
+  void close(std::vector<uint64_t> numbers);
+  void make_room();
 
   Client& client_;
   const std::string name_;
   const std::string prefix_;  // Of all that retiring erases.
   const Header shape_;
-  DoneTree done_;
 };
 
 }  // namespace holdfast::core

@@ -17,18 +17,18 @@ constexpr Duration kSeatExpiry = 2 * kSeatRenewal;
 
 }  // namespace
 
-LedgerWatch::LedgerWatch(Client& client, LedgerPages& pages, uint64_t handle)
+LedgerWatch::LedgerWatch(Client& client, LedgerPages& pages, uint64_t losses, uint64_t handle)
     : client_(client),
       pages_(pages),
       mine_{handle, client.self()},
       number_(mine_.holder.is_rank ? mine_.holder.member.rank.value : handle / 2),
       widths_{mine_.holder.is_rank ? client.crew()->size() : kAssumedGuests},
       renew_at_(client.now() + kSeatRenewal),
-      header_(pages.header()) {
+      end_(pages.end(losses)) {
   for (const uint64_t width : kSeatsByRound) {
     if (width >= widths_.front()) continue;
     widths_.push_back(width);
-    seats_.emplace_back(client, pages.seat_key(width, number_ % width));
+    seats_.emplace_back(client, pages.seat_key(losses, width, number_ % width));
   }
 }
 
@@ -68,7 +68,7 @@ bool LedgerWatch::advance() {
     expires_at_ = kNever;
     if (is_new && pages_.erase_if_retired(seat.key(), client_.random())) return false;
   }
-  return !header_.read().is_over;
+  return !pages_.is_over(end_);
 }
 
 PageSpan LedgerWatch::part() const {
@@ -79,7 +79,7 @@ PageSpan LedgerWatch::part() const {
 
 void LedgerWatch::wait(Time deadline) {
   const Client::Watch next = has_won()
-                                 ? Client::Watch{header_.key(), header_.version()}
+                                 ? Client::Watch{end_.key(), end_.version()}
                                  : Client::Watch{seats_[held_].key(), seats_[held_].version()};
   client_.await({&next, 1}, std::min({deadline, expires_at_, held_ > 0 ? renew_at_ : kNever}),
                 [&] { return !has_won() && is_free(*seats_[held_]); });

@@ -15,7 +15,7 @@ namespace holdfast::core {
 class LedgerWatch {
  public:
   // `handle` tells this process's seats from those of others, also in a later call.
-  LedgerWatch(Client& client, LedgerPages& pages, uint64_t handle);
+  LedgerWatch(Client& client, LedgerPages& pages, uint64_t losses, uint64_t handle);
 
   // Renews the seats that it has, and takes all that it can. Returns false if the ledger is over.
   bool advance();
@@ -48,7 +48,7 @@ class LedgerWatch {
   std::optional<uint64_t> new_lead_;
   Time renew_at_;
   Time expires_at_ = kNever;  // Of the first seat that it lacks, unless that changes.
-  SharedRecord<LedgerPages::Header> header_;
+  SharedRecord<LedgerPages::Header> end_;
 };
 
 }  // namespace holdfast::core

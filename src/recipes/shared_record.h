@@ -24,6 +24,9 @@ class SharedRecord {
 
   const T& adopt(const Outcome& got) {
     std::optional<T> state = got.status == Status::kOk ? decode_value<T>(got.value) : T{};
+    if constexpr (requires { T::from_first_format(got.value); }) {
+      if (!state) state = T::from_first_format(got.value);
+    }
     if (!state) {
       throw std::invalid_argument(
           fmt::format("the library's own key {:?} has been overwritten; erase its prefix", key_));
@@ -33,8 +36,8 @@ class SharedRecord {
   }
 
   // Fails, and changes nothing here, if another process has written since.
-  [[nodiscard]] bool replace(T state) {
-    const Outcome outcome = client_->run({Op::kPutIf, key_, encode_value(state), version_});
+  [[nodiscard]] bool replace(T state, WriteFate* fate = nullptr) {
+    const Outcome outcome = client_->run({Op::kPutIf, key_, encode_value(state), version_}, fate);
     if (outcome.status != Status::kOk) return false;
     version_ = outcome.version;
     state_ = std::move(state);
@@ -50,12 +53,12 @@ class SharedRecord {
 
   // Applies `change` to what was last seen, and again after each conflict. It returns whether there
   // is anything to write, and so does this.
-  bool update(absl::FunctionRef<bool(T&)> change) {
+  bool update(absl::FunctionRef<bool(T&)> change, WriteFate* fate = nullptr) {
     for (uint32_t conflicts = 0;; ++conflicts) {
       T state = state_;
       if (!change(state)) return false;
       const Time began = client_->now();
-      if (replace(std::move(state))) return true;
+      if (replace(std::move(state), fate)) return true;
       // Racing writers spread out over twice as many round trips each time.
       const Duration spread = doubled(client_->now() - began, conflicts, kCallDeadline / 8);
       if (conflicts > 0) client_->sleep(Duration(client_->random() % (spread.count() + 1)));

@@ -1,6 +1,7 @@
 #include "recipes/upload_notes.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "recipes/hidden_keys.h"
 #include "recipes/uploads.h"
@@ -8,10 +9,11 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kNoteRenewal = std::chrono::seconds(5);
+constexpr Duration kNoteRenewal = std::chrono::seconds(1);
+constexpr std::string_view kNoteFolder = "uploading/";
 
 NoteSlot note_slot(Client& client, Rank rank) {
-  return {client, hidden_key("", fmt::format("uploading/{}", rank.value))};
+  return {client, hidden_key("", fmt::format("{}{}", kNoteFolder, rank.value))};
 }
 
 Rank own_slot(Client& client) {
@@ -53,14 +55,35 @@ void NoteKeeper::remove() {
   remove_notes(slot_, [&](const UploadNote& note) { return note.upload == note_.upload; });
 }
 
-void UploadCollector::look() {
+bool UploadCollector::look() {
+  has_silent_writer_ = false;
   const CrewPtr crew = client_.crew();
   Rank rank = client_.member().value().rank;
-  if (!crew->works(rank)) return;
+  if (!crew->works(rank)) return false;
   do {
     look_at(rank);
     rank = {(rank.value + 1) % crew->size()};
   } while (!crew->works(rank));
+  if (crew->job() != Generation{1} && is_first_at_work(*crew)) look_beyond_job(crew->size());
+  return has_silent_writer_;
+}
+
+bool UploadCollector::is_first_at_work(const Crew& crew) {
+  Rank first;
+  while (!crew.works(first)) first = first.next();
+  return first == client_.member().value().rank;
+}
+
+// A snapshot of a larger job has slots that no rank of this one looks at.
+void UploadCollector::look_beyond_job(uint32_t size) {
+  if (has_looked_beyond_) return;
+  const std::string prefix = hidden_key("", kNoteFolder);
+  for (const std::string& key : client_.keys_with(prefix)) {
+    Rank slot;
+    std::from_chars(key.data() + prefix.size(), key.data() + key.size(), slot.value);
+    if (slot.value >= size) look_at(slot);
+  }
+  has_looked_beyond_ = true;
 }
 
 size_t UploadCollector::look_at(Rank slot) {
@@ -73,7 +96,14 @@ size_t UploadCollector::look_at(Rank slot) {
     Sighting sighting = sightings_[slot].try_emplace(note.upload).first->second;
     if (sighting.renewals != note.renewals) sighting = {note.renewals, now};
     seen[note.upload] = sighting;
-    if (!client_.crew()->has_stopped(note.owner) && now - sighting.since < patience_) continue;
+    // A rank that is only suspended may still be writing, and then renews its note.
+    const CrewPtr crew = client_.crew();
+    const bool is_down = crew->has_stopped(note.owner);
+    const Duration patience = is_down ? std::min(patience_, kPatienceWithSilent) : patience_;
+    if (!crew->has_died(note.owner) && now - sighting.since < patience) {
+      has_silent_writer_ |= is_down;
+      continue;
+    }
     Uploads(client_, note.array).abandon(note.upload, note.chunks);
     remove_notes(record, [&](const UploadNote& other) {
       return other.upload == note.upload && other.renewals == note.renewals;

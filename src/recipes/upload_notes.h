@@ -39,11 +39,14 @@ class NoteKeeper {
 // writer then begins again, so `patience` only decides how soon room comes back.
 class UploadCollector {
  public:
+  static constexpr Duration kPatienceWithSilent = std::chrono::seconds(4);
+
   // Nobody knows when a guest dies. So a note is also abandoned if it stands still for `patience`.
   UploadCollector(Client& client, Duration patience) : client_(client), patience_(patience) {}
 
-  // Looks at this rank's slot, and at those of the ranks after it that do not work.
-  void look();
+  // Looks at this rank's slot, and at those of the ranks after it that do not work. Returns whether
+  // to look again after kPatienceWithSilent.
+  bool look();
   // Returns how many notes it found abandoned.
   size_t look_at(Rank slot);
 
@@ -53,8 +56,13 @@ class UploadCollector {
     Time since;
   };
 
+  bool is_first_at_work(const Crew& crew);
+  void look_beyond_job(uint32_t size);
+
   Client& client_;
   Duration patience_;
+  bool has_silent_writer_ = false;
+  bool has_looked_beyond_ = false;
   std::map<Rank, std::map<uint64_t, Sighting>> sightings_;  // By slot and upload.
 };
 

@@ -10,78 +10,110 @@ namespace holdfast::core {
 Uploads::Uploads(Client& client, std::string array)
     : client_(client), array_(std::move(array)), record_(client, hidden_key(array_, "uploads")) {}
 
-void Uploads::begin(uint64_t upload, uint64_t chunks, Version replaces) {
+void Uploads::begin(uint64_t upload, uint64_t chunks) {
   record_.update([&](List& list) {
-    list.push_back({upload, chunks, replaces, client_.self()});
+    // No version is longer than this one, so sealing needs no room.
+    list.push_back({upload, chunks, UINT64_MAX, client_.self()});
     return true;
   });
 }
 
-bool Uploads::seal(uint64_t upload) {
+bool Uploads::seal(uint64_t upload, Version replaces) {
   return record_.update([&](List& list) {
     const auto own = std::ranges::find(list, upload, &Upload::id);
-    if (own == list.end() || own->stage != Stage::kWriting) return false;
+    if (own == list.end() || own->stage > Stage::kSealed) return false;
     own->stage = Stage::kSealed;
+    own->replaces = replaces;
     return true;
   });
+}
+
+std::optional<Uploads::Stage> Uploads::confirm(uint64_t upload) {
+  record_.read();
+  record_.update([&](List& list) {
+    const auto own = std::ranges::find(list, upload, &Upload::id);
+    if (own == list.end() || own->stage != Stage::kSealed || client_.is_snapshot()) return false;
+    own->stage = Stage::kCommitted;
+    return true;
+  });
+  const auto own = std::ranges::find(*record_, upload, &Upload::id);
+  return own != record_->end() ? std::optional(own->stage) : std::nullopt;
 }
 
 // The writer erases its chunks even if another has, as it may have put more since.
 void Uploads::give_up(uint64_t upload, uint64_t chunks) {
+  record_.read();
   record_.update([&](List& list) {
-    std::erase_if(list, [&](const Upload& other) { return other.id == upload; });
-    list.push_back({.id = upload, .chunks = chunks, .stage = Stage::kGivenUp});
-    return true;
+    const auto own = std::ranges::find(list, upload, &Upload::id);
+    return own != list.end() && std::exchange(own->stage, Stage::kGivenUp) != Stage::kGivenUp;
   });
-  free(upload, chunks);
+  erase_chunks(upload, chunks);
+  remove(upload);
 }
 
 void Uploads::abandon(uint64_t upload, uint64_t chunks) {
   record_.read();
-  record_.update([&](List& list) {
-    const auto own = std::ranges::find(list, upload, &Upload::id);
-    if (own == list.end() || own->stage != Stage::kWriting) return false;
-    own->stage = Stage::kGivenUp;
-    return true;
-  });
   // Its writer may have put more chunks after another process freed it.
-  if (!keeps(upload)) free(upload, chunks);
-  sweep();
+  if (!keeps(upload)) erase_chunks(upload, chunks);
+  sweep(upload);
 }
 
-void Uploads::sweep() {
+void Uploads::sweep(uint64_t abandoned) {
   record_.read();
-  record_.update([&](List& list) { return judge(list); });
+  record_.update([&](List& list) { return judge(list, abandoned); });
   const List judged = *record_;
   for (const Upload& upload : judged) {
-    if (upload.stage == Stage::kGivenUp) free(upload.id, upload.chunks);
+    if (upload.stage < Stage::kGivenUp) continue;
+    erase_chunks(upload.id, upload.chunks);
+    // A void upload stays listed for as long as its writer could commit it.
+    if (upload.stage == Stage::kGivenUp || client_.crew()->has_died(upload.owner))
+      remove(upload.id);
   }
 }
 
-// The array is read after the list, so no listed upload began at a later version than this one.
-bool Uploads::judge(List& list) {
+// The array is read after the list, so no listed upload was sealed at a later version than this.
+bool Uploads::judge(List& list, uint64_t abandoned) {
   if (list.empty()) return false;
   const Outcome current = client_.get(array_);
   const uint64_t in_use = ArrayHead::of(current.value).value_or(ArrayHead{}).upload;
   bool has_changed = false;
   for (Upload& upload : list) {
-    if (upload.stage == Stage::kGivenUp) continue;
-    const bool is_useless =
-        upload.stage == Stage::kCommitted || upload.replaces != current.version ||
-        (upload.stage == Stage::kWriting && client_.crew()->has_stopped(upload.owner));
-    Stage stage = is_useless ? Stage::kGivenUp : upload.stage;
-    if (upload.id == in_use) stage = Stage::kCommitted;
+    if (upload.id == in_use && upload.stage == Stage::kVoid) {
+      client_.run({Op::kEraseIf, array_, {}, current.version});
+    }
+    if (upload.stage >= Stage::kGivenUp) continue;
+    const Stage stage = upload.id == in_use
+                            ? Stage::kCommitted
+                            : stage_of(upload, current.version, upload.id == abandoned);
     has_changed |= std::exchange(upload.stage, stage) != stage;
   }
   return has_changed;
 }
 
-void Uploads::free(uint64_t upload, uint64_t chunks) {
+// For an upload that the key does not name.
+Uploads::Stage Uploads::stage_of(const Upload& upload, Version current, bool is_abandoned) {
+  if (upload.stage == Stage::kCommitted) return Stage::kGivenUp;
+  const bool has_stopped = is_abandoned || client_.crew()->has_stopped(upload.owner);
+  if (upload.stage == Stage::kWriting) return has_stopped ? Stage::kGivenUp : upload.stage;
+  if (upload.replaces == 0) return has_stopped || current != 0 ? Stage::kVoid : upload.stage;
+  return upload.replaces != current ? Stage::kGivenUp : upload.stage;
+}
+
+void Uploads::erase_chunks(uint64_t upload, uint64_t chunks) {
   client_.erase_all(chunks, [&](size_t index) { return chunk_key(array_, upload, index); });
-  record_.update([&](List& list) {
-    return std::erase_if(list, [&](const Upload& other) { return other.id == upload; }) > 0;
-  });
-  if (record_->empty() && record_.version() != 0) std::ignore = record_.erase();
+}
+
+void Uploads::remove(uint64_t upload) {
+  while (keeps(upload)) {
+    List rest = *record_;
+    std::erase_if(rest, [&](const Upload& other) { return other.id == upload; });
+    if (!(rest.empty() ? record_.erase() : record_.replace(std::move(rest)))) record_.read();
+  }
+}
+
+bool Uploads::is_open(uint64_t upload) const {
+  const auto own = std::ranges::find(*record_, upload, &Upload::id);
+  return own != record_->end() && own->stage <= Stage::kSealed;
 }
 
 bool Uploads::keeps(uint64_t upload) const {

@@ -7,27 +7,39 @@ namespace holdfast::core {
 // Every set of chunks that one array's key has: that of the array itself, those being written, and
 // those to be freed. A writer lists its chunks before it puts the first, so whoever writes the key
 // next can free them.
+//
+// A head is committed by a conditional put. Once the key has left a version, no commit at that
+// version can succeed, so its chunks may go. But "absent" comes back after an erase. So a head that
+// was committed on an absent key counts only once this list confirms it, and never if the list has
+// made it void first.
 class Uploads {
  public:
+  enum class Stage : uint8_t { kWriting, kSealed, kCommitted, kGivenUp, kVoid, kLast = kVoid };
+
   Uploads(Client& client, std::string array);
 
   [[nodiscard]] const std::string& key() const { return record_.key(); }
 
-  // `replaces` is the version that the array's key has now. The upload may replace only that.
-  void begin(uint64_t upload, uint64_t chunks, Version replaces);
-  // Says that all chunks are stored, so that the owner's failure no longer frees them. False if
+  void begin(uint64_t upload, uint64_t chunks);
+  // Says that all chunks are stored, and that the commit will be at version `replaces`. False if
   // they have been given up already.
-  [[nodiscard]] bool seal(uint64_t upload);
+  [[nodiscard]] bool seal(uint64_t upload, Version replaces);
+  // For an upload that a head has named. Returns its stage afterwards, if it is still listed. A
+  // head whose upload is void stands for an absent key.
+  [[nodiscard]] std::optional<Stage> confirm(uint64_t upload);
+  // For its writer, which knows that no head names the upload or ever will.
   void give_up(uint64_t upload, uint64_t chunks);
-  // For a writer that seems to have died: gives its upload up unless that is sealed, and sweeps.
-  // The upload must have begun, so that one which is not listed can never be sealed.
+  // For a writer that seems to have died: gives its upload up, unless its commit could still
+  // replace a value, and sweeps. The upload must have begun, so that one which is not listed can
+  // never be sealed.
   void abandon(uint64_t upload, uint64_t chunks);
-  // Frees all chunks that are not the array's, and never will be.
-  void sweep();
-  [[nodiscard]] bool keeps(uint64_t upload) const;  // As of the last sweep.
+  // Frees all chunks that are not the array's, and never will be. It needs no room.
+  void sweep() { sweep(0); }
+  // These two are as of the last call.
+  [[nodiscard]] bool keeps(uint64_t upload) const;
+  [[nodiscard]] bool is_open(uint64_t upload) const;  // Whether it may still be sealed.
 
  private:
-  enum class Stage : uint8_t { kWriting, kSealed, kCommitted, kGivenUp, kLast = kGivenUp };
   struct Upload {
     uint64_t id = 0;
     uint64_t chunks = 0;
@@ -38,8 +50,11 @@ class Uploads {
   };
   using List = std::vector<Upload>;
 
-  bool judge(List& list);
-  void free(uint64_t upload, uint64_t chunks);
+  void sweep(uint64_t abandoned);
+  bool judge(List& list, uint64_t abandoned);
+  Stage stage_of(const Upload& upload, Version current, bool is_abandoned);
+  void erase_chunks(uint64_t upload, uint64_t chunks);
+  void remove(uint64_t upload);
 
   Client& client_;
   std::string array_;

@@ -187,7 +187,7 @@ class Store:
         return report
 
     def __getitem__(self, key: Key) -> bytes:
-        item = self.get(key)
+        item = _native.get_as_one_value(self._capsule, key)
         if item is None:
             raise KeyError(key)
         return item.value

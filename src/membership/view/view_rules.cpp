@@ -9,6 +9,7 @@
 
 #include "kademlia/placement.h"
 #include "membership/view/release.h"
+#include "membership/view/reset.h"
 #include "membership/view/restoring.h"
 #include "membership/view/view.h"
 
@@ -223,8 +224,6 @@ void View::raise_floor() {
 }
 
 void View::reset_lost() {
-  // The dead holders may have served in views that no survivor got. Their versions must not recur.
-  constexpr uint32_t kGenerationsSkippedByReset = 1024;
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     if (!is_lost({index})) continue;
     const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {

@@ -2,8 +2,6 @@
 step that is complete.
 """
 
-# Expected to fail: bug 91.
-
 import json
 import subprocess
 import time

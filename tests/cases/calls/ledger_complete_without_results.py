@@ -2,8 +2,6 @@
 no result.
 """
 
-# Expected to fail: bug 91.
-
 import json
 import subprocess
 import time

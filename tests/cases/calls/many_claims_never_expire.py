@@ -2,8 +2,6 @@
 script takes 6 minutes.
 """
 
-# Expected to fail: bug 97.
-
 import time
 
 from procs import CONTROL, run

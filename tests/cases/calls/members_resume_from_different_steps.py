@@ -2,15 +2,13 @@
 mix model times.
 """
 
-# Expected to fail: bug 88.
-
 from procs import CONTROL, run, together
 
 OPEN = "saved = store.checkpoints('member/7', 2)"
 
 
-def put(step, part):
-    return f"saved.put({step}, {part}, numpy.full(4, {step}))"
+def put(step, part, cycle=0):
+    return f"saved.put({step}, {part}, numpy.full(4, {cycle}))"
 
 
 def scenario(job):
@@ -34,20 +32,24 @@ def scenario(job):
         old[1].answer()
     old[1].kill()
     print("the new processes resume from the steps", steps)
-    # The barrier of member.f90 is here. Then both go through the same two cycles of the coupled model.
-    for cycle in (1, 2):
-        for part in (0, 1):
-            new[part].must(f"saved.put({steps[part] + cycle}, {part}, numpy.full(4, {cycle}))")
-    cycles = new[0](
-        "step = saved.latest(); step, [int(saved.get(step, part)[0]) for part in (0, 1)]"
-    )
-    print(
-        "the latest step, and the cycle since the restart that each of its parts is from:", cycles
-    )
-    return (
-        steps[0] != steps[1]
-        and f"the processes of one restart resumed from the steps {steps}, and none got an error"
-    )
+    # The barrier is here. No order of calls tells the first look from a reader's, so the steps may
+    # differ. The model must then be told before it has saved anything, and get on once it resumes.
+    answers = [new[part](put(steps[part] + 1, part, 1)) for part in (0, 1)]
+    print("their first puts:", answers)
+    if steps[0] != steps[1]:
+        if "Conflict" not in answers:
+            return f"one restart resumed from the steps {steps}, and none got an error"
+        if (latest := new[0]("saved.latest()")) != max(steps):
+            return f"processes that resumed apart have made step {latest} whole"
+        steps = [
+            new[part](f"step = saved.latest(); saved.get(step, {part}); step") for part in (0, 1)
+        ]
+        answers = [new[part](put(steps[part] + 1, part, 2)) for part in (0, 1)]
+    else:
+        answers += [new[part](put(steps[part] + 2, part, 2)) for part in (0, 1)]
+    saved = new[0]("[int(saved.get(saved.latest(), part)[0]) for part in (0, 1)]")
+    print("after resuming from", steps, "the puts give", answers, "and the parts hold", saved)
+    return (any(answers) or saved != [2, 2]) and "the restart does not get on, or mixes its cycles"
 
 
 run(scenario)

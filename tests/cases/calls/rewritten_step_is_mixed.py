@@ -2,8 +2,6 @@
 step.
 """
 
-# Expected to fail: bug 89.
-
 from procs import CONTROL, run, together
 
 SIZE = 5

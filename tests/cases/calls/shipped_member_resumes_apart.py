@@ -2,8 +2,6 @@
 wrong result.
 """
 
-# Expected to fail: bug 88.
-
 import contextlib
 import os
 import signal

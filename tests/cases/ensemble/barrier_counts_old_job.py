@@ -2,8 +2,6 @@
 does not have.
 """
 
-# Expected to fail: bug 86.
-
 import time
 
 from procs import CONTROL, run, together

@@ -2,8 +2,6 @@
 the repeat.
 """
 
-# Expected to fail: bug 87.
-
 import time
 
 from procs import CONTROL, run, together

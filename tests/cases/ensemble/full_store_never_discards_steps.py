@@ -2,8 +2,6 @@
 ever save again.
 """
 
-# Expected to fail: bug 92.
-
 import time
 
 from procs import CONTROL, run, together

@@ -2,8 +2,6 @@
 first life.
 """
 
-# Expected to fail: bug 83.
-
 from procs import CONTROL, run, together
 
 PARTS, PROCESSES = 4, 4 if CONTROL else 2

@@ -2,8 +2,6 @@
 one respawn.
 """
 
-# Expected to fail: bug 93.
-
 import time
 
 from procs import CONTROL, run, together

@@ -2,8 +2,6 @@
 successor's steps.
 """
 
-# Expected to fail: bug 82.
-
 import time
 
 from procs import CONTROL, run

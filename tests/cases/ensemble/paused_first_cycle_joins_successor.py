@@ -2,8 +2,6 @@
 successor's checkpoints.
 """
 
-# Expected to fail: bug 81.
-
 from procs import CONTROL, run, together
 
 

@@ -2,8 +2,6 @@
 timeout.
 """
 
-# Expected to fail: bug 95.
-
 from procs import CONTROL, run
 
 

@@ -2,8 +2,6 @@
 frees them.
 """
 
-# Expected to fail: bug 96.
-
 import time
 
 from procs import CONTROL, run

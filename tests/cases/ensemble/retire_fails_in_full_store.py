@@ -1,7 +1,5 @@
 """A ledger whose results have filled the store cannot be retired."""
 
-# Expected to fail: bug 98.
-
 import time
 
 from procs import CONTROL, run

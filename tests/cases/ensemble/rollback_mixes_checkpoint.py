@@ -2,8 +2,6 @@
 restart.
 """
 
-# Expected to fail: bug 80.
-
 import time
 
 from procs import CONTROL, run, together

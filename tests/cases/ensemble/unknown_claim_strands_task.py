@@ -2,8 +2,6 @@
 lease, or for ever.
 """
 
-# Expected to fail: bug 94.
-
 import time
 
 from procs import CONTROL, run, together

@@ -1,7 +1,5 @@
 """An acknowledged large array is lost when a paused writer of an earlier, erased one wakes."""
 
-# Expected to fail: bug 85.
-
 import os
 import time
 

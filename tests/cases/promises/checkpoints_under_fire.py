@@ -1,8 +1,6 @@
 """All puts of a step succeed and it never becomes whole, after a writer was suspended."""
 
 # Needs: root.
-# Expected to fail in some runs: bug 84.
-
 from promised import play
 
 play("checkpoints_under_fire", seed=81, check="scenario")

@@ -1,0 +1,191 @@
+#include "recipes/checkpoint_record.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+// Snapshots hold records of this form. A run was what a life is now, and named the parts' keys.
+struct FirstCheckpointFormat {
+  struct Step {
+    int64_t number = 0;
+    uint64_t run = 0;
+    std::vector<uint32_t> parts;
+    bool is_whole = false;
+    HOLDFAST_FIELDS(number, run, parts, is_whole)
+  };
+  struct RunWriter {
+    uint32_t part = 0;
+    uint64_t handle = 0;
+    uint64_t ticket = 0;
+    Owner owner;
+    HOLDFAST_FIELDS(part, handle, ticket, owner)
+  };
+
+  uint32_t parts = 0;
+  uint64_t run = 0;
+  uint64_t tickets_before = 0;
+  uint64_t restarts_before = 0;
+  std::vector<RunWriter> writers;
+  std::vector<Step> steps;
+  std::vector<Step> dropped;
+  HOLDFAST_FIELDS(parts, run, tickets_before, restarts_before, writers, steps, dropped)
+};
+
+void drop_steps(CheckpointRecord& record, absl::FunctionRef<bool(const SavedStep&)> goes) {
+  std::ranges::copy_if(record.steps, std::back_inserter(record.dropped), goes);
+  std::erase_if(record.steps, goes);
+}
+
+// A put that is under way may still write any key of a save. So a save that loses a part, or a
+// part's writer, is dropped, and the parts that stay move to a new one.
+void drop_parts(CheckpointRecord& record, uint64_t random,
+                absl::FunctionRef<bool(const SavedStep::Part&)> goes) {
+  std::vector<SavedStep> steps;
+  for (SavedStep& old : std::exchange(record.steps, {})) {
+    if (old.is_whole) {
+      steps.push_back(std::move(old));
+      continue;
+    }
+    SavedStep kept{.id = {old.id.number, old.id.save + random}, .losses = old.losses};
+    for (SavedStep::Part& part : old.parts) {
+      if (goes(part)) continue;
+      kept.parts.push_back({part.index, old.save_of(part.index), part.is_stale});
+      part.save = CheckpointRecord::kMoved;
+    }
+    if (!kept.parts.empty()) steps.push_back(std::move(kept));
+    record.dropped.push_back(std::move(old));
+  }
+  record.steps = std::move(steps);
+}
+
+}  // namespace
+
+const SavedStep::Part* SavedStep::find(uint32_t index) const {
+  const auto found = std::ranges::find(parts, index, &Part::index);
+  return found != parts.end() ? &*found : nullptr;
+}
+
+uint64_t SavedStep::save_of(uint32_t index) const {
+  const Part* part = find(index);
+  return part != nullptr && part->save != 0 ? part->save : id.save;
+}
+
+// Its writers are of another job, so only its whole steps carry on.
+std::optional<CheckpointRecord> CheckpointRecord::from_first_format(const Value& value) {
+  const auto old = decode_value<FirstCheckpointFormat>(value);
+  if (!old) return std::nullopt;
+  CheckpointRecord record{.parts = old->parts};
+  for (const auto& step : old->steps) {
+    (step.is_whole ? record.steps : record.dropped)
+        .push_back({.id = {step.number, step.run}, .is_whole = step.is_whole});
+  }
+  for (const auto& step : old->dropped) record.dropped.push_back({{step.number, step.run}});
+  return record;
+}
+
+const SavedStep* CheckpointRecord::find(StepId id) const {
+  const auto found = std::ranges::find(steps, id, &SavedStep::id);
+  return found != steps.end() ? &*found : nullptr;
+}
+
+SavedStep* CheckpointRecord::find(StepId id) {
+  const auto found = std::ranges::find(steps, id, &SavedStep::id);
+  return found != steps.end() ? &*found : nullptr;
+}
+
+const SavedStep* CheckpointRecord::whole(int64_t number) const {
+  const auto found = std::ranges::find_if(
+      steps, [&](const SavedStep& step) { return step.is_whole && step.id.number == number; });
+  return found != steps.end() ? &*found : nullptr;
+}
+
+const SavedStep* CheckpointRecord::newest_whole() const {
+  const SavedStep* newest = nullptr;
+  for (const SavedStep& step : steps) {
+    if (step.is_whole && (newest == nullptr || step.id.number > newest->id.number)) newest = &step;
+  }
+  return newest;
+}
+
+const SavedStep* CheckpointRecord::lacking(int64_t number, uint32_t part) const {
+  const auto found = std::ranges::find_if(steps, [&](const SavedStep& step) {
+    return !step.is_whole && step.id.number == number && step.find(part) == nullptr;
+  });
+  return found != steps.end() ? &*found : nullptr;
+}
+
+const SavedStep* CheckpointRecord::holder_of(StepId id, uint32_t part) const {
+  const auto found = std::ranges::find_if(steps, [&](const SavedStep& step) {
+    return step.id.number == id.number && (step.is_whole || step.find(part) != nullptr) &&
+           step.save_of(part) == id.save;
+  });
+  return found != steps.end() ? &*found : nullptr;
+}
+
+// A handle that resumes for a second time may do so together with those that have called `latest`
+// since their puts.
+bool CheckpointRecord::admits(const PartWriter& newcomer, uint32_t part) const {
+  if (writers.in_the_way(newcomer, part) != PartWriters::Handles{}) return false;
+  if (writers.find(newcomer.handle) != nullptr) return true;
+  return !writers.resumed_apart_from(newcomer.look) &&
+         !(newcomer.look.follows_another && has_stale_parts());
+}
+
+bool CheckpointRecord::has_stale_parts() const {
+  return std::ranges::any_of(steps, [](const SavedStep& step) {
+    return !step.is_whole && std::ranges::any_of(step.parts, &SavedStep::Part::is_stale);
+  });
+}
+
+void CheckpointRecord::drop(StepId id) {
+  drop_steps(*this, [&](const SavedStep& step) { return step.id == id; });
+}
+
+void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t random) {
+  const std::vector<uint32_t> theirs = writers.parts_of(handles);
+  writers.remove(handles, parts);
+  drop_parts(*this, random, [&](const SavedStep::Part& part) {
+    return std::ranges::binary_search(theirs, part.index);
+  });
+}
+
+void CheckpointRecord::drop_stale_parts(uint64_t random) {
+  drop_parts(*this, random, &SavedStep::Part::is_stale);
+}
+
+bool CheckpointRecord::mark_stale(uint64_t handle) {
+  const std::vector<uint32_t> own = writers.parts_of({handle});
+  bool has_changed = false;
+  for (SavedStep& step : steps) {
+    for (SavedStep::Part& part : step.parts) {
+      if (step.is_whole || !std::ranges::binary_search(own, part.index)) continue;
+      has_changed |= !std::exchange(part.is_stale, true);
+    }
+  }
+  return has_changed;
+}
+
+void CheckpointRecord::make_whole(StepId id, uint32_t keep) {
+  drop_steps(*this,
+             [&](const SavedStep& step) { return step.is_whole && step.id.number == id.number; });
+  SavedStep& made = *find(id);
+  made.is_whole = true;
+  std::erase_if(made.parts, [](const SavedStep::Part& part) { return part.save == 0; });
+  if (!writers.are_established()) writers.establish();
+
+  std::vector<int64_t> numbers;
+  for (const SavedStep& step : steps) {
+    if (step.is_whole) numbers.push_back(step.id.number);
+  }
+  if (numbers.size() < keep) return;
+  std::ranges::sort(numbers, std::greater());
+  drop_steps(*this, [&](const SavedStep& step) { return step.id.number < numbers[keep - 1]; });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "base/value.h"
+#include "recipes/checkpoint_writers.h"
+
+namespace holdfast::core {
+
+// One save of a step. Its parts have keys of their own, so saving the step again changes nothing
+// until the new save is whole.
+struct SavedStep {
+  struct Part {
+    uint32_t index = 0;
+    uint64_t save = 0;      // Names its key, if that is not the step's own save.
+    bool is_stale = false;  // Its writer has called `latest` since, and may have gone back.
+    HOLDFAST_FIELDS(index, save, is_stale)
+  };
+
+  StepId id;
+  std::vector<Part> parts;  // Those that are stored. Once it is whole, only those with a `save`.
+  bool is_whole = false;
+  uint64_t losses = 0;  // Crew::losses when no part was missing.
+
+  [[nodiscard]] const Part* find(uint32_t index) const;
+  [[nodiscard]] uint64_t save_of(uint32_t index) const;
+  HOLDFAST_FIELDS(id, parts, is_whole, losses)
+};
+
+// The one record through which all handles of a model's checkpoints agree. No change that drops
+// whole saves or writers makes it longer, so those need no room.
+struct CheckpointRecord {
+  // The first format began with the number of parts, which is lower.
+  static constexpr uint32_t kFormat = 8194;
+  // As a Part's `save` in `dropped`: the part has moved to another save, and stays.
+  static constexpr uint64_t kMoved = 1;
+
+  uint32_t format = kFormat;
+  uint32_t parts = 0;
+  PartWriters writers;
+  std::vector<SavedStep> steps;    // Saves of one step are in the order in which they began.
+  std::vector<SavedStep> dropped;  // Their parts have yet to be erased.
+
+  static std::optional<CheckpointRecord> from_first_format(const Value& value);
+
+  [[nodiscard]] const SavedStep* find(StepId id) const;
+  [[nodiscard]] SavedStep* find(StepId id);
+  [[nodiscard]] const SavedStep* whole(int64_t number) const;
+  [[nodiscard]] const SavedStep* newest_whole() const;
+  // The first save of the step that lacks the part.
+  [[nodiscard]] const SavedStep* lacking(int64_t number, uint32_t part) const;
+  // The save that has the part which was stored for `id`.
+  [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
+  [[nodiscard]] bool has_stale_parts() const;
+  // Whether the newcomer may write the part, with nothing to remove first.
+  [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
+
+  void drop(StepId id);
+  // These two rename the saves that keep other parts, by adding `random` to their names.
+  void replace(const PartWriters::Handles& handles, uint64_t random);
+  void drop_stale_parts(uint64_t random);
+  // Returns whether that changed anything.
+  bool mark_stale(uint64_t handle);
+  void make_whole(StepId id, uint32_t keep);
+
+  HOLDFAST_FIELDS(format, parts, writers, steps, dropped)
+};
+
+}  // namespace holdfast::core

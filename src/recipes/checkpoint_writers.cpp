@@ -1,0 +1,248 @@
+#include "recipes/checkpoint_writers.h"
+
+#include <algorithm>
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMostWithdrawn = 8192;  // Any more stay silent, which is safe.
+
+Moment look_of(const PartWriter& writer) { return writer.look.at; }
+
+bool differ(const ResumeLook& one, const ResumeLook& other) {
+  return one.base && other.base && one.base != other.base;
+}
+
+}  // namespace
+
+class PartWriters::SilentTickets {
+ public:
+  explicit SilentTickets(const PartWriters& writers) : held_(writers.withdrawn_) {
+    for (const PartWriter& writer : writers.writers_) {
+      if (writer.look.at.has_ticket()) held_.push_back(writer.look.at.tickets());
+    }
+    std::ranges::sort(held_);
+    held_.erase(std::unique(held_.begin(), held_.end()), held_.end());
+  }
+
+  // It may be one that nobody has taken yet.
+  [[nodiscard]] Moment first_after(Moment moment) const {
+    uint64_t ticket = moment.tickets() + 1;
+    for (auto held = std::ranges::lower_bound(held_, ticket);
+         held != held_.end() && *held == ticket; ++held) {
+      ++ticket;
+    }
+    return Moment::of_ticket(ticket);
+  }
+
+ private:
+  std::vector<uint64_t> held_;
+};
+
+const PartWriter* PartWriters::find(uint64_t handle) const {
+  const auto found = std::ranges::find(writers_, handle, &PartWriter::handle);
+  return found != writers_.end() ? &*found : nullptr;
+}
+
+const PartWriter* PartWriters::writer_of(uint32_t part) const {
+  const auto found = std::ranges::find_if(writers_, [&](const PartWriter& writer) {
+    return std::ranges::count(writer.parts, part) > 0;
+  });
+  return found != writers_.end() ? &*found : nullptr;
+}
+
+PartWriters::Handles PartWriters::all() const {
+  Handles handles;
+  for (const PartWriter& writer : writers_) handles.push_back(writer.handle);
+  std::ranges::sort(handles);
+  return handles;
+}
+
+std::vector<uint32_t> PartWriters::parts_of(const Handles& handles) const {
+  std::vector<uint32_t> parts;
+  for (const PartWriter& writer : writers_) {
+    if (!std::ranges::binary_search(handles, writer.handle)) continue;
+    parts.insert(parts.end(), writer.parts.begin(), writer.parts.end());
+  }
+  std::ranges::sort(parts);
+  return parts;
+}
+
+Moment PartWriters::after(uint64_t tickets) const {
+  return {2 * std::max(tickets, tickets_) + 1, joins_};
+}
+
+bool PartWriters::has_silent_look(uint64_t tickets) const {
+  return SilentTickets(*this).first_after(floor_) < after(tickets);
+}
+
+bool PartWriters::has_dead(const Crew& crew) const {
+  return std::ranges::any_of(writers_,
+                             [&](const PartWriter& each) { return crew.has_died(each.owner); });
+}
+
+bool PartWriters::has_ranks() const {
+  return std::ranges::any_of(writers_, [](const PartWriter& each) { return each.owner.is_rank; });
+}
+
+bool PartWriters::resumed_apart_from(const ResumeLook& look) const {
+  return std::ranges::any_of(writers_,
+                             [&](const PartWriter& each) { return differ(each.look, look); });
+}
+
+// A life has one writer for each part. So of two handles that put the same part, the one that
+// looked earlier is of an earlier life, and so is any that had put before the other looked. A
+// newcomer also succeeds such a writer if it has read that one's part, or resumed from another
+// step.
+std::optional<PartWriters::Handles> PartWriters::in_the_way(const PartWriter& newcomer,
+                                                            uint32_t part) const {
+  const bool is_writer = find(newcomer.handle) != nullptr;
+  if (!is_writer && is_outdated(newcomer.look.at)) return std::nullopt;
+  if (!writers_.empty() && writers_.front().owner.job != newcomer.owner.job) return all();
+  const PartWriter* rival = writer_of(part);
+  if (rival != nullptr) {
+    if (rival->look.at >= newcomer.look.at || (is_writer && are_established_)) return std::nullopt;
+    if (are_established_) return all();
+  }
+  const auto is_overtaken = [&](const PartWriter& each) { return each.joined < newcomer.look.at; };
+  const auto is_succeeded = [&](const PartWriter& each) {
+    return is_overtaken(each) &&
+           (differ(each.look, newcomer.look) ||
+            std::ranges::any_of(each.parts, [&](uint32_t own) { return newcomer.has_read(own); }));
+  };
+  if (rival == nullptr && std::ranges::none_of(writers_, is_succeeded)) return Handles{};
+  Handles earlier;
+  for (const PartWriter& writer : writers_) {
+    if (is_overtaken(writer) || (rival != nullptr && writer.look.at <= rival->look.at)) {
+      earlier.push_back(writer.handle);
+    }
+  }
+  std::ranges::sort(earlier);
+  return earlier;
+}
+
+Moment PartWriters::life_begins_after(const PartWriter& writer) const {
+  return writer.look.at > ended_puts_ ? std::max(settled_, ended_looks_) : settled_;
+}
+
+// Ranks that look and never put are common. They are not taken for another life while no rank has
+// failed, as nothing has then given cause for one.
+bool PartWriters::are_calm_ranks(const Crew& crew) const {
+  return std::ranges::all_of(
+      writers_, [&](const PartWriter& writer) { return writer.look.view == crew.epoch(); });
+}
+
+// A life's handles all look before any of them puts. A program that does not see to that has slow
+// starters, which pass unless something else points to a restart.
+PartWriters::Handles PartWriters::overtaken(const Crew& crew) const {
+  if (writers_.empty()) return {};
+  const PartWriter& newest = writers_.back();
+  const bool is_restarted =
+      newest.owner.is_rank && newest.owner.member.incarnation != Incarnation{};
+  bool is_restart = has_silent_look(tickets_) && !are_calm_ranks(crew);
+  Handles earlier;
+  for (const PartWriter& writer : writers_) {
+    const bool is_of_ended_life = writer.look.at <= ended_looks_ && newest.look.at > ended_puts_;
+    if (writer.joined >= newest.look.at && !is_of_ended_life) continue;
+    earlier.push_back(writer.handle);
+    is_restart |= is_of_ended_life || crew.has_died(writer.owner) ||
+                  (is_restarted && newest.restarts > writer.restarts);
+  }
+  std::ranges::sort(earlier);
+  return is_restart ? earlier : Handles{};
+}
+
+// If the writers up to `older` are of one life and the rest of a later one, then each of the two
+// has a handle that is not among them. The earlier life's looked before `newer`. The later life's
+// looked after that one and after `older`, and before `newer` put.
+PartWriters::Handles PartWriters::doubted(const Crew& crew, bool has_looked_again,
+                                          uint64_t tickets) const {
+  if (Handles earlier = overtaken(crew); !earlier.empty() || are_calm_ranks(crew)) return earlier;
+  const SilentTickets silent(*this);
+  // Whether a look that left no silent ticket may stand for that of the earlier life.
+  const bool has_unseen = std::ranges::any_of(writers_, [](const PartWriter& writer) {
+    return writer.look.follows_another || !writer.look.at.has_ticket();
+  });
+  for (size_t index = 1; index < writers_.size(); ++index) {
+    const PartWriter& older = writers_[index - 1];
+    const PartWriter& newer = writers_[index];
+    Moment first_silent = silent.first_after(life_begins_after(older));
+    // A writer that was replaced need not have had a ticket.
+    if (older.look.at <= ended_puts_) first_silent = std::min(first_silent, floor_);
+    // A ticket that was withdrawn is stood for by a later one.
+    const Moment until = withdrawn_.empty() ? newer.joined : after(tickets);
+    if (older.look.at == newer.look.at || (!has_unseen && first_silent > newer.look.at)) continue;
+    const Moment from = has_unseen ? older.look.at : std::max(older.look.at, first_silent);
+    const bool is_own_successor = has_looked_again && first_silent < newer.look.at;
+    // The others are judged again when they next have all parts.
+    if (is_own_successor || silent.first_after(from) < until) return {writers_.front().handle};
+  }
+  return {};
+}
+
+void PartWriters::add(const PartWriter& newcomer, uint32_t part) {
+  auto own = std::ranges::find(writers_, newcomer.handle, &PartWriter::handle);
+  if (own == writers_.end()) {
+    own = writers_.insert(std::ranges::upper_bound(writers_, newcomer.look.at, {}, look_of),
+                          newcomer);
+    tickets_ = std::max({tickets_, newcomer.joined.tickets(), newcomer.look.at.tickets()});
+    ++joins_;
+  }
+  own->parts.push_back(part);
+}
+
+void PartWriters::remove(const Handles& handles, uint32_t parts) {
+  const auto goes = [&](const PartWriter& each) {
+    return std::ranges::binary_search(handles, each.handle);
+  };
+  if (const auto first = std::ranges::find_if(writers_, goes);
+      first != writers_.end() && !are_established_) {
+    // Its life had at most one more handle for each part that it is not known to have put.
+    size_t fellows = parts;
+    for (const PartWriter& writer : writers_) {
+      if (goes(writer) || writer.look.at <= first->joined) fellows -= writer.parts.size();
+    }
+    const SilentTickets silent(*this);
+    Moment last = life_begins_after(*first);
+    for (; fellows > 0 && silent.first_after(last) < first->joined; --fellows) {
+      last = silent.first_after(last);
+    }
+    ended_looks_ = std::max(last, first->look.at);
+    ended_puts_ = first->joined;
+    for (const PartWriter& writer : writers_) {
+      if (!goes(writer)) continue;
+      ended_looks_ = std::max(ended_looks_, writer.look.at);
+      ended_puts_ = std::max(ended_puts_, writer.joined);
+    }
+  }
+  for (const PartWriter& writer : writers_) {
+    if (goes(writer)) outdate(writer.look.at);
+  }
+  std::erase_if(writers_, goes);
+  are_established_ = false;
+}
+
+// It counts as a join, so that every look from now on is later.
+void PartWriters::outdate(Moment look) {
+  floor_ = std::max(floor_, look);
+  tickets_ = std::max(tickets_, look.tickets());
+  joins_ = std::max(joins_, look.joins + 1);
+}
+
+void PartWriters::establish() {
+  are_established_ = true;
+  settled_ = writers_.back().look.at;
+  outdate(settled_);
+  std::erase_if(withdrawn_, [&](uint64_t ticket) { return ticket <= settled_.tickets(); });
+}
+
+bool PartWriters::withdraw(uint64_t ticket) {
+  if (ticket <= settled_.tickets() || withdrawn_.size() >= kMostWithdrawn ||
+      std::ranges::count(withdrawn_, ticket) > 0) {
+    return false;
+  }
+  withdrawn_.push_back(ticket);
+  return true;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "recipes/crew.h"
+
+// Which handles may write a model's checkpoints. A life of the model is a set of handles that each
+// look for the step to resume from, wait for each other, and then put. No call names a life, so
+// lives are told apart by the order of those looks and puts:
+//
+//   A step becomes whole only if that order leaves no room for two lives among its writers.
+//   Where it does leave room, the writer that looked earlier is replaced.
+//
+// Each look takes a numbered ticket. A ticket that no writer holds is "silent": it may be that of a
+// process which has yet to put, or never will as its life is over. journal/checkpoint-lives.md has
+// the argument.
+namespace holdfast::core {
+
+// A place in the order of looks and first puts.
+struct Moment {
+  uint64_t half_tickets = 0;  // Even at a ticket, and odd between two.
+  uint64_t joins = 0;
+
+  static Moment of_ticket(uint64_t ticket) { return {2 * ticket}; }
+  [[nodiscard]] bool has_ticket() const { return half_tickets % 2 == 0; }
+  [[nodiscard]] uint64_t tickets() const { return half_tickets / 2; }  // Taken up to here.
+  auto operator<=>(const Moment&) const = default;
+  HOLDFAST_FIELDS(half_tickets, joins)
+};
+
+// One save of one step. `save` is 0 for the model's start.
+struct StepId {
+  int64_t number = 0;
+  uint64_t save = 0;
+  bool operator==(const StepId&) const = default;
+  HOLDFAST_FIELDS(number, save)
+};
+
+// How a handle has resumed.
+struct ResumeLook {
+  Moment at;
+  bool follows_another = false;  // Its process has looked before, perhaps in an earlier life.
+  std::optional<StepId> base;    // Nothing if it has not called `latest`.
+  std::optional<Epoch> view;     // If this was a rank's first look.
+  HOLDFAST_FIELDS(at, follows_another, base, view)
+};
+
+struct PartWriter {
+  uint64_t handle = 0;
+  ResumeLook look;
+  Moment joined;  // Its first put.
+  Owner owner;
+  uint64_t restarts = 0;  // Of the job's ranks, at that put.
+  std::vector<uint32_t> parts;
+  std::vector<bool> read_parts;  // Of the step that it first resumed from. It is not stored.
+
+  [[nodiscard]] bool has_read(uint32_t part) const {
+    return part < read_parts.size() && read_parts[part];
+  }
+  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, parts)
+};
+
+class PartWriters {
+ public:
+  using Handles = std::vector<uint64_t>;  // Sorted.
+
+  [[nodiscard]] const PartWriter* find(uint64_t handle) const;
+  [[nodiscard]] const PartWriter* writer_of(uint32_t part) const;
+  [[nodiscard]] Handles all() const;
+  [[nodiscard]] std::vector<uint32_t> parts_of(const Handles& handles) const;  // Sorted.
+  // Whether the present writers have made a step whole.
+  [[nodiscard]] bool are_established() const { return are_established_; }
+  // The ticket counter is at least this, unless a reset has emptied it.
+  [[nodiscard]] uint64_t tickets() const { return tickets_; }
+  // The moment of a look without a ticket, or of a first put, at this reading of the counter.
+  [[nodiscard]] Moment after(uint64_t tickets) const;
+  // Whether a handle that is no writer, and looked then, has been replaced.
+  [[nodiscard]] bool is_outdated(Moment look) const { return look <= floor_; }
+  [[nodiscard]] bool has_silent_look(uint64_t tickets) const;
+  [[nodiscard]] bool has_dead(const Crew& crew) const;
+  [[nodiscard]] bool has_ranks() const;
+  [[nodiscard]] bool resumed_apart_from(const ResumeLook& look) const;
+
+  // Those that must go before `newcomer` may write `part`. Nothing if it is the one to go.
+  [[nodiscard]] std::optional<Handles> in_the_way(const PartWriter& newcomer, uint32_t part) const;
+  // Those that may be of an earlier life than the others. Ask once every part has a writer.
+  // A writer that `has_looked_again` since its put may be its own successor.
+  [[nodiscard]] Handles doubted(const Crew& crew, bool has_looked_again, uint64_t tickets) const;
+  // The same for those that had put before another looked. It may be asked at any time.
+  [[nodiscard]] Handles overtaken(const Crew& crew) const;
+
+  void add(const PartWriter& newcomer, uint32_t part);
+  void remove(const Handles& handles, uint32_t parts);
+  void outdate(Moment look);
+  void establish();
+  // For the ticket of a look that has been repeated. False if there is nothing to note.
+  bool withdraw(uint64_t ticket);
+
+  HOLDFAST_FIELDS(writers_, are_established_, floor_, settled_, ended_looks_, ended_puts_, tickets_,
+                  joins_, withdrawn_)
+
+ private:
+  class SilentTickets;
+
+  // No handle of this writer's life looked before the result.
+  [[nodiscard]] Moment life_begins_after(const PartWriter& writer) const;
+  [[nodiscard]] bool are_calm_ranks(const Crew& crew) const;
+
+  std::vector<PartWriter> writers_;  // By the moment of their looks.
+  bool are_established_ = false;
+  Moment floor_;    // The last look of a handle that was replaced, or of established writers.
+  Moment settled_;  // The last look of the last established writers.
+  // The looks up to the one belong to a life that was replaced before it was established. A handle
+  // that looked after the other, that life's last first put, is not of it.
+  Moment ended_looks_;
+  Moment ended_puts_;
+  uint64_t tickets_ = 0;
+  uint64_t joins_ = 0;
+  std::vector<uint64_t> withdrawn_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,157 @@
+#include "recipes/arrays.h"
+
+#include <gmock/gmock.h>
+
+#include "recipes/upload_notes.h"
+#include "tests/recipes/fake_job.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::IsEmpty;
+using Fault = FakeProcess::Fault;
+
+class LargeArray : public testing::Test {
+ protected:
+  static constexpr uint64_t kBytes = ArrayHead::kMostInlineBytes + 1;
+
+  static Status put(Client& client, char element) {
+    const std::string elements(kBytes, element);
+    return status_of([&] { put_array(client, "a", {"u1", false, {kBytes}}, elements.data()); });
+  }
+  static Status erase(Client& client) {
+    return status_of([&] { erase_arrays(client, std::vector<std::string>{"a"}); });
+  }
+  char get() {
+    char last = '-';
+    const AxisSlice slice{AxisSlice::Kind::kIndex, -1};
+    get_array(other_, "a", {{&slice, 1}, {}, [&](const ArrayShape&) { return &last; }});
+    return last;
+  }
+  static bool is_commit(const Call& call) { return call.op == Op::kPutIf && call.key == "a"; }
+  static bool is_chunk(const Call& call) { return call.key.find("chunk/") != std::string::npos; }
+  void collect(Duration patience) {
+    UploadCollector collector(other_, patience);
+    for (Rank slot; slot.value < FakeJob::kRanks; slot = slot.next()) collector.look_at(slot);
+  }
+
+  FakeJob job_;
+  FakeProcess writer_{job_, Member{{1}}};
+  FakeProcess other_{job_, Member{{0}}};
+};
+
+TEST_F(LargeArray, ACommitThatWasGivenUpIsNeitherReadNorBeatsALaterWriter) {
+  FakeProcess third(job_);
+  bool has_committed = false;
+  writer_.before_call = [&, turn = 0](const Call& call) mutable {
+    if (turn == 0 && is_commit(call)) {
+      ++turn;
+      put(other_, 'b');
+      erase(other_);
+    } else if (turn == 1 && !std::exchange(has_committed, true)) {
+      EXPECT_EQ(get(), '-');
+      EXPECT_EQ(put(third, 'c'), Status::kOk);
+      EXPECT_EQ(get(), 'c');
+    }
+    return Fault::kNone;
+  };
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+  EXPECT_TRUE(has_committed);
+  EXPECT_NE(get(), '-');
+  erase(other_);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, ItIsNotLostToAWriteThatWasConditionalOnTheOldVersion) {
+  for (const Op op : {Op::kPutIf, Op::kEraseIf}) {
+    const Version old = other_.run({Op::kPut, "a"}).version;
+    writer_.at(is_commit, [&] {
+      EXPECT_EQ(other_.run({op, "a", {}, old}).status, Status::kOk);
+      return Fault::kNone;
+    });
+    EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+    EXPECT_EQ(get(), 'a');
+  }
+}
+
+TEST_F(LargeArray, APutThatIsRefusedAtAnyWriteLeavesNothing) {
+  for (int nth = 1;; ++nth) {
+    int writes = 0;
+    writer_.at([&](const Call& call) { return is_write(call.op) && ++writes == nth; },
+               [&] {
+                 job_.room = 0;
+                 return Fault::kNone;
+               });
+    if (put(writer_, 'a') == Status::kOk) break;
+    EXPECT_THAT(job_.keys_with(""), IsEmpty()) << nth;
+    job_.room = SIZE_MAX;
+  }
+  EXPECT_EQ(get(), 'a');
+  EXPECT_EQ(erase(writer_), Status::kOk);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, AnEraseThatCannotFreeTheChunksFailsAndItsRepeatFreesThem) {
+  put(writer_, 'a');
+  writer_.at(is_chunk, [] { return Fault::kUnavailable; });
+  EXPECT_EQ(erase(writer_), Status::kUnknown);
+  EXPECT_EQ(erase(writer_), Status::kOk);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed) {
+  writer_.at(is_commit, [] { return Fault::kUnknownAndNotDone; });
+  EXPECT_EQ(put(writer_, 'a'), Status::kUnknown);
+  job_.change_view({.dead = {Member{{1}}}});
+  collect(std::chrono::hours(1));
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, ASuspendedWriterThatGetsOnKeepsItsChunks) {
+  job_.change_view({.silent = {Member{{1}}}});
+  UploadCollector collector(other_, std::chrono::seconds(60));
+  int chunks = 0;
+  writer_.before_call = [&](const Call& call) {
+    if (call.op == Op::kPut && ++chunks < 10) {
+      job_.time += std::chrono::seconds(3);
+      collector.look();
+    }
+    return Fault::kNone;
+  };
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+  EXPECT_EQ(chunks, 3);
+}
+
+TEST_F(LargeArray, ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks) {
+  FakeProcess beyond(job_, Member{{FakeJob::kRanks + 3}});
+  std::map<std::string, Outcome> saved;
+  beyond.at([](const Call& call) { return call.key.ends_with("/2"); },
+            [&] {
+              saved = job_.table;
+              return Fault::kNone;
+            });
+  put(beyond, 'a');
+  job_.table = saved;
+  job_.restore();
+  ASSERT_EQ(job_.keys_with("chunk/").size(), 2);
+  UploadCollector(other_, std::chrono::seconds(60)).look();
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, AMissingChunkIsAnError) {
+  put(writer_, 'a');
+  job_.reset([](const std::string& key) { return key.ends_with("/2"); });
+  EXPECT_THAT([&] { get(); }, testing::ThrowsMessage<CallFailed>(testing::HasSubstr("missing")));
+}
+
+TEST_F(LargeArray, AReaderThatIsAlwaysOvertakenEndsWithAnError) {
+  put(writer_, 'a');
+  other_.before_call = [&](const Call& call) {
+    if (is_chunk(call)) put(writer_, 'b');
+    return Fault::kNone;
+  };
+  EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
+}
+
+}  // namespace
+}  // namespace holdfast::core

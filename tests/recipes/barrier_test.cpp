@@ -1,0 +1,49 @@
+#include "recipes/barrier.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/recipes/fake_job.h"
+
+namespace holdfast::core {
+namespace {
+
+class JobBarrier : public testing::Test {
+ protected:
+  // How many ranks it lists, or 0 if it times out.
+  size_t arrive(uint32_t rank, Duration timeout = {}) {
+    FakeProcess process(job_, Member{{rank}});
+    return barrier(process, "b", job_.time + timeout).value_or(std::vector<Rank>{}).size();
+  }
+  void all_but_the_last_arrive() {
+    for (uint32_t rank = 0; rank < kLast; ++rank) EXPECT_EQ(arrive(rank), 0);
+  }
+
+  static constexpr uint32_t kLast = FakeJob::kRanks - 1;
+  FakeJob job_;
+};
+
+TEST_F(JobBarrier, ItOpensForTheLastRankWhateverItsTimeout) {
+  all_but_the_last_arrive();
+  EXPECT_EQ(arrive(kLast), FakeJob::kRanks);
+  EXPECT_EQ(job_.keys_with("").size(), 1);
+}
+
+TEST_F(JobBarrier, TheLastRankDoesNotWaitForItsTurnToLook) {
+  all_but_the_last_arrive();
+  const Time began = job_.time;
+  EXPECT_EQ(arrive(kLast, std::chrono::hours(1)), FakeJob::kRanks);
+  EXPECT_LT(job_.time - began, std::chrono::milliseconds(300));
+}
+
+TEST_F(JobBarrier, ARestoredJobCountsNoArrivalOfTheOldOne) {
+  all_but_the_last_arrive();
+  job_.restore();
+  EXPECT_EQ(arrive(kLast, std::chrono::seconds(5)), 0);
+  for (uint32_t rank = 0; rank < kLast; ++rank) arrive(rank);
+  EXPECT_EQ(arrive(0), FakeJob::kRanks);
+  job_.restore();
+  EXPECT_EQ(arrive(0, std::chrono::seconds(5)), 0);
+}
+
+}  // namespace
+}  // namespace holdfast::core

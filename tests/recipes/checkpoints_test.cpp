@@ -1,0 +1,164 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "tests/recipes/model_process.h"
+
+namespace holdfast::core {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SavedModel : public testing::Test {
+ protected:
+  // Two processes that have looked, as guests or as the ranks from `first` on.
+  std::deque<ModelProcess> start(std::optional<uint32_t> first = {}) {
+    std::deque<ModelProcess> model;
+    for (uint32_t part = 0; part < 2; ++part) {
+      model.emplace_back(job_, 2, first ? std::optional(Member{{*first + part}}) : std::nullopt)
+          .latest();
+    }
+    return model;
+  }
+  static void save(std::deque<ModelProcess>& model, int64_t step, int64_t life) {
+    for (uint32_t part = 0; part < 2; ++part)
+      ASSERT_EQ(model[part].put(step, part, {life}), Status::kOk);
+  }
+
+  FakeJob job_;
+  ModelProcess reader_{job_, 2, {}, 0};
+};
+
+TEST_F(SavedModel, ASuspendedWriterAndASlowStarterAreNoRestart) {
+  ModelProcess early(job_, 2, Member{{0}});
+  early.latest();
+  EXPECT_EQ(early.put(1, 0, {1}), Status::kOk);
+  job_.change_view({.silent = {Member{{0}}}});
+  ModelProcess late(job_, 2, Member{{1}});
+  late.latest();
+  EXPECT_EQ(late.put(1, 1, {1}), Status::kOk);
+  EXPECT_EQ(reader_.latest(), 1);
+}
+
+TEST_F(SavedModel, ADeadWriterIsNotJoinedByOneThatLookedAfterItsPut) {
+  ModelProcess early(job_, 2, Member{{0}});
+  early.latest();
+  early.put(1, 0, {1});
+  job_.change_view({.dead = {Member{{0}}}});
+  ModelProcess late(job_, 2, Member{{1}});
+  late.latest();
+  late.put(1, 1, {2});
+  EXPECT_EQ(reader_.latest(), 0);
+}
+
+TEST_F(SavedModel, RanksThatLookAndNeverPutDisturbNobodyInACalmJob) {
+  const auto before = start(0);
+  auto model = start(2);
+  const auto after = start(4);
+  save(model, 1, 1);
+  EXPECT_EQ(reader_.latest(), 1);
+}
+
+TEST_F(SavedModel, ReadersThatOpenWithKeep0DisturbNobody) {
+  const auto poll = [&] { ModelProcess(job_, 2, {}, 0).latest(); };
+  poll();
+  auto model = start();
+  poll();
+  save(model, 1, 1);
+  EXPECT_EQ(reader_.latest(), 1);
+  EXPECT_THROW(reader_.put(2, 0, {}), std::invalid_argument);
+}
+
+TEST_F(SavedModel, AProcessThatHasReadAnothersPartSucceedsIt) {
+  auto first = start();
+  save(first, 1, 1);
+  for (const int64_t life : {2, 3}) {
+    ModelProcess alone(job_, 2);
+    alone.lives_in(alone.latest());
+    alone.put(2, life % 2, {life});  // Each begins with another part, and is killed.
+  }
+  EXPECT_EQ(reader_.latest(), 1);
+}
+
+TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
+  auto model = start();
+  save(model, 1, 1);
+  model[0].put(1, 0, {2});
+  EXPECT_THAT(reader_.lives_in(1), ElementsAre(1, 1));
+  model[1].put(1, 1, {2});
+  EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 2));
+  EXPECT_EQ(job_.keys_with("part/").size(), 2);
+}
+
+TEST_F(SavedModel, TheRepeatOfAPutIsNoSecondSave) {
+  auto model = start();
+  for (int64_t step = 1; step < 12; ++step) {
+    int writes = 0;
+    model[0].process.at([&](const Call& call) { return is_write(call.op) && ++writes > step % 4; },
+                        [] { return FakeProcess::Fault::kUnknownButDone; });
+    while (model[0].put(step, 0, {1}) != Status::kOk) continue;
+    model[1].put(step, 1, {1});
+    EXPECT_EQ(reader_.latest(), step);
+    EXPECT_EQ(job_.keys_with("part/").size(), step == 1 ? 2 : 4);
+  }
+}
+
+TEST_F(SavedModel, ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain) {
+  for (const uint32_t first : {0, 1}) {
+    auto old = start();
+    const int64_t step = old[0].latest() + 2;
+    save(old, step - 1, 1);
+    old[0].put(step, 0, {1});
+    std::deque<ModelProcess> model;
+    EXPECT_EQ(model.emplace_back(job_, 2).latest(), step - 1);
+    old[1].put(step, 1, {1});
+    EXPECT_EQ(model.emplace_back(job_, 2).latest(), step);
+    EXPECT_EQ(model[first].put(step + first, first, {2}), Status::kOk);
+    EXPECT_EQ(model[1 - first].put(step + 1 - first, 1 - first, {2}), Status::kConflict);
+    for (const uint32_t part : {0, 1}) EXPECT_TRUE(model[part].get(model[part].latest(), part));
+    save(model, step + 1, 3);
+    EXPECT_THAT(reader_.lives_in(step + 1), ElementsAre(3, 3));
+  }
+}
+
+TEST_F(SavedModel, ARestartSavesInAStoreThatUnfinishedStepsHaveFilled) {
+  for (const bool was_established : {false, true}) {
+    job_.table.clear();
+    job_.room = 4000;
+    auto old = start();
+    if (was_established) save(old, 1, 1);
+    for (int64_t step = 2; old[0].put(step, 0, {1}) == Status::kOk;) ++step;
+    job_.room = job_.bytes() - 100;
+    auto model = start();
+    EXPECT_EQ(model[1].put(2, 1, {2}), Status::kOk);
+    EXPECT_EQ(model[0].put(2, 0, {2}), Status::kOk);
+    EXPECT_THAT(reader_.lives_in(2), ElementsAre(2, 2));
+  }
+}
+
+TEST_F(SavedModel, AStepThatLostAPartIsNotWholeAlsoAfterARestore) {
+  for (const bool restores : {false, true}) {
+    auto model = start();
+    const int64_t step = reader_.latest() + 2;
+    save(model, step - 1, 1);
+    save(model, step, 1);
+    job_.reset([&](const std::string& key) { return key.ends_with(fmt::format("/{}/1", step)); });
+    if (restores) job_.restore();
+    EXPECT_THROW(reader_.get(step, 1), CallFailed);
+    EXPECT_EQ(reader_.latest(), step - 1);
+    EXPECT_THAT(reader_.lives_in(step), IsEmpty());
+  }
+}
+
+TEST_F(SavedModel, ARestartWorksAfterTheTicketsAreLost) {
+  for (int64_t life = 1; life < 4; ++life) {
+    auto model = start();
+    save(model, life, life);
+    job_.reset([](const std::string& key) { return key.ends_with("looks"); });
+  }
+  EXPECT_EQ(reader_.latest(), 3);
+}
+
+}  // namespace
+}  // namespace holdfast::core

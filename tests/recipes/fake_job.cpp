@@ -1,0 +1,119 @@
+#include "tests/recipes/fake_job.h"
+
+#include "membership/view/reset.h"
+#include "replication/decide.h"
+
+namespace holdfast::core {
+
+FakeJob::FakeJob() { launch({1}); }
+
+void FakeJob::launch(Generation generation) {
+  static const auto layout = std::make_shared<Layout>(uniform_sites(kRanks, 1, 1), 3);
+  view_ = View::launch(layout, std::vector<Address>(kRanks), generation);
+  crew = std::make_shared<Crew>(*view_);
+}
+
+void FakeJob::change_view(const Change& change) {
+  view_ = View::advance(std::move(view_), change);
+  crew = std::make_shared<Crew>(*view_);
+}
+
+void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
+  std::erase_if(table, [&](const auto& entry) { return is_lost(entry.first); });
+  ViewImage image = view_->image();
+  RangeState& range = image.ranges[0];
+  range.born = range.generation = {range.generation.value + kGenerationsSkippedByReset};
+  view_ = View::from_image(std::move(image));
+  crew = std::make_shared<Crew>(*view_);
+}
+
+void FakeJob::restore() { launch(view_->range({0}).generation.next()); }
+
+Outcome FakeJob::apply(const Call& call) {
+  const auto found = table.find(call.key);
+  Outcome stored = found != table.end() ? found->second : Outcome{Status::kNotFound};
+  if (call.op == Op::kGet) return stored;
+  if (call.op == Op::kWait) {
+    return stored.version > call.argument ? stored : Outcome{Status::kTimeout};
+  }
+  const size_t size = stored.value.size();
+  Entry entry;
+  decide({.op = call.op, .value = call.value, .argument = call.argument},
+         {stored.version, size, size == kCounterBytes ? read_counter(stored.value) : 0},
+         ++last_number, entry);
+  if (entry.effect == Effect::kErase) table.erase(call.key);
+  if (entry.effect == Effect::kStore || entry.effect == Effect::kStoreStaged) {
+    const size_t needed = entry.value.size() + (stored.version == 0 ? call.key.size() : 0);
+    if (room != SIZE_MAX && needed > size && bytes() + needed - size > room) return {Status::kFull};
+    table[call.key] = {.version = last_number, .value = entry.value};
+  }
+  return {entry.result.status, entry.result.version, entry.result.number};
+}
+
+std::vector<std::string> FakeJob::keys_with(std::string_view part) const {
+  std::vector<std::string> keys;
+  for (const auto& [key, stored] : table) {
+    if (key.find(part) != std::string::npos) keys.push_back(key);
+  }
+  return keys;
+}
+
+size_t FakeJob::bytes() const {
+  size_t sum = 0;
+  for (const auto& [key, stored] : table) sum += key.size() + stored.value.size();
+  return sum;
+}
+
+class FakeProcess::Calls final : public Flight {
+ public:
+  explicit Calls(FakeProcess& process) : process_(process) {}
+
+  void start(size_t index, std::vector<Call> calls) override {
+    for (const Call& call : calls) {
+      Outcome outcome = process_.answer(call);
+      if (outcome.status != Status::kTimeout) arrived_.emplace_back(index, std::move(outcome));
+      ++index;
+    }
+  }
+  Arrivals collect(Duration timeout) override {
+    if (arrived_.empty()) process_.job_.time += timeout;
+    if (process_.job_.time > Time(std::chrono::hours(2))) throw std::logic_error("it never ends");
+    return drain();
+  }
+  Arrivals drain() override { return std::exchange(arrived_, {}); }
+
+ private:
+  FakeProcess& process_;
+  Arrivals arrived_;
+};
+
+std::unique_ptr<Client::Flight> FakeProcess::begin_flight() {
+  return std::make_unique<Calls>(*this);
+}
+
+uint64_t FakeProcess::random() {
+  const uint64_t number = ++job_.last_number * 0x9E3779B97F4A7C15;
+  return (number ^ number >> 32) | uint64_t{1} << 63;
+}
+
+void FakeProcess::at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen) {
+  before_call = [is_it = std::move(is_it), happen = std::move(happen),
+                 is_done = false](const Call& call) mutable {
+    if (is_done || !is_it(call)) return Fault::kNone;
+    is_done = true;
+    return happen();
+  };
+}
+
+Outcome FakeProcess::answer(const Call& call) {
+  if (call.op == Op::kSettle) return settled_.at(call.argument);
+  const Fault fault = before_call ? before_call(call) : Fault::kNone;
+  if (fault == Fault::kNone) return job_.apply(call);
+  if (fault == Fault::kUnavailable || !is_write(call.op)) return {Status::kUnavailable};
+  const uint64_t ticket = ++job_.last_number;
+  settled_[ticket] =
+      fault == Fault::kUnknownButDone ? job_.apply(call) : Outcome{Status::kCancelled};
+  return {.status = Status::kUnknown, .ticket = ticket};
+}
+
+}  // namespace holdfast::core

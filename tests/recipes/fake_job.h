@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "recipes/client.h"
+
+namespace holdfast::core {
+
+// One table that stands for a job, so that a test decides the order of all calls.
+class FakeJob {
+ public:
+  static constexpr uint32_t kRanks = 6;
+
+  FakeJob();
+
+  Outcome apply(const Call& call);
+  void change_view(const Change& change);
+  // Erases those keys, and gives a view that shows a reset.
+  void reset(const std::function<bool(const std::string& key)>& is_lost);
+  void restore();  // Starts the next job with all keys.
+  [[nodiscard]] std::vector<std::string> keys_with(std::string_view part) const;
+  [[nodiscard]] size_t bytes() const;
+
+  size_t room = SIZE_MAX;  // Writes that make the table larger than this end Full.
+  std::map<std::string, Outcome> table;
+  CrewPtr crew;
+  Time time;
+  uint64_t last_number = 0;
+
+ private:
+  void launch(Generation generation);
+
+  ViewPtr view_;
+};
+
+// A rank of it, or a guest.
+class FakeProcess final : public Client {
+ public:
+  enum class Fault : uint8_t { kNone, kUnavailable, kUnknownButDone, kUnknownAndNotDone };
+
+  explicit FakeProcess(FakeJob& job, std::optional<Member> member = {})
+      : job_(job), member_(member) {}
+
+  // Runs before each plain call. Whatever it does happens while this process is paused.
+  std::function<Fault(const Call&)> before_call;
+  // Makes that happen once, at the first call for which `is_it` is true.
+  void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
+
+  std::unique_ptr<Flight> begin_flight() override;
+  std::vector<std::string> keys_with(const std::string& prefix) override {
+    return job_.keys_with(prefix);
+  }
+  CrewPtr crew() override { return job_.crew; }
+  [[nodiscard]] std::optional<Member> member() const override { return member_; }
+  [[nodiscard]] bool is_guest() const override { return !member_; }
+  Time now() override { return job_.time; }
+  uint64_t random() override;
+
+ private:
+  class Calls;
+
+  Outcome answer(const Call& call);
+
+  FakeJob& job_;
+  std::optional<Member> member_;
+  std::map<uint64_t, Outcome> settled_;
+};
+
+// The status with which a recipe ends.
+template <class Recipe>
+Status status_of(const Recipe& recipe) {
+  try {
+    recipe();
+    return Status::kOk;
+  } catch (const CallFailed& failed) {
+    return failed.outcome.status;
+  }
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,112 @@
+#include "recipes/ledger.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/recipes/fake_job.h"
+
+namespace holdfast::core {
+namespace {
+
+using Fault = FakeProcess::Fault;
+
+class TaskLedger : public testing::Test {
+ protected:
+  static constexpr int64_t kTasks = 200;
+  static constexpr Duration kLease = std::chrono::hours(10);
+
+  static std::string result_of(int64_t task) { return std::string(task % 2 == 0 ? 10 : 100, 'r'); }
+  static int64_t work_off(Ledger& ledger) {
+    int64_t won = 0;
+    while (const auto claim = ledger.claim())
+      won += ledger.finish(*claim, result_of(claim->task)) ? 1 : 0;
+    return won;
+  }
+  void fail_next_page_write(Fault fault) {
+    worker_.at([](const Call& call) { return call.op == Op::kPutIf && call.value.size() > 10; },
+               [fault] { return fault; });
+  }
+
+  FakeJob job_;
+  FakeProcess worker_{job_, Member{{1}}};
+  FakeProcess other_{job_, Member{{0}}};
+  Ledger ledger_{worker_, "l", kTasks, kLease};
+};
+
+TEST_F(TaskLedger, TheRepeatOfAClaimStrandsNoTask) {
+  for (const Fault fault : {Fault::kUnknownButDone, Fault::kUnknownAndNotDone}) {
+    fail_next_page_write(fault);
+    EXPECT_EQ(status_of([&] { ledger_.claim(); }), Status::kUnknown);
+    EXPECT_TRUE(ledger_.finish(ledger_.claim().value(), ""));
+  }
+  EXPECT_EQ(work_off(ledger_), kTasks - 2);
+}
+
+TEST_F(TaskLedger, TheRepeatOfAFinishLearnsWhatTheFirstTryDidAfterRetiring) {
+  const TaskClaim done = ledger_.claim().value();
+  const TaskClaim not_done = ledger_.claim().value();
+  fail_next_page_write(Fault::kUnknownButDone);
+  EXPECT_THROW(ledger_.finish(done, result_of(1)), CallFailed);
+  fail_next_page_write(Fault::kUnknownAndNotDone);
+  EXPECT_THROW(ledger_.finish(not_done, result_of(1)), CallFailed);
+  LedgerPages(other_, "l", kTasks).retire();
+  EXPECT_TRUE(ledger_.finish(done, result_of(1)));
+  EXPECT_FALSE(ledger_.finish(not_done, result_of(1)));
+  EXPECT_TRUE(job_.keys_with("tasks/").empty());
+}
+
+TEST_F(TaskLedger, RetiringCountsEveryFinishThatWasTrue) {
+  int64_t won = 0;
+  other_.before_call = [&](const Call&) {
+    const auto claim = ledger_.claim();
+    won += claim && ledger_.finish(*claim, "") ? 1 : 0;
+    return Fault::kNone;
+  };
+  LedgerPages(other_, "l", kTasks).retire();
+  EXPECT_GT(won, 0);
+  EXPECT_EQ(ledger_.pages().progress(), won);
+}
+
+TEST_F(TaskLedger, ALedgerThatHasFilledTheStoreIsRetired) {
+  for (int task = 0; task < 100; ++task) ledger_.finish(ledger_.claim().value(), result_of(task));
+  const TaskClaim held = ledger_.claim().value();
+  job_.room = job_.bytes() - 1000;
+  LedgerPages(other_, "l", kTasks).retire();
+  EXPECT_TRUE(job_.keys_with("tasks/").empty());
+  EXPECT_FALSE(ledger_.finish(held, ""));
+  EXPECT_FALSE(ledger_.claim());
+  EXPECT_EQ(ledger_.pages().progress(), 100);
+}
+
+TEST_F(TaskLedger, TasksThatAResetTookAreHandedOutAgain) {
+  work_off(ledger_);
+  for (const std::string_view lost : {"tasks/3", "result/101/", "holdfast1/ledger"}) {
+    job_.reset([&](const std::string& key) {
+      return key.find(lost) != std::string::npos || key.ends_with("tasks/7");
+    });
+    if (lost.starts_with("result")) {
+      EXPECT_THROW(ledger_.pages().result(101), CallFailed);
+      job_.restore();
+    }
+    Ledger reopened(other_, "l", kTasks, kLease);
+    const auto finished = static_cast<int64_t>(reopened.pages().progress());
+    EXPECT_LT(finished, kTasks);
+    EXPECT_EQ(work_off(lost == "tasks/3" ? ledger_ : reopened), kTasks - finished);
+    for (int64_t task = 0; task < kTasks; ++task) {
+      ASSERT_EQ(reopened.pages().result(task).value().bytes(), result_of(task));
+    }
+  }
+}
+
+TEST_F(TaskLedger, LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers) {
+  constexpr int64_t kMany = 70'000;
+  FakeProcess guest(job_);
+  Ledger owner(guest, "many", kMany, std::chrono::seconds(20));
+  for (int64_t task = 0; task < kMany; ++task) owner.claim();
+  Ledger heir(worker_, "many", kMany, kLease);
+  const Time began = job_.time;
+  EXPECT_EQ(work_off(heir), kMany);
+  EXPECT_LT(job_.time - began, std::chrono::minutes(10));
+}
+
+}  // namespace
+}  // namespace holdfast::core
