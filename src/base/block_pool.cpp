@@ -94,6 +94,17 @@ void BlockPool::discard(char* begin, size_t size) {
   advise(inner(extent_of(begin, size), page_bytes()), MADV_DONTNEED);
 }
 
+// The kernel refuses to drop locked pages, as under mlockall. They are locked again afterwards.
+bool BlockPool::replace_pages(char* begin, size_t size) {
+  const Extent pages = inner(extent_of(begin, size), page_bytes());
+  char* const first = pointer(pages.begin);
+  if (madvise(first, pages.size(), MADV_DONTNEED) == 0) return true;
+  munlock(first, pages.size());
+  const bool is_replaced = madvise(first, pages.size(), MADV_DONTNEED) == 0;
+  mlock(first, pages.size());
+  return is_replaced;
+}
+
 BlockPool::~BlockPool() {
   shrink_to(0);
   unmap(untouched_);

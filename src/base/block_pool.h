@@ -33,6 +33,9 @@ class BlockPool {
   static size_t page_bytes();
   // Gives back the memory behind the whole pages in a part of a block.
   static void discard(char* begin, size_t size);
+  // The same, even if the pages are locked, so that writing there can no longer change what the
+  // kernel holds of them. Returns whether that worked.
+  [[nodiscard]] static bool replace_pages(char* begin, size_t size);
 
   explicit BlockPool(Use use) : use_(use) {}
   BlockPool(const BlockPool&) = delete;

@@ -20,6 +20,7 @@ namespace {
 // walks.
 struct StoredLink {
   std::span<char> bytes;
+  uint64_t digest = 0;
   StoredLink* previous = nullptr;
   StoredLink* next = nullptr;
   std::atomic<bool> is_stored = false;
@@ -59,7 +60,7 @@ class StoredValues {
   }
 
   std::mutex mutex_;
-  StoredLink ring_{{}, &ring_, &ring_};
+  StoredLink ring_{.previous = &ring_, .next = &ring_};
 };
 
 }  // namespace
@@ -122,11 +123,13 @@ Value::~Value() {
   if (block_->kind == Block::Kind::kSlice) {
     std::destroy_at(block_->whole());
   } else if (block_->kept >= BlockPool::kLeastBlockBytes) {
-    if (StoredLink* link = block_->link()) {
-      if (link->is_stored) StoredValues::all().remove(*link);
-      if (!link->may_reuse_pages) BlockPool::discard(block_->data, block_->kept);
+    StoredLink* link = block_->link();
+    if (link != nullptr && link->is_stored) StoredValues::all().remove(*link);
+    // Pages that a socket may still read, and that cannot be replaced, are never handed out again.
+    if (link == nullptr || link->may_reuse_pages ||
+        BlockPool::replace_pages(block_->data, block_->kept)) {
+      Block::pool().free(block_->data, block_->kept);
     }
-    Block::pool().free(block_->data, block_->kept);
   }
   ::operator delete(block_);
 }
@@ -139,15 +142,18 @@ Value Value::copy_of(std::string_view bytes, std::string_view tail, void (*betwe
   }
   Value value = uninitialized(bytes.size() + tail.size(), 0);
   RunningHash hash;
+  // Hash the copy, as another thread may be changing the source.
+  const auto take = [&](std::string_view part, size_t offset) {
+    char* const copy = value.block_->data + offset;
+    hash.add({copy, part.copy(copy, part.size())});
+  };
   for (size_t done = 0; done < bytes.size(); done += kCacheStepBytes) {
     if (done > 0 && between_steps != nullptr) between_steps();
     const std::string_view step = bytes.substr(done, kCacheStepBytes);
-    step.copy(value.block_->data + done, step.size());
-    hash.add(step);
+    take(step, done);
   }
-  tail.copy(value.block_->data + bytes.size(), tail.size());
-  hash.add(tail);
-  value.block_->checksum = static_cast<uint32_t>(hash.result());
+  take(tail, bytes.size());
+  value.set_digest(hash.result());
   return value;
 }
 
@@ -155,7 +161,7 @@ Value Value::written_by(size_t size, absl::FunctionRef<void(char*)> write) {
   Value value = uninitialized(size, 0);
   if (size == 0) return value;
   write(value.block_->data);
-  value.block_->checksum = checksum_of(value.bytes());
+  value.set_digest(hash_of(value.bytes()));
   return value;
 }
 
@@ -227,6 +233,16 @@ std::string_view Value::bytes() const {
 
 size_t Value::size() const { return block_ == nullptr ? 0 : block_->size; }
 uint32_t Value::checksum() const { return block_ == nullptr ? 0 : block_->checksum; }
+uint64_t Value::digest() const {
+  const StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  return link != nullptr ? link->digest : 0;
+}
+
+void Value::set_digest(uint64_t digest) {
+  block_->checksum = static_cast<uint32_t>(digest);
+  if (StoredLink* link = block_->link()) link->digest = digest;
+}
+
 bool Value::is_refused() const {
   return block_ != nullptr && block_->kind == Block::Kind::kRefused;
 }

@@ -55,6 +55,9 @@ class Value {
   [[nodiscard]] std::string_view bytes() const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] uint32_t checksum() const;
+  // The whole hash of a large value, of which the checksum is half; 0 if it is not known.
+  [[nodiscard]] uint64_t digest() const;
+  void set_digest(uint64_t digest);  // And so the checksum. Call it before sharing the value.
   [[nodiscard]] bool has_checksum() const { return checksum() != 0; }
   [[nodiscard]] bool intact() const;
   [[nodiscard]] bool is_refused() const;

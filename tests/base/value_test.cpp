@@ -1,7 +1,15 @@
 #include "base/value.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <thread>
+
 #include <xxhash.h>
+#include "base/block_pool.h"
 
 #include <thread>
 
@@ -63,6 +71,48 @@ TEST(Value, LivesAsLongAsAnyThreadHoldsACopy) {
     });
   }
   value = Value();
+}
+
+TEST(Value, HasTheChecksumOfItsCopyEvenIfTheSourceChanges) {
+  std::vector<char> source(16 * kCacheStepBytes);
+  const int memory = memfd_create("source", MFD_CLOEXEC);
+  ASSERT_EQ(ftruncate(memory, static_cast<off_t>(source.size())), 0);
+  void* mapped = mmap(nullptr, source.size(), PROT_READ, MAP_SHARED, memory, 0);
+  // The kernel changes the bytes, as a race between two threads would stop a sanitized run.
+  std::jthread changer([&](const std::stop_token& stop) {
+    for (char byte = 0; !stop.stop_requested(); ++byte) {
+      std::ranges::fill(source, byte);
+      EXPECT_GT(pwrite(memory, source.data(), source.size(), 0), 0);
+    }
+  });
+  for (int copy = 0; copy < 200; ++copy) {
+    EXPECT_TRUE(Value::copy_of({static_cast<char*>(mapped), source.size()}).intact());
+  }
+  changer = {};
+  munmap(mapped, source.size());
+  close(memory);
+}
+
+// A pipe stands for the socket that has been lent the pages.
+TEST(Value, LockedPagesThatWereLentAreNotWrittenAgain) {
+  const size_t page = BlockPool::page_bytes();
+  std::optional<Value> value = Value::copy_of(std::string(kLargeValueBytes + page, 'a'));
+  const char* bytes = value->bytes().data();
+  const auto address = reinterpret_cast<uintptr_t>(bytes);
+  const iovec lent{const_cast<char*>(bytes) + (round_up(address, page) - address), page};
+  ASSERT_EQ(syscall(SYS_mlock, lent.iov_base, page), 0);  // Sanitizers make mlock do nothing.
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  ASSERT_EQ(vmsplice(ends[1], &lent, 1, 0), page);
+  value->never_reuse_pages();
+  value.reset();
+
+  std::vector<Value> later(64);
+  for (Value& each : later) each = Value::copy_of(std::string(kLargeValueBytes + page, 'b'));
+  std::string arrived(page, 0);
+  ASSERT_EQ(read(ends[0], arrived.data(), page), page);
+  EXPECT_EQ(arrived.find_first_not_of('a'), std::string::npos);
+  for (const int end : ends) close(end);
 }
 
 }  // namespace

@@ -2,8 +2,6 @@
 stores.
 """
 
-# Expected to fail: bug 101.
-
 from job import CONTROL, run
 
 PUT = """
