@@ -20,19 +20,21 @@ constexpr double kMostGrowth = 4;  // A round.
 BlockWindow::BlockWindow(uint32_t sharers, uint64_t seed)
     : random_(seed), size_(std::max(kNodeInitialBlockBytes / sharers, kLeastBlockBytes)) {}
 
-Time BlockWindow::room_at(uint64_t bytes) const {
+Time BlockWindow::room_at(uint64_t bytes, uint64_t digest) const {
   if (flights_ >= 2 && used_ + std::min(bytes, size_ / 2) > size_) return kNever;
   if (bytes <= size_ || pause_ == Duration{}) return Time::min();
-  return flights_ > 0 ? kNever : last_began_ + pause_;
+  if (flights_ > 0) return kNever;
+  // A value that is put again goes on from the pieces that have arrived, so no try is wasted.
+  return digest != 0 && digest == last_late_ ? Time::min() : last_began_ + pause_;
 }
 
-BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now) {
+BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now, uint64_t digest) {
   const uint64_t charge = std::min(bytes, size_ / 2);
   used_ += charge;
   most_used_ = flights_ == 0 ? used_ : std::max(most_used_, used_);
   ++flights_;
   last_began_ = now;
-  return {charge, now};
+  return {charge, now, digest};
 }
 
 void BlockWindow::on_done(Flight& flight, Time now) {
@@ -55,6 +57,7 @@ void BlockWindow::on_done(Flight& flight, Time now) {
 // as with many ranks on a port. The pause is random, to keep those ranks apart.
 void BlockWindow::on_late(Flight& flight, Time now) {
   if (flight.charge == 0) return;
+  last_late_ = flight.digest;
   const Duration delay = now - flight.began;
   if (flight.began >= shrunk_at_) {
     if (shrunk_at_ != Time::min()) {

@@ -17,14 +17,15 @@ class BlockWindow {
   struct Flight {
     uint64_t charge = 0;  // 0 once it has ended.
     Time began;
+    uint64_t digest = 0;  // Of its value, if that is known.
   };
 
   // `sharers` processes use this one's port, itself included.
   BlockWindow(uint32_t sharers, uint64_t seed);
 
   // When there is room, if no flight ends before: now or earlier, later, or kNever.
-  [[nodiscard]] Time room_at(uint64_t bytes) const;
-  Flight take(uint64_t bytes, Time now);
+  [[nodiscard]] Time room_at(uint64_t bytes, uint64_t digest = 0) const;
+  Flight take(uint64_t bytes, Time now, uint64_t digest = 0);
   // These three end the flight, and do nothing if it has ended.
   void on_done(Flight& flight, Time now);
   void on_late(Flight& flight, Time now);
@@ -37,6 +38,7 @@ class BlockWindow {
   uint64_t most_used_ = 0;  // Since it was last empty.
   uint32_t flights_ = 0;
   Time last_began_;
+  uint64_t last_late_ = 0;        // The digest of the last block that was late.
   Time shrunk_at_ = Time::min();  // For a late block, if none has been in time since.
   Duration pause_{};              // Between the starts of blocks that are larger than the window.
 };

@@ -15,12 +15,16 @@ BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
 void BlockArrivals::pull_answer(Reply&& reply) {
   const BlockHandle block = *std::exchange(reply.block, {});
   const uint64_t number = reply.path.number;
+  // A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
+  const bool is_lasting = origin_.is_lasting_wait(number);
+  const Time deadline = std::max(origin_.deadline_of(number),
+                                 is_lasting ? context_.now + kCallDeadline : Time::min());
   const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
     if (how == Arrival::kBegun) return;
     Reply whole = reply;
     if (how == Arrival::kWhole) {
       whole.outcome.value = value;
-    } else if (how == Arrival::kTooLate) {
+    } else if (how == Arrival::kTooLate && !is_lasting) {
       whole.outcome = {Status::kUnavailable};
     } else {
       // Another reader's failure is no reason to pause before asking again.
@@ -35,15 +39,33 @@ void BlockArrivals::pull_answer(Reply&& reply) {
   }
   origin_.on_offered(number);
   receiver_.fetch(block,
-                  {.deadline = origin_.deadline_of(number),
+                  {.deadline = deadline,
                    .may_resume = true,
                    .is_wanted = [=, this] { return context_.now < origin_.deadline_of(number); },
                    .on_arrival = on_arrival});
 }
 
+// Once the reader has the offer, the sender of blocks tells it of any loss.
+void BlockArrivals::pull_for_reader(Reply&& reply) {
+  const BlockHandle block = *std::exchange(reply.block, {});
+  const auto on_arrival = [this, reply = std::move(reply), is_passed_on = std::make_shared<bool>()](
+                              const Value& value, Arrival how) {
+    if (std::exchange(*is_passed_on, true)) return;
+    Reply onward = reply;
+    if (how == Arrival::kBegun) {
+      replier_.offer_back(onward, value);
+    } else {
+      onward = {reply.path, Verdict::kRefused};
+    }
+    on_reply_(std::move(onward));
+  };
+  receiver_.fetch(block, {.is_wanted = [] { return true; }, .on_arrival = on_arrival});
+}
+
 void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
   const Time deadline = offer.time_left.from(context_.now);
+  std::function<bool()> has_room = ask_for_room(offer);
   const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
   const auto on_arrival = [=, this](const Value& value, Arrival how) {
     Carrier filled = *carrier;
@@ -55,7 +77,18 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   receiver_.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
                                  .deadline = deadline,
                                  .is_wanted = [=, this] { return ranges_.wants(*carrier); },
+                                 .has_room = std::move(has_room),
                                  .on_arrival = on_arrival});
+}
+
+// A staged value has its room from the primary, and a learner has made room for its whole copy.
+std::function<bool()> BlockArrivals::ask_for_room(Offer& offer) {
+  auto* request = std::get_if<Request>(&offer.carrier);
+  if (request == nullptr) return [] { return true; };
+  const BlockRoom::Ticket ticket = ranges_.ask_for_room(*request, offer.handle.size);
+  if (!ticket) return nullptr;
+  request->room = ticket;
+  return [ticket] { return ticket->is_granted; };
 }
 
 void BlockArrivals::on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) {

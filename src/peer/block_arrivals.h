@@ -27,12 +27,15 @@ class BlockArrivals {
 
   // The answer to one of this rank's reads.
   void pull_answer(Reply&& reply);
+  // An answer that this rank carries as a hop. It is offered on as soon as it begins to arrive.
+  void pull_for_reader(Reply&& reply);
   // The value of a write, of a write that is being staged, or of a page of a copy.
   void pull_carried(Member from, Epoch epoch, Offer&& offer);
 
  private:
   using Arrival = BlockReceiver::Arrival;
 
+  std::function<bool()> ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
   void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival);
 
   const Context& context_;

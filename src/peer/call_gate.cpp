@@ -175,11 +175,12 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
 }
 
 std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
-  if (const Time room_at = blocks_.room_at(demand.value_bytes); room_at > context_.now) {
+  if (const Time room_at = blocks_.room_at(demand.value_bytes, demand.digest);
+      room_at > context_.now) {
     due_at_ = std::min(due_at_, room_at);
     return std::nullopt;
   }
-  return Permit{.block = blocks_.take(demand.value_bytes, context_.now)};
+  return Permit{.block = blocks_.take(demand.value_bytes, context_.now, demand.digest)};
 }
 
 uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) const {

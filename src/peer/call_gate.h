@@ -29,6 +29,7 @@ class CallGate {
     RangeId range;
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
+    uint64_t digest = 0;       // As in Value.
     bool is_write = false;
     AnswerSizes::Kind key_kind = 0;  // Of a read.
     bool is_light_read = false;      // As far as was known when it was made.

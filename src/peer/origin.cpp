@@ -62,7 +62,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   pending.waited_before = refusals_.take(pending.call.key, context_.now);
   pending.goes_ahead = pending.call.is_alone || pending.waited_before > Duration{};
   if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
-  waits_ += op == Op::kWait ? 1 : 0;
+  if (op == Op::kWait) checks_.on_begun(pending.call.key.size());
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
   if (goes_to_rank(op) || is_of_cut(op)) {
@@ -141,7 +141,7 @@ bool Origin::predates_reset(const Pending& pending) const {
 }
 
 size_t Origin::pending_like(Op op) const {
-  return op == Op::kWait ? waits_ : sent_.size() + unsent_.size() - waits_;
+  return op == Op::kWait ? checks_.waits() : sent_.size() + unsent_.size() - checks_.waits();
 }
 
 bool Origin::lacks_memory_for(const Call& call) const {
@@ -164,6 +164,7 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .range = pending.range,
           .key_bytes = static_cast<uint32_t>(call.key.size()),
           .value_bytes = writes ? static_cast<uint32_t>(call.value.size()) : pending.answer_bytes,
+          .digest = call.value.digest(),
           .is_write = writes,
           .key_kind = pending.key_kind,
           .is_light_read = pending.is_light_read,
@@ -185,8 +186,9 @@ void Origin::on_admitted(uint64_t number, CallGate::Permit permit) {
   if (auto first = unsent_.extract(number)) {
     return start(draw_number(), std::move(first.mapped()), std::move(permit));
   }
-  context_.count("call_sent_again");
   Pending& pending = sent_.at(number);
+  context_.count(pending.is_lasting_wait() ? "wait_checked" : "call_sent_again");
+  leave_line(pending);
   pending.permit = std::move(permit);
   send(number, pending);
 }
@@ -227,10 +229,11 @@ void Origin::send(uint64_t number, Pending& pending) {
       .key = call.key,
       .value = call.value,
       .argument = call.argument,
-      .hold = pending.is_held_wait(),
+      .hold = pending.is_held() ? pending.hold : uint8_t{0},
       // Hops serve the oldest first too.
       .began = pending.seniority()};
   if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
+  request.path.by_hops = !is_write(call.op) && doubts_link_to_target(pending);
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
@@ -244,10 +247,15 @@ void Origin::send(uint64_t number, Pending& pending) {
     request.guest = call.author->id;
     request.released = call.author->released;
   }
-  if (is_user_call(call.op) && !request.hold) ++context_.stats.requests_sent;
+  if (is_user_call(call.op) && !pending.is_lasting_wait()) ++context_.stats.requests_sent;
   retry_by(pending, context_.now + backstop(pending));
 
   hand_on(std::move(request), pending);
+}
+
+bool Origin::doubts_link_to_target(const Pending& pending) const {
+  if (pending.detours == 0) return false;
+  return context_.host.last_heard(context_.view->member(pending.target)) < context_.now - kHoldUp;
 }
 
 void Origin::hand_on(Request&& request, Pending& pending) {
@@ -282,6 +290,7 @@ void Origin::on_offered(uint64_t number) {
   if (found == sent_.end() || found->second.state == State::kQueued) return;
   Pending& pending = found->second;
   gate_.on_heard(pending.permit);
+  leave_line(pending);
   pending.state = State::kStreaming;
   pending.retry_at = kNever;
 }
@@ -326,10 +335,10 @@ void Origin::on(Reply&& reply) {
   repeats_.on_answer();
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
-  } else if (!pending.is_held_wait()) {
+  } else if (!pending.is_held()) {
     gate_.on_read(pending.permit, pending.key_kind, outcome.value.size());
   }
-  if (op == Op::kWait && outcome.status == Status::kTimeout) return renew_wait(number, pending);
+  if (op == Op::kWait && outcome.status == Status::kTimeout) return on_not_yet(number, pending);
   // The primary has given up on the write, for good.
   if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
   // A guest's write has its number from the guest, which repeats it.
@@ -344,21 +353,6 @@ void Origin::on(Reply&& reply) {
   finish(number, std::move(outcome));
 }
 
-// A held wait takes no room in the window. Each is renewed by its own answer, a second apart.
-void Origin::renew_wait(uint64_t number, Pending& pending) {
-  // Two attempts may both be answered. Renewing each would double the wait's cost for good.
-  const bool is_echo = pending.heard_not_yet > context_.now - kWaitHold / 2;
-  const Time deadline = pending.began + pending.call.timeout;
-  if (context_.now >= deadline) return finish(number, {Status::kTimeout});
-  if (is_echo) return;
-  if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
-  pending.deadline = deadline;
-  due_at_ = std::min(due_at_, deadline);
-  pending.heard_not_yet = context_.now;
-  pending.permit = {};
-  send(number, pending);
-}
-
 void Origin::finish(uint64_t number, Outcome&& outcome) {
   auto node = sent_.extract(number);
   const bool was_sent = !node.empty();
@@ -369,7 +363,10 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
   stop_awaiting(pending);
   if (was_sent && is_write(pending.call.op)) open_writes_.erase({pending.range, number});
   if (can_be_cancelled(pending.call)) numbers_.erase(pending.id);
-  waits_ -= pending.call.op == Op::kWait ? 1 : 0;
+  if (pending.call.op == Op::kWait) {
+    checks_.on_ended(pending.call.key.size());
+    leave_line(pending);
+  }
   if (!pending.is_own_settle()) {
     report(pending, std::move(outcome));
   } else if (outcome.status != Status::kUnknown) {

@@ -11,6 +11,7 @@
 #include "peer/repeat_budget.h"
 #include "peer/rest_checks.h"
 #include "peer/tickets.h"
+#include "peer/wait_checks.h"
 #include "transfer/block_sender.h"
 
 namespace holdfast::core {
@@ -38,6 +39,7 @@ class Origin : private CallGate::Caller {
   void on_offered(uint64_t number);
   // Time::min() if there is no such call.
   [[nodiscard]] Time deadline_of(uint64_t number) const;
+  [[nodiscard]] bool is_lasting_wait(uint64_t number) const;  // It has heard "not yet".
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
   Time tick();
@@ -61,6 +63,9 @@ class Origin : private CallGate::Caller {
     kStreaming,  // Its answer is being pulled, and the receiver reports how that ends.
   };
 
+  // Of a wait that has heard "not yet".
+  enum class Watch : uint8_t { kNone, kHeld, kInLine, kAtGate };
+
   struct Pending {
     CallId id;
     Call call;
@@ -70,7 +75,10 @@ class Origin : private CallGate::Caller {
     Duration waited_before{};  // In earlier tries, if its caller repeats it.
     Time sent;                 // The last attempt.
     Time retry_at = kNever;
-    Time heard_not_yet = Time::min();  // For a wait.
+    Time heard_not_yet = Time::min();  // These four are for a wait.
+    Time check_began;
+    Watch watch = Watch::kNone;
+    uint8_t hold = 0;  // As in its last Request that had one.
     State state = State::kQueued;
     AnswerSizes::Kind key_kind = 0;  // These two are as in Demand.
     bool is_light_read = false;
@@ -88,13 +96,16 @@ class Origin : private CallGate::Caller {
     Rank first_hop;
 
     [[nodiscard]] Time seniority() const {
-      return began - waited_before - (goes_ahead ? kCallDeadline : Duration{});
+      // Other calls pass the checks on waits, unless those have stood for a whole deadline.
+      return (is_lasting_wait() ? check_began + kCallDeadline : began - waited_before) -
+             (goes_ahead ? kCallDeadline : Duration{});
     }
     [[nodiscard]] bool is_block() const { return has_left != nullptr; }
     [[nodiscard]] bool has_grace() const {
       return is_write(call.op) && is_user_call(call.op) && deadline == began + kCallDeadline;
     }
-    [[nodiscard]] bool is_held_wait() const { return heard_not_yet != Time::min(); }
+    [[nodiscard]] bool is_lasting_wait() const { return heard_not_yet != Time::min(); }
+    [[nodiscard]] bool is_held() const { return watch == Watch::kHeld; }
     [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
   };
 
@@ -117,9 +128,17 @@ class Origin : private CallGate::Caller {
   void hand_on(Request&& request, Pending& pending);
   static void note_attempt(Pending& pending);
   void on_held(Pending& pending);
-  void renew_wait(uint64_t number, Pending& pending);
+  [[nodiscard]] bool doubts_link_to_target(const Pending& pending) const;
   void finish(uint64_t number, Outcome&& outcome);
   void report(const Pending& pending, Outcome&& outcome);
+
+  // Waits, in origin_waits.cpp.
+  void on_not_yet(uint64_t number, Pending& pending);
+  void await_check(uint64_t number, Pending& pending);
+  void begin_checks(RangeId range);
+  void leave_line(Pending& pending);
+  [[nodiscard]] bool has_recent_word(const Pending& pending) const;
+  bool prolong_wait(uint64_t number, Pending& pending);
 
   // Sending again and giving up, in origin_retries.cpp.
   [[nodiscard]] Duration backstop(const Pending& pending) const;
@@ -128,6 +147,7 @@ class Origin : private CallGate::Caller {
   void note_setback(Pending& pending);
   bool defers_repeat(Pending& pending);
   void queue_again(uint64_t number, Pending& pending);
+  void enqueue_again(uint64_t number, Pending& pending);
   void start_over(uint64_t number);
   void end_lost_calls();
   [[nodiscard]] bool is_kept_by_primary(const Pending& pending) const;
@@ -145,6 +165,7 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   RepeatBudget repeats_;
+  WaitChecks checks_;
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.
   Duration margin_ = -kWriteGrace;
   Time margin_reviewed_;
@@ -156,7 +177,6 @@ class Origin : private CallGate::Caller {
   // The sent writes. A range keeps the results of all from the lowest one on.
   absl::btree_set<std::pair<RangeId, uint64_t>> open_writes_;
   absl::flat_hash_map<CallId, uint64_t> numbers_;  // Of the calls that can be cancelled.
-  size_t waits_ = 0;
   size_t awaiting_calls_ = 0;
   uint64_t awaiting_bytes_ = 0;
   Time due_at_ = kNever;

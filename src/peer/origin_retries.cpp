@@ -6,8 +6,6 @@
 namespace holdfast::core {
 namespace {
 
-// A wait may queue at each hop behind one hold, and then be held itself.
-constexpr Duration kWaitOverdue = 3 * kWaitHold;
 // What a starved process takes to end a call and hand it over.
 constexpr Duration kEndingTime = std::chrono::microseconds(12);
 constexpr Duration kWidestMargin = kCallDeadline - kPromisedBound / 2;
@@ -17,7 +15,11 @@ constexpr Duration kTimerGrain = milliseconds(2);
 }  // namespace
 
 Duration Origin::backstop(const Pending& pending) const {
-  if (pending.is_held_wait()) return kWaitOverdue;
+  if (pending.is_held()) {
+    // Many waits fall due together, as each look at the timers visits them all.
+    const Duration hold = pending.hold * kWaitHold;
+    return hold - context_.now.time_since_epoch() % (hold / 8);
+  }
   // A block may really take so long, and its receiver watches over it.
   if (pending.is_block()) {
     return std::clamp(give_up_at(pending) - context_.now, kResendBackstop,
@@ -59,10 +61,17 @@ bool Origin::defers_repeat(Pending& pending) {
 
 void Origin::queue_again(uint64_t number, Pending& pending) {
   gate_.abandon(pending.permit);
-  if (pending.is_held_wait() || goes_to_rank(pending.call.op)) {
+  if (goes_to_rank(pending.call.op)) {
     context_.count("call_sent_again");
-    return send(number, pending);
+    send(number, pending);
+  } else if (pending.is_lasting_wait() && pending.watch != Watch::kAtGate) {
+    await_check(number, pending);
+  } else {
+    enqueue_again(number, pending);
   }
+}
+
+void Origin::enqueue_again(uint64_t number, Pending& pending) {
   pending.state = State::kQueued;
   pending.retry_at = kNever;
   CallGate::Demand demand = demand_of(number, pending);
@@ -211,6 +220,10 @@ void Origin::run_due() {
       continue;
     }
     due_at_ = std::min(due_at_, give_up_at(pending));
+    if (pending.is_held() && !pending.had_setback) {
+      await_check(number, pending);
+      continue;
+    }
     if (defers_repeat(pending)) continue;
     // A block that is only slow stays on its direct link, where its pieces are kept.
     const bool is_in_doubt = pending.had_setback || !pending.is_block();
@@ -246,15 +259,8 @@ void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
   if (!is_write(pending.call.op) || !sent_.contains(number) || withdraw_block(pending)) {
-    // "Timeout" claims that the key is not newer, which takes recent word from its range.
-    const bool not_yet = pending.heard_not_yet > context_.now - kWaitOverdue;
-    const Time retry_until = pending.began + pending.call.timeout + pending.call.retry_for;
-    if (pending.is_held_wait() && !not_yet && !replaced && context_.now < retry_until) {
-      pending.heard_not_yet = Time::min();
-      pending.deadline = retry_until;
-      return queue_again(number, pending);
-    }
-    const Status status = not_yet ? Status::kTimeout : Status::kUnavailable;
+    if (!replaced && prolong_wait(number, pending)) return;
+    const Status status = has_recent_word(pending) ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
   if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.

@@ -179,13 +179,15 @@ class Peer::Parts final : private RouterHost {
   }
   void handle(Member from, Epoch epoch, Reply&& reply) {
     if (!is_rank(reply.path.origin.rank)) return;
-    if (reply.block && reply.path.origin == context.self && reply.path.hops.empty()) {
+    const bool is_own = reply.path.origin == context.self && reply.path.hops.empty();
+    if (reply.block && (is_own || (reply.is_carried && reply.block->source != context.self))) {
       const Member source = reply.block->source;
       if (!is_rank(source.rank)) return;
       if (source.incarnation > context.view->state(source.rank).incarnation) {
         return park(from, epoch, std::move(reply));
       }
-      return arrivals_.pull_answer(std::move(reply));
+      if (is_own) return arrivals_.pull_answer(std::move(reply));
+      return arrivals_.pull_for_reader(std::move(reply));
     }
     if (reply.outcome.value.is_refused()) {
       context.count("answer_without_memory");

@@ -14,7 +14,8 @@ class Table;
 // One rank's whole protocol, as a deterministic state machine. Messages, calls and time go in
 // here; messages and outcomes come out through the Host. It is not thread-safe.
 //
-// A driver repeats: set_time, any number of submit, receive and link_lost, then flush.
+// A driver repeats: set_time, any number of submit, receive and link_lost, then flush. The time
+// that a flush finds must have been read after all of those inputs, as leases rest on it.
 class Peer {
  public:
   // `self` is current in `view`: view 0 at launch, or what Op::kJoin returned after a restart.

@@ -1,5 +1,7 @@
 #include "peer/relay.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "storage/table.h"
 
 namespace holdfast::core {
@@ -18,7 +20,7 @@ auto question(const Request& request) {
 uint64_t share_of(const Request& request) {
   uint64_t hash = position_of(request.key) * kOdd + request.argument;
   hash = hash * kOdd + request.generation.value;
-  return (hash * kOdd + (request.op == Op::kWait ? 2 : 0) + (request.hold ? 4 : 0)) | 1;
+  return (hash * kOdd + (request.op == Op::kWait ? 2 : 0) + uint64_t{4} * request.hold) | 1;
 }
 
 // A merged read is known by its share, which is odd, and any other request by an even number.
@@ -83,8 +85,7 @@ void Relay::forward(Request&& request) {
 }
 
 void Relay::send_upstream(Group& group) {
-  group.overdue_at =
-      context_.now + kResendBackstop + (group.upstream.hold ? 2 * kWaitHold : Duration{});
+  group.overdue_at = context_.now + kResendBackstop + group.upstream.hold_time();
   // A primary drops a late read in silence, and those who came later must not wait for its answer.
   if (group.upstream.op == Op::kGet) {
     group.overdue_at = std::min(group.overdue_at, group.upstream.expires);
@@ -135,6 +136,7 @@ void Relay::on(Reply&& reply) {
         replier_.pass_back({path, reply.verdict, {.number = reply.outcome.number}});
       }
     }
+    if (group.upstream.hold > 0) drop_answered(group);
     if (reply.verdict == Verdict::kHeld) {
       group.overdue_at = context_.now + context_.settings.call_deadline;
     } else {
@@ -147,6 +149,15 @@ void Relay::on(Reply&& reply) {
   } else {
     replier_.pass_back(std::move(reply));
   }
+}
+
+// A wait is held again before its last hold is over. One answer does for both.
+void Relay::drop_answered(Group& group) {
+  const auto name_of = [](const ReturnPath& path) { return std::pair(path.origin, path.number); };
+  absl::flat_hash_set<std::pair<Member, uint64_t>> answered{name_of(group.upstream.path)};
+  for (const ReturnPath& path : group.sharers) answered.insert(name_of(path));
+  std::erase_if(group.waiting,
+                [&](const ReturnPath& path) { return !answered.insert(name_of(path)).second; });
 }
 
 // The upstream request is over.
@@ -174,6 +185,8 @@ void Relay::on_view(const ViewNews& news) {
     Group& group = groups_.at(key);
     if (is_down(group.upstream.target)) {
       move_on(key);
+    } else if (group.upstream.hold > 0) {
+      refuse_all(key);  // No window covers these, so their origins must pace them.
     } else {
       context_.count("request_rerouted");
       send_upstream(group);
@@ -184,15 +197,19 @@ void Relay::on_view(const ViewNews& news) {
 void Relay::on_link_lost(Member peer) {
   for (const uint64_t key :
        keys_where([&](const Group& group) { return group.next_hop == peer.rank; })) {
-    auto node = groups_.extract(key);
-    Group& group = node.mapped();
-    if (group.sharers.empty()) {
-      group.upstream.path.hops.pop_back();
-      refuse(std::move(group.upstream.path));
-    }
-    for (ReturnPath& path : group.sharers) refuse(std::move(path));
-    for (ReturnPath& path : group.waiting) refuse(std::move(path));
+    refuse_all(key);
   }
+}
+
+void Relay::refuse_all(uint64_t key) {
+  auto node = groups_.extract(key);
+  Group& group = node.mapped();
+  if (group.sharers.empty()) {
+    group.upstream.path.hops.pop_back();
+    refuse(std::move(group.upstream.path));
+  }
+  for (ReturnPath& path : group.sharers) refuse(std::move(path));
+  for (ReturnPath& path : group.waiting) refuse(std::move(path));
 }
 
 // The origins of an overdue request try again by themselves. Those who came later need not.

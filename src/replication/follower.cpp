@@ -6,6 +6,14 @@ namespace {
 // A value whose write is never ordered is dropped after this. The primary can send it again.
 constexpr Duration kStagedLife = std::chrono::seconds(10);
 
+// Keeps the lesser of two reports of room, both now and once the tails have committed.
+void lower_room(auto& report, const auto& other) {
+  const uint64_t later =
+      std::min(report.room_kib + report.freeing_kib, other.room_kib + other.freeing_kib);
+  report.room_kib = std::min(report.room_kib, other.room_kib);
+  report.freeing_kib = later - report.room_kib;
+}
+
 }  // namespace
 
 void pass_on(const Services& services, Stage stage) {
@@ -63,9 +71,17 @@ void Follower::on(Append&& append) {
     replica_.commit_next();
   }
   if (learner_) learner_->give_up_if_over();
-  const uint64_t room = can_give_up() ? UINT64_MAX : services_.room();
-  const Appended own{
-      term_, learner_ ? learner_->copy() : 0, append.round, matched_, lack, room >> 10, rest};
+  // A write that its origin has given up may never get an entry.
+  absl::erase_if(staged_, [&](const auto& each) { return replica_.records.is_stale(each.first); });
+  const Room room = can_give_up() ? Room{UINT64_MAX, UINT64_MAX} : services_.room();
+  const Appended own{.term = term_,
+                     .copy = learner_ ? learner_->copy() : 0,
+                     .round = append.round,
+                     .matched = matched_,
+                     .lack = lack,
+                     .room_kib = room.now >> 10,
+                     .rest = rest,
+                     .freeing_kib = (room.later - room.now) >> 10};
   if (!append.chain || lack != Lack::kNothing) {
     services_.context.send(primary_, own);
   } else if (chained) {
@@ -84,7 +100,7 @@ void Follower::continue_chain(Append&& append, const Appended& own) {
     return context.send(primary_, own);
   }
   chain.onward.pop_back();
-  chain.room_kib = std::min(chain.room_kib, own.room_kib);
+  lower_room(chain, own);
   chain.rest = std::max(chain.rest, own.rest);
   services_.last_chain = {next, context.now, /*is_leaving=*/true, chain.is_reversed};
   context.send(next, std::move(append));
@@ -93,7 +109,7 @@ void Follower::continue_chain(Append&& append, const Appended& own) {
 // A later round may have overtaken the chain, so this rank may have entries that the others lack.
 void Follower::end_chain(const Append& append, Appended answer) {
   answer.matched = append.first + append.entries.size() - 1;
-  answer.room_kib = std::min(answer.room_kib, append.chain->room_kib);
+  lower_room(answer, *append.chain);
   answer.rest = std::max(answer.rest, append.chain->rest);
   answer.ends_chain = true;
   services_.last_chain = {primary_.rank, services_.context.now, /*is_leaving=*/true,
@@ -123,8 +139,13 @@ Lack Follower::take(Append& append) {
   return Lack::kNothing;
 }
 
-// If the write was settled while its value was on the way, no entry will come to claim it.
+// If the write was settled, or lost a race, while its value was on the way, no entry will come to
+// claim it. An entry beyond `matched_` says nothing, as it may be replaced.
 bool Follower::wants(const Stage& stage) const {
+  for (Sequence place = replica_.committed() + 1; place <= std::min(matched_, replica_.last());
+       ++place) {
+    if (replica_.at(place).id == stage.id) return false;
+  }
   return !staged_.contains(stage.id) && replica_.records.find(stage.id) == nullptr &&
          !replica_.records.is_stale(stage.id);
 }

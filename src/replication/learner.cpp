@@ -22,6 +22,11 @@ bool floor_needs_a_copy(const View& view, RangeId range) {
   return !view.meets_floor(staying);
 }
 
+// Whether the range belongs on the rank while all ranks are up.
+bool is_home_of(const View& view, RangeId range, Rank rank) {
+  return std::ranges::count(view.placement(range, [](Rank) { return true; }), rank) > 0;
+}
+
 }  // namespace
 
 uint64_t repair_bytes(const CopyAsk& ask) { return manifest_bytes(ask.manifest); }
@@ -38,6 +43,8 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
       replica_(replica),
       primary_(primary),
       whole_bytes_(start.memory_bytes),
+      had_bytes_(replica.memory_bytes()),
+      is_home_(is_home_of(*services.context.view, start.term.range, services.context.self.rank)),
       ask_{start.term, start.copy},
       ask_at_(services.context.now),
       is_urgent_(start.is_urgent),
@@ -76,6 +83,9 @@ uint64_t Learner::bytes_to_come() const {
 
 void Learner::give_up_if_over() {
   if (!is_copying()) return;
+  // Giving up a copy that adds nothing would save nothing. Two tables with the same rows may differ
+  // a little in size.
+  if (std::max(whole_bytes_, replica_.memory_bytes()) <= had_bytes_ + had_bytes_ / 16) return;
   // A failure starts many copies at once, and each must count on the others' room being taken.
   const uint64_t used = services_.memory_bytes();
   uint64_t needed = used;
@@ -85,11 +95,11 @@ void Learner::give_up_if_over() {
   const Context& context = services_.context;
   const uint64_t budget =
       context.settings.memory_budget * (context.view->serves(ask_.term.range) ? 1 : kOverdraft);
-  // A copy that the floor does not need stops where writes would be refused.
   const uint64_t most = services_.obtainable(budget, used);
-  if (needed > (floor_needs_a_copy(*context.view, ask_.term.range) ? most : for_user_data(most))) {
-    give_up();
-  }
+  // A copy that the floor does not need stops where writes would be refused. But a full store has
+  // overshot that, and a rank must be able to take back its own part of it.
+  const uint64_t ordinary = is_home_ ? (for_user_data(most) + most) / 2 : for_user_data(most);
+  if (needed > (floor_needs_a_copy(*context.view, ask_.term.range) ? most : ordinary)) give_up();
 }
 
 void Learner::give_up() {

@@ -40,6 +40,8 @@ class Learner {
   Replica& replica_;
   Member primary_;
   uint64_t whole_bytes_;  // What the range took at the primary.
+  uint64_t had_bytes_;    // And here, when the copy began.
+  bool is_home_;          // The range is here when all ranks are up.
   CopyAsk ask_;
   Time ask_at_;
   uint32_t asks_ = 0;   // For this page.

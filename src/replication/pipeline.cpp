@@ -35,8 +35,11 @@ Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
 
 void Pipeline::add_learner(Member member, uint32_t copy) {
   const Sequence start = replica_.committed();
-  links_.push_back(
-      {.member = member, .copy = copy, .sent = start, .matched = start, .room = UINT64_MAX});
+  links_.push_back({.member = member,
+                    .copy = copy,
+                    .sent = start,
+                    .matched = start,
+                    .room = {UINT64_MAX, UINT64_MAX}});
   links_.back().awaited_since = services_.context.now;
   begin_round();
 }
@@ -81,9 +84,11 @@ Sequence Pipeline::matched() const {
   return least;
 }
 
-uint64_t Pipeline::room() const {
-  uint64_t least = services_.room();
-  for (const Link& link : links_) least = std::min(least, link.room);
+Room Pipeline::room() const {
+  Room least = services_.room();
+  for (const Link& link : links_) {
+    least = {std::min(least.now, link.room.now), std::min(least.later, link.room.later)};
+  }
   return least;
 }
 
@@ -102,7 +107,10 @@ Time Pipeline::waits_only_for(Member learner) const {
 }
 
 void Pipeline::use_room(uint64_t bytes) {
-  for (Link& link : links_) link.room -= std::min(link.room, bytes);
+  for (Link& link : links_) {
+    link.room.now -= std::min(link.room.now, bytes);
+    link.room.later -= std::min(link.room.later, bytes);
+  }
 }
 
 void Pipeline::on(Member from, const Appended& appended) {
@@ -137,7 +145,7 @@ void Pipeline::on_answer(Link& link, const Appended& appended) {
   link.round = std::max(link.round, appended.round);
   // A follower may have committed more than this primary knows to be, but never holds more.
   link.matched = std::max(link.matched, std::min(appended.matched, replica_.last()));
-  link.room = appended.room_kib << 10;
+  link.room = {appended.room_kib << 10, (appended.room_kib + appended.freeing_kib) << 10};
   link.rest = appended.rest;
   link.lacks_value = appended.lack == Lack::kValue;
 }

@@ -25,7 +25,7 @@ class Pipeline {
     Sequence matched = 0;
     uint64_t round = 0;    // The newest that it has confirmed.
     uint64_t rewound = 0;  // Complaints from rounds up to this one are dealt with.
-    uint64_t room = 0;
+    Room room;
     bool lacks_value = false;
     Time awaited_since;  // To confirm another round, if it owes one.
     Duration rest{};
@@ -63,7 +63,7 @@ class Pipeline {
   [[nodiscard]] Sequence inherited() const { return inherited_; }
 
   // The least room that any copy has, as far as is known.
-  [[nodiscard]] uint64_t room() const;
+  [[nodiscard]] Room room() const;
   void use_room(uint64_t bytes);
   // The longest rest that a follower asks of the origins.
   [[nodiscard]] Duration rest() const;

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
 constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr size_t kMaxUnconfirmedIfCritical = 1024;
+constexpr Duration kRoomRetry = milliseconds(10);
+constexpr uint64_t kLeastBlockRoom = uint64_t{32} << 20;
 
 size_t queued_bytes_of(const Request& request) {
   return sizeof(Request) + request.key.size() + request.value.size();
@@ -14,7 +16,7 @@ size_t queued_bytes_of(const Request& request) {
 }  // namespace
 
 Primary::Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
-                 Time leases_end)
+                 BlockRoom& block_room)
     : services_(services),
       replica_(replica),
       serves_(services.context.view->serves(term.range)),
@@ -23,7 +25,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       staging_(services, replica, pipeline_, term),
       reads_(services, replica, term.generation),
       repair_(services, replica, pipeline_, term, awaited),
-      leases_end_(leases_end) {}
+      block_room_(block_room) {}
 
 // A write's value goes out to each follower, and a read's comes from the table.
 void Primary::charge(Request& request) {
@@ -58,7 +60,8 @@ void Primary::on(Request&& request) {
     add_to_backlog(std::move(request));
   } else if (request.is_block() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
-    staging_.add(std::move(request), /*is_whole=*/true);
+    const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
+    staging_.add(std::move(request), ticket, /*is_whole=*/true);
   } else {
     if (request.is_block()) staging_.on_missed(id);
     order(std::move(request));
@@ -68,7 +71,8 @@ void Primary::on(Request&& request) {
 void Primary::on_filling(Request&& request) {
   if (is_write(request.op) && !pipeline_.links().empty() && writes_.is_new(request) &&
       !writes_.lacks_memory_for(request) && !writes_.would_conflict(request)) {
-    staging_.add(std::move(request), /*is_whole=*/false);
+    const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
+    staging_.add(std::move(request), ticket, /*is_whole=*/false);
   }
 }
 
@@ -95,6 +99,12 @@ void Primary::add_to_backlog(Request&& request) {
 
 size_t Primary::queue_limit() const {
   return services_.spare_memory().critical ? kMaxUnconfirmedIfCritical : kMaxUnconfirmed;
+}
+
+// A holder has about as many ranges as there are copies. Together their blocks may take half of
+// the room for data that the fullest holder has, and some more so that a full store still moves.
+uint64_t Primary::block_limit() const {
+  return (kLeastBlockRoom + pipeline_.room().now / 2) / services_.context.layout().copies();
 }
 
 // Room may have been freed since the followers last reported, so ask them before saying "full".
@@ -162,12 +172,24 @@ void Primary::advance() {
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
        short_of_room_.pop_front()) {
     Request& request = short_of_room_.front().request;
-    if (writes_.admit(request)) writes_.order(request, /*room_is_fresh=*/true);
+    if (!writes_.admit(request) || writes_.order(request, /*room_is_fresh=*/true)) continue;
+    services_.context.count("write_awaited_room");
+    awaiting_room_.push_back(std::move(request));
+    retry_at_ = std::min(retry_at_, services_.context.now + kRoomRetry);
   }
 }
 
-Time Primary::flush() {
-  if (services_.context.now < leases_end_) return std::min(leases_end_, pipeline_.flush());
+void Primary::retry_awaiting_room() {
+  retry_at_ = kNever;
+  for (Request& request : std::exchange(awaiting_room_, {})) {
+    if (services_.context.now >= request.expires) request.cancel();
+    if (writes_.admit(request)) order(std::move(request));
+  }
+}
+
+Time Primary::flush(Time leases_end) {
+  if (services_.context.now < leases_end) return std::min(leases_end, pipeline_.flush());
+  if (services_.context.now >= retry_at_) retry_awaiting_room();
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
   const Time repair_at = repair_.tick();
   for (Request& request : staging_.take_ready()) {
@@ -182,7 +204,10 @@ Time Primary::flush() {
     advance();
     pipeline_at = pipeline_.flush();
   }
-  return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick()});
+  // The receiver begins a block that has got its room in the next turn.
+  const bool made_room = !block_room_.is_idle() && block_room_.review(block_limit());
+  return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
+                   made_room ? services_.context.now : kNever});
 }
 
 }  // namespace holdfast::core

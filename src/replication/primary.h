@@ -14,22 +14,26 @@ namespace holdfast::core {
 // spared that, if the same rank serves the next generation.
 class Primary {
  public:
-  // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
   Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
-          Time leases_end);
+          BlockRoom& block_room);
 
   [[nodiscard]] bool serves() const { return serves_; }
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
 
   void on(Request&& request);  // Only if serves().
+  // For a write of a block, which is not pulled or passed on until the ticket is granted.
+  [[nodiscard]] BlockRoom::Ticket ask_for_room(const Request& request, uint64_t bytes) {
+    return block_room_.ask(request, bytes, block_limit());
+  }
   // A write whose value has begun to arrive, and one whose value will not arrive whole.
   void on_filling(Request&& request);
   void on_missed(const Request& request) { staging_.on_missed(request.write_id()); }
   void on(Member from, const Appended& appended);
   void on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
-  Time flush();
+  // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
+  Time flush(Time leases_end);
   // The gets that wait for a round, when the generation ends.
   [[nodiscard]] std::vector<Request> take_gets();
 
@@ -46,7 +50,9 @@ class Primary {
   void add_to_backlog(Request&& request);
   [[nodiscard]] size_t queue_limit() const;
   [[nodiscard]] Sequence committable();
+  [[nodiscard]] uint64_t block_limit() const;
   void advance();
+  void retry_awaiting_room();
 
   const Services& services_;
   Replica& replica_;
@@ -56,10 +62,12 @@ class Primary {
   Staging staging_;
   Reads reads_;
   Repair repair_;
-  Time leases_end_;
+  BlockRoom& block_room_;
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
-  std::deque<Request> backlog_;  // Small writes that wait for the tail to shrink.
+  std::vector<Request> awaiting_room_;  // Which a holder is about to free.
+  Time retry_at_ = kNever;              // For those.
+  std::deque<Request> backlog_;         // Small writes that wait for the tail to shrink.
   size_t backlog_bytes_ = 0;
 };
 

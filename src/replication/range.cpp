@@ -39,7 +39,7 @@ void Range::begin_generation(const RangeState& state) {
   const Term term{id_, state.generation};
   if (primary != context.self) replica_.cuts = {};
   if (primary == context.self) {
-    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_, leases_end_);
+    primary_ = std::make_unique<Primary>(services_, replica_, term, awaited_, block_room_);
     // They wait for a round of the new generation, as if they had just arrived.
     if (!primary_->serves()) gets.clear();
     for (Request& get : gets) primary_->on(std::move(get));
@@ -63,7 +63,7 @@ void Range::consider_discarding() {
 
 void Range::on(Member /*from*/, Append&& append) {
   if (!follower_) return;
-  if (append.leases) leases_end_ = services_.context.now + Lease::kPromise;
+  has_granted_lease_ = has_granted_lease_ || append.leases;
   follower_->on(std::move(append));
 }
 
@@ -105,6 +105,10 @@ void Range::on(Member /*from*/, CopyPage&& page) {
   if (learner() != nullptr) learner()->on(std::move(page));
 }
 
+BlockRoom::Ticket Range::ask_for_room(const Request& request, uint64_t bytes) {
+  return primary_ && primary_->serves() ? primary_->ask_for_room(request, bytes) : nullptr;
+}
+
 void Range::on_missed(const Stage* stage, bool is_lost) {
   if (stage == nullptr && learner() != nullptr) learner()->on_page_lost();
   if (stage != nullptr && follower_ && !is_lost) follower_->on_too_late(*stage);
@@ -116,7 +120,12 @@ void Range::on_link_lost(Member peer) {
 }
 
 Time Range::flush() {
-  if (primary_) return primary_->flush();
+  // A lease counts from when its round began. Only a flush's time is certainly later than that:
+  // the time at which a message is handled may have been read before a pause.
+  if (std::exchange(has_granted_lease_, false)) {
+    leases_end_ = services_.context.now + Lease::kPromise;
+  }
+  if (primary_) return primary_->flush(leases_end_);
   return follower_ ? follower_->tick() : discard_at_;
 }
 

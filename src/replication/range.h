@@ -26,6 +26,8 @@ class Range {
   [[nodiscard]] bool wants(const Stage& stage) const {
     return follower_ && follower_->wants(stage);
   }
+  // For an offered write. Null unless this rank serves the range.
+  [[nodiscard]] BlockRoom::Ticket ask_for_room(const Request& request, uint64_t bytes);
   // An offered value has not arrived: that of `stage`, or if it is null, that of a page.
   void on_missed(const Stage* stage, bool is_lost);
   void on_link_lost(Member peer);
@@ -48,9 +50,11 @@ class Range {
   RangeState state_;
   RanksUntil awaited_;
   uint32_t newest_copy_ = 0;  // In this generation.
+  BlockRoom block_room_;      // Blocks that are arriving outlive a generation.
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
-  Time leases_end_ = Time::min();  // Of all that this rank has granted.
+  Time leases_end_ = Time::min();   // Of all that this rank had granted by the last flush.
+  bool has_granted_lease_ = false;  // Since then.
   Time discard_at_ = kNever;
 };
 

@@ -22,7 +22,8 @@ Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                 blocks,
                 congestion,
                 repair_,
-                [this] { return memory_bytes(); }} {
+                [this] { return memory_bytes(); },
+                [this] { return freeing_bytes(); }} {
   add_listed();
 }
 
@@ -92,6 +93,11 @@ bool Ranges::wants(const Carrier& carrier) const {
   return range != nullptr && (stage == nullptr || range->wants(*stage));
 }
 
+BlockRoom::Ticket Ranges::ask_for_room(const Request& request, uint64_t bytes) {
+  Range* range = request.target == services_.context.self.rank ? find(request.range) : nullptr;
+  return range != nullptr ? range->ask_for_room(request, bytes) : nullptr;
+}
+
 void Ranges::on_filling(Carrier& carrier) {
   // Also by a follower that has yet to get the view.
   if (auto* stage = std::get_if<Stage>(&carrier)) return pass_on(services_, std::move(*stage));
@@ -135,6 +141,12 @@ const Replica* Ranges::replica(RangeId id) const {
 uint64_t Ranges::memory_bytes() const {
   uint64_t bytes = 0;
   for (const auto& range : ranges_) bytes += range->replica().memory_bytes();
+  return bytes;
+}
+
+uint64_t Ranges::freeing_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& range : ranges_) bytes += range->replica().freeing_bytes();
   return bytes;
 }
 

@@ -27,6 +27,7 @@ class Ranges {
   }
   // For an offered Request, Stage or CopyPage, as in BlockReceiver.
   [[nodiscard]] bool wants(const Carrier& carrier) const;
+  [[nodiscard]] BlockRoom::Ticket ask_for_room(const Request& request, uint64_t bytes);
   void on_filling(Carrier& carrier);
   void on_missed(const Carrier& carrier, bool is_lost);
   void on_link_lost(Member peer);
@@ -39,6 +40,7 @@ class Ranges {
  private:
   [[nodiscard]] Range* find(RangeId id) const;
   [[nodiscard]] Range* find_current(Term term) const;
+  [[nodiscard]] uint64_t freeing_bytes() const;
   Range& add(RangeId id);
   void add_listed();
 

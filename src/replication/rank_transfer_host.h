@@ -19,6 +19,9 @@ class RankTransferHost final : public TransferHost {
   [[nodiscard]] BaseDelays::Path path_to(Member sender) const override {
     return sender.rank.value < context_.layout().size() ? context_.path_to(sender.rank) : 0;
   }
+  [[nodiscard]] Time last_heard(Member sender) const override {
+    return context_.host.last_heard(sender);
+  }
   void send(Member to, Message&& message) override {
     if (to.rank.value < context_.layout().size()) context_.send(to, std::move(message));
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kPageRows = 4096;
 constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr size_t kMaxWaiters = size_t{1} << 20;
-constexpr Duration kSweepInterval = kWaitHold / 8;
+constexpr Duration kSweepInterval = kWaitHold;
 
 }  // namespace
 
@@ -32,14 +32,16 @@ void Reads::answer(Request&& request) {
     outcome.value = row->value();
   } else if (request.op == Op::kGet) {
     outcome.status = Status::kNotFound;
-  } else if (!request.hold) {
+  } else if (request.hold == 0) {
     outcome.status = Status::kTimeout;
   } else {
     // Its origin asks again.
     if (waiter_count_ >= kMaxWaiters || services_.spare_memory().critical) return;
-    const Time expires = services_.context.now + kWaitHold;
-    waiters_[request.key].push_back({std::move(request.path), request.argument, expires});
-    ++waiter_count_;
+    // It outlasts its hold, so that it is still here while its origin checks and has it held again.
+    const Time expires = services_.context.now + 2 * request.hold_time() + kResendBackstop;
+    const std::pair name(request.path.origin, request.path.number);
+    const Waiter waiter{std::move(request.path), request.argument, expires};
+    waiter_count_ += waiters_[request.key].insert_or_assign(name, waiter).second ? 1 : 0;
     sweep_at_ = std::min(sweep_at_, expires);
     return;
   }
@@ -81,15 +83,6 @@ Outcome Reads::page(const Request& request) {
   return outcome;
 }
 
-void Reads::release(std::vector<Waiter>& waiters, const Outcome& outcome,
-                    absl::FunctionRef<bool(const Waiter&)> due) {
-  waiter_count_ -= std::erase_if(waiters, [&](const Waiter& waiter) {
-    if (!due(waiter)) return false;
-    services_.replier.answer(waiter.path, outcome);
-    return true;
-  });
-}
-
 // A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
 // this value was the newest at some later moment of it.
 void Reads::on_commit(const Entry& entry) {
@@ -97,8 +90,12 @@ void Reads::on_commit(const Entry& entry) {
   if (waiters_.empty() || !stores(entry.effect)) return;
   const auto found = waiters_.find(entry.key);
   if (found == waiters_.end()) return;
-  release(found->second, {.version = entry.result.version, .value = entry.value},
-          [&](const Waiter& waiter) { return entry.result.version > waiter.newer_than; });
+  waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
+    const Waiter& waiter = each.second;
+    if (entry.result.version <= waiter.newer_than) return false;
+    services_.replier.answer(waiter.path, {.version = entry.result.version, .value = entry.value});
+    return true;
+  });
   if (found->second.empty()) waiters_.erase(found);
 }
 
@@ -113,9 +110,9 @@ Time Reads::expire_waiters() {
   if (now < sweep_at_) return sweep_at_;
   Time earliest = kNever;
   for (auto& [key, waiters] : waiters_) {
-    release(waiters, {Status::kTimeout},
-            [&](const Waiter& waiter) { return waiter.expires <= now; });
-    if (!waiters.empty()) earliest = std::min(earliest, waiters.front().expires);
+    waiter_count_ -=
+        absl::erase_if(waiters, [&](const auto& each) { return each.second.expires <= now; });
+    for (const auto& [name, waiter] : waiters) earliest = std::min(earliest, waiter.expires);
   }
   absl::erase_if(waiters_, [](const auto& pair) { return pair.second.empty(); });
   return sweep_at_ = std::max(earliest, now + kSweepInterval);

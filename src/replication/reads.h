@@ -28,16 +28,16 @@ class Reads {
     Time expires;
   };
 
+  // By origin and number, so that a wait that is held again replaces itself.
+  using Waiters = absl::btree_map<std::pair<Member, uint64_t>, Waiter>;
+
   [[nodiscard]] Outcome page(const Request& request);
   Time expire_waiters();
-  // Answers and removes the waiters for which `due` holds.
-  void release(std::vector<Waiter>& waiters, const Outcome& outcome,
-               absl::FunctionRef<bool(const Waiter&)> due);
 
   const Services& services_;
   Replica& replica_;
   Generation generation_;
-  absl::btree_map<std::string, std::vector<Waiter>> waiters_;
+  absl::btree_map<std::string, Waiters> waiters_;
   size_t waiter_count_ = 0;
   Time sweep_at_ = kNever;
 };

@@ -15,6 +15,18 @@ constexpr bool stores(Effect effect) {
 inline size_t bytes_of(const Entry& entry) {
   return sizeof(Entry) + entry.key.size() + entry.value.size();
 }
+inline uint64_t stored_bytes_of(const Entry& entry) {
+  return stores(entry.effect) ? entry.key.size() + entry.value.size() : 0;
+}
+
+// What an entry adds to a table, and what it takes away. At least one of the two is 0.
+inline uint64_t growth_of(const Entry& entry) {
+  return std::max(stored_bytes_of(entry), entry.replaced_bytes) - entry.replaced_bytes;
+}
+inline uint64_t shrinkage_of(const Entry& entry) {
+  return entry.replaced_bytes - std::min(stored_bytes_of(entry), entry.replaced_bytes);
+}
+
 // The restored keys that an entry stores together; none unless its effect is kStoreAll.
 inline std::vector<Item> parcel_of(const Entry& entry) {
   if (entry.effect != Effect::kStoreAll) return {};
@@ -53,20 +65,18 @@ class Replica {
   // What the range will take once its tail is committed, at most. Overwrites that are under way
   // must not make a store seem full.
   [[nodiscard]] size_t memory_bytes() const { return table.memory_bytes() + tail_growth_; }
+  // How much of that the tail's erases and shorter values will free.
+  [[nodiscard]] size_t freeing_bytes() const { return tail_shrinkage_; }
 
   void append(Entry&& entry) {
-    entry.growth = stores(entry.effect) ? entry.key.size() + entry.value.size() : 0;
-    if (entry.growth >= kWorthALookupBytes && entry.effect != Effect::kStoreAll) {
-      const std::optional<Row> row = table.find(entry.key);
-      if (row) entry.growth -= std::min<size_t>(entry.growth, entry.key.size() + row->value_size());
-    }
-    tail_growth_ += entry.growth;
+    tail_growth_ += growth_of(entry);
+    tail_shrinkage_ += shrinkage_of(entry);
     tail_.push_back(std::move(entry));
   }
 
   void truncate_after(Sequence sequence) {
     while (!tail_.empty() && last() > sequence) {
-      tail_growth_ -= tail_.back().growth;
+      uncount(tail_.back());
       tail_.pop_back();
     }
   }
@@ -82,7 +92,7 @@ class Replica {
     if (entry.effect == Effect::kErase) table.erase(entry.key);
     if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));
     records.add(entry);
-    tail_growth_ -= entry.growth;
+    uncount(entry);
     tail_.pop_front();
     ++committed_;
   }
@@ -95,11 +105,15 @@ class Replica {
   }
 
  private:
-  static constexpr size_t kWorthALookupBytes = 1024;
+  void uncount(const Entry& entry) {
+    tail_growth_ -= growth_of(entry);
+    tail_shrinkage_ -= shrinkage_of(entry);
+  }
 
   Sequence committed_ = 0;
   std::deque<Entry> tail_;
   size_t tail_growth_ = 0;
+  size_t tail_shrinkage_ = 0;
 };
 
 }  // namespace holdfast::core

@@ -20,6 +20,11 @@ void Replier::answer(ReturnPath path, Outcome outcome) {
     pass_back({std::move(path), Verdict::kOversize, {.number = size}});
   } else if (is_own || !is_large) {
     pass_back({std::move(path), Verdict::kAnswered, std::move(outcome)});
+  } else if (path.by_hops && !path.hops.empty()) {
+    const Value value = std::exchange(outcome.value, {});
+    Reply reply{std::move(path), Verdict::kAnswered, std::move(outcome)};
+    offer_back(reply, value);
+    pass_back(std::move(reply));
   } else if (size <= path.credit && !outcome.value.is_block() && path.sharing != Sharing::kAlone) {
     send_directly(std::move(path), std::move(outcome));
   } else {
@@ -28,6 +33,15 @@ void Replier::answer(ReturnPath path, Outcome outcome) {
         blocks_.share({path.origin, node, path.number}, std::exchange(outcome.value, {}));
     pass_back({std::move(path), Verdict::kAnswered, std::move(outcome), handle});
   }
+}
+
+void Replier::offer_back(Reply& reply, const Value& value) {
+  const auto& hops = reply.path.hops;
+  if (!hops.empty() && hops.back().value >= context_.layout().size()) return;
+  context_.count("answer_offered_by_hops");
+  reply.block =
+      blocks_.offer(hops.empty() ? reply.path.origin : context_.view->member(hops.back()), value);
+  reply.is_carried = true;
 }
 
 void Replier::send_directly(ReturnPath path, Outcome outcome) {

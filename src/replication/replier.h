@@ -8,14 +8,17 @@
 
 namespace holdfast::core {
 
-// Sends answers back along the path that their requests took. Hops never carry a large value: it
-// goes directly if the reader has credit for it, and otherwise the answer has a handle to pull by.
+// Sends answers back along the path that their requests took. A large value goes directly if the
+// reader has credit for it, and otherwise the answer has a handle to pull by. Hops carry it only if
+// the reader asks for that.
 class Replier {
  public:
   Replier(const Context& context, BlockSender& blocks) : context_(context), blocks_(blocks) {}
 
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
+  // Offers the value to the rank that the reply goes to next.
+  void offer_back(Reply& reply, const Value& value);
   // Tells those whose large answers may have been lost to ask again. They cannot see a failed dial
   // or a connection that only this end still had, and would wait for their backstop.
   void on_link_lost(Member peer);

@@ -39,6 +39,12 @@ constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
   return is_urgent ? kUrgent : kShare;
 }
 
+// How many more bytes of user data a copy may take.
+struct Room {
+  uint64_t now = 0;
+  uint64_t later = 0;  // Once its rank has committed all that is in its tails.
+};
+
 class Learner;
 
 // What a rank's copies, of all its ranges, take turns at.
@@ -58,6 +64,7 @@ struct Services {
   Congestion& congestion;
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
+  std::function<uint64_t()> freeing_bytes = [] { return 0; };  // As in Replica.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
 
@@ -69,7 +76,7 @@ struct Services {
     return std::min(budget, (used / 8 + spare_memory().bytes / 8) * 7);
   }
 
-  [[nodiscard]] uint64_t room() const {
+  [[nodiscard]] Room room() const {
     const uint64_t used = memory_bytes();
     uint64_t limit = for_user_data(obtainable(context.settings.memory_budget, used));
     if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
@@ -78,7 +85,8 @@ struct Services {
     // A full store has overshot the limit a little, and its keys may now fall differently. So a
     // restore may also use the part of the budget that is kept for repair.
     if (context.view->restoring()) limit += limit / 4;
-    return limit - std::min(limit, used);
+    return {limit - std::min(limit, used),
+            limit - std::min(limit, used - std::min(used, freeing_bytes()))};
   }
 };
 

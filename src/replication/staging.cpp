@@ -4,7 +4,7 @@
 
 namespace holdfast::core {
 
-void Staging::add(Request&& request, bool is_whole) {
+void Staging::add(Request&& request, const BlockRoom::Ticket& room, bool is_whole) {
   const auto [entry, is_new] = pending_.try_emplace(request.write_id());
   Pending& pending = entry->second;
   if (!is_new && (pending.has_failed || (pending.is_whole && !is_whole))) return;
@@ -13,6 +13,7 @@ void Staging::add(Request&& request, bool is_whole) {
     pending.name = services_.blocks.hold_name(request.value);
   }
   pending.request = std::move(request);
+  pending.request.room = pending.room = room;
   pending.is_whole = is_whole;
 }
 
@@ -130,6 +131,12 @@ void Staging::doubt_followers(Pending& pending) {
 Time Staging::tick() {
   Time next = kNever;
   for (auto& [id, pending] : pending_) {
+    // Such as this rank's own block, which it did not have to pull.
+    if (pending.room && !pending.room->is_granted) {
+      pending.doubt_at = services_.context.now + kHoldUp;
+      next = std::min(next, pending.request.expires);
+      continue;
+    }
     if (services_.context.now >= pending.send_again_at) {
       pending.sent_to = pending.kept_by;
       pending.send_again_at = kNever;

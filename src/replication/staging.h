@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "replication/block_room.h"
 #include "replication/pipeline.h"
 
 namespace holdfast::core {
@@ -18,7 +19,8 @@ class Staging {
   Staging(const Services& services, const Replica& replica, const Pipeline& pipeline, Term term)
       : services_(services), replica_(replica), pipeline_(pipeline), term_(term) {}
 
-  void add(Request&& request, bool is_whole);
+  // The followers get the block once `room` is granted.
+  void add(Request&& request, const BlockRoom::Ticket& room, bool is_whole);
   // The write's value will not arrive whole.
   void on_missed(WriteId id);
   // The follower cannot take its next entry, for want of the value.
@@ -34,7 +36,8 @@ class Staging {
  private:
   struct Pending {
     Request request;
-    Sequence ordered = 0;  // Its place in the log, if it has one.
+    BlockRoom::Ticket room;  // None for a write that is in the log.
+    Sequence ordered = 0;    // Its place in the log, if it has one.
     bool is_whole = false;
     bool has_failed = false;
     std::shared_ptr<void> name;  // See BlockSender::hold_name.

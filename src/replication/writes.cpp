@@ -62,7 +62,7 @@ bool Writes::admit(Request& request) {
     services_.replier.answer(std::move(request.path), outcome_of(*result));
   } else if (const auto ordered = by_id_.find(id); ordered != by_id_.end()) {
     context.count("write_repeated_in_tail");
-    askers_[ordered->second - replica_.committed() - 1] = std::move(request.path);
+    askers_[ordered->second - replica_.committed() - 1].path = std::move(request.path);
   } else if (predates_reset(request)) {
     context.count("write_from_before_reset");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
@@ -121,8 +121,10 @@ void Writes::decide_erase_all(const Request& request, Version version, Entry& en
   std::vector<std::string_view> keys;
   keys.reserve(listed->size());
   for (const FingerprintView& each : *listed) {
-    if (each.version != 0 && state_of(each.key, request.op).version == each.version) {
+    const KeyState current = state_of(each.key, request.op);
+    if (each.version != 0 && current.version == each.version) {
       keys.push_back(each.key);
+      entry.replaced_bytes += each.key.size() + current.size;
     }
   }
   if (keys.empty()) {
@@ -156,6 +158,10 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     decide_erase_all(request, make_version(generation_, sequence), entry);
   } else {
     decide(request, current, make_version(generation_, sequence), entry);
+    if (current.version != 0 && entry.effect != Effect::kNone &&
+        entry.effect != Effect::kStoreAll) {
+      entry.replaced_bytes = request.key.size() + current.size;
+    }
   }
 
   // A write that takes no more memory needs no room, so a full job can still count and hand over.
@@ -168,9 +174,9 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
   } else if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
     const size_t growth = entry.value.size() + row_bytes - current.size;
-    if (growth <= pipeline_.room()) {
+    if (const Room room = pipeline_.room(); growth <= room.now) {
       pipeline_.use_room(growth);
-    } else if (room_is_fresh) {
+    } else if (room_is_fresh && growth > room.later) {
       services_.context.count("write_full");
       entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
     } else {
@@ -183,7 +189,7 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   }
   replica_.append(std::move(entry));
   index(sequence);
-  askers_.emplace_back(std::move(request.path));
+  askers_.push_back({std::move(request.path), std::move(request.room)});
   return true;
 }
 
@@ -200,13 +206,13 @@ void Writes::commit_next() {
   } else {
     unindex_key(entry.key, sequence);
   }
-  if (auto& asker = askers_.front()) {
+  if (auto& asker = askers_.front().path) {
     asker->ask_for_rest(pipeline_.rest());
     services_.replier.answer(std::move(*asker), outcome_of(entry.result));
   }
   askers_.pop_front();
-  // Followers free the row once they hear of the commit, and another range may need the room now.
-  if (erases(entry.effect)) pipeline_.want_round();
+  // Followers free the old row once they hear of the commit, and the room may be needed now.
+  if (erases(entry.effect) || entry.replaced_bytes >= kLargeValueBytes) pipeline_.want_round();
   replica_.commit_next();
 }
 

@@ -27,12 +27,18 @@ class Writes {
   // Whether small writes must wait for the tail to commit.
   [[nodiscard]] bool is_backed_up() const;
   // Orders an admitted write. One that finds no room is left alone, and false is returned, unless
-  // `room_is_fresh`: then it is ordered as kFull, as is one whose value is refused.
+  // `room_is_fresh` and too little is about to be freed: then it is ordered as kFull, as is one
+  // whose value is refused.
   bool order(Request& request, bool room_is_fresh);
   // Commits the first entry of the tail, and answers it.
   void commit_next();
 
  private:
+  struct Asker {
+    std::optional<ReturnPath> path;    // None if the entry was inherited.
+    std::shared_ptr<const void> room;  // As in Request.
+  };
+
   [[nodiscard]] bool predates_reset(const Request& request) const;
   [[nodiscard]] KeyState state_of(std::string_view key, Op op) const;
   [[nodiscard]] KeyState state_of(const Request& request) const {
@@ -53,7 +59,7 @@ class Writes {
   absl::flat_hash_map<WriteId, Sequence> by_id_;
   // An earlier primary may have acknowledged a parcel in the tail, and the restore be over.
   absl::flat_hash_map<std::string, Item> inherited_items_;
-  std::deque<std::optional<ReturnPath>> askers_;  // One for each entry; none if inherited.
+  std::deque<Asker> askers_;  // One for each entry.
 };
 
 }  // namespace holdfast::core

@@ -11,7 +11,10 @@ constexpr uint64_t kPiecesPerWindow = 4;
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
-constexpr size_t kMostUnfinished = 2;
+constexpr int kMostUnfinishedAnswers = 2;
+// Of other values. They are kept for long, as their writer may be held back or cut off.
+constexpr uint64_t kMostUnfinishedBytes = kMaxValueBytes;
+constexpr Duration kUnfinishedLife = kExpectedBack;
 // Blocks that are under way pass new ones that are up to so much older, as a queue costs least
 // before any bytes have moved. Without a limit, a busy rank would never begin its own blocks: it
 // always has some under way for other primaries.
@@ -21,6 +24,13 @@ constexpr Duration kReferralSilence = kResendBackstop / 6;
 
 bool is_any_wanted(const std::vector<BlockReceiver::Claim>& claims) {
   return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });
+}
+
+bool is_granted(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
+
+bool matches(const BlockHandle& handle, uint64_t hash) {
+  return static_cast<uint32_t>(hash) == handle.checksum &&
+         (handle.digest == 0 || hash == handle.digest);
 }
 
 }  // namespace
@@ -114,7 +124,10 @@ void BlockReceiver::on(Member from, const Ready& ready) {
   if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
   if (ready.supply == Supply::kGone) return end(block, Arrival::kLost);
-  if (ready.supply == Supply::kInterrupted) rewind(block);
+  if (ready.supply == Supply::kInterrupted) {
+    windows_.on_empty_piece(ready.block);
+    rewind(block);
+  }
   block.heard = host_.now();
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
@@ -152,12 +165,11 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   block.heard = host_.now();
   for (; !block.pulls.empty() && block.pulls.front().end <= reach;
        block.pulls.erase(block.pulls.begin())) {
-    window_for(block).on_answer(block.pulls.front().ticket, block.heard);
+    block.pulls.front().window->window.on_answer(block.pulls.front().ticket, block.heard);
     early_bytes_ -= block.pulls.front().early_bytes;
   }
   const bool is_whole = received == block.handle.size;
-  if (is_whole && block.handle.kept > 0 &&
-      static_cast<uint32_t>(hash->result()) != block.handle.checksum) {
+  if (is_whole && block.handle.kept > 0 && !matches(block.handle, hash->result())) {
     received = 0;
     return end(block, Arrival::kLost);
   }
@@ -195,7 +207,7 @@ void BlockReceiver::rewind(Block& block) {
 
 void BlockReceiver::drop_pulls(Block& block) {
   for (Pulled& pulled : block.pulls) {
-    window_for(block).abandon(pulled.ticket);
+    pulled.window->window.abandon(pulled.ticket);
     early_bytes_ -= pulled.early_bytes;
   }
   block.pulls.clear();
@@ -203,7 +215,7 @@ void BlockReceiver::drop_pulls(Block& block) {
 
 Time BlockReceiver::tick() {
   const Time now = host_.now();
-  while (!unfinished_.empty() && now >= unfinished_.front().kept_until) unfinished_.pop_front();
+  std::erase_if(unfinished_, [&](const Unfinished& each) { return now >= each.kept_until; });
   while (!deadlines_.empty() && now >= deadlines_.begin()->first) {
     triage_.on_late(now);
     end(blocks_.at(deadlines_.begin()->second), Arrival::kTooLate);
@@ -211,19 +223,18 @@ Time BlockReceiver::tick() {
   if (now >= sweep_at_) sweep();
 
   room_at_ = kNever;
-  window_.set_urgent(!line(Priority::kUrgent).empty());
+  first_in_line_.reset();
   if (!blocks_.empty()) {
-    window_.review(now);
-    near_window_.review(now);
+    windows_.begin_pass(/*is_urgent=*/!line(Priority::kUrgent).empty());
+    windows_.review();
   }
-  for (Block* block = next_block(); block != nullptr && advance(*block); block = next_block()) {
-    copies_turn_ = !copies_turn_;
-  }
+  while (Block* block = next_block()) advance(*block);
 
-  const Time forget_at = unfinished_.empty() ? kNever : unfinished_.front().kept_until;
+  Time forget_at = kNever;
+  for (const Unfinished& each : unfinished_) forget_at = std::min(forget_at, each.kept_until);
   sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
   if (blocks_.empty()) return forget_at;
-  return std::min({forget_at, sweep_at_, room_at_, window_.review(now), near_window_.review(now),
+  return std::min({forget_at, sweep_at_, room_at_, windows_.review(),
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
@@ -241,21 +252,36 @@ BlockReceiver::Block* BlockReceiver::next_block() {
   return under_way != nullptr ? under_way : copy;
 }
 
-// The first in its line that has a piece to pull.
+// The first in its line that has a piece to pull, and whose window is not known to be full.
 BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
   for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
     const BlockHandle& handle = block.handle;
-    if (block.pulls.empty()) block.is_near = host_.path_to(handle.source) == 0;
+    if (windows_.of(handle.source)->is_full) continue;
     if (block.asked >= handle.ready && !may_pull_early(block)) continue;
     if (window_for(block).is_stuck(handle.source.rank.value)) continue;
-    if (block.has_begun || filling_bytes_ + handle.size <= kMostFillingBytes) return &block;
+    if (block.has_begun || has_room(block)) return &block;
   }
   return nullptr;
 }
 
-// Returns false if the window has no room for the block's next piece.
-bool BlockReceiver::advance(Block& block) {
+// One source gets half of the memory at most, as it may be slow.
+bool BlockReceiver::has_room(const Block& block) const {
+  if (std::ranges::any_of(block.claims, is_granted)) return true;
+  if (std::ranges::all_of(block.claims, [](const Claim& claim) { return bool(claim.has_room); })) {
+    return false;
+  }
+  uint64_t all = block.handle.size;
+  uint64_t of_source = 0;
+  for (const auto& [id, filling] : filling_) {
+    all += filling.second;
+    if (filling.first == block.handle.source) of_source += filling.second;
+  }
+  return all <= kMostFillingBytes &&
+         (of_source == 0 || of_source + block.handle.size <= kMostFillingBytes / 2);
+}
+
+void BlockReceiver::advance(Block& block) {
   const Time now = host_.now();
   const BlockHandle& handle = block.handle;
   const bool is_early = block.asked >= handle.ready;
@@ -266,9 +292,12 @@ bool BlockReceiver::advance(Block& block) {
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
   if (const Time room_at = is_early ? now : window_for(block).room_at(Track::kBulk, bytes);
       room_at > now) {
-    room_at_ = room_at;
-    return false;
+    room_at_ = std::min(room_at_, room_at);
+    windows_.of(handle.source)->is_full = true;
+    if (windows_.is_shared(handle.source)) first_in_line_ = handle.block;
+    return;
   }
+  copies_turn_ = !copies_turn_;
   if (!is_any_wanted(block.claims) || gives_way(block)) {
     end(block, Arrival::kTooLate);
   } else if (!block.has_begun) {
@@ -276,7 +305,6 @@ bool BlockReceiver::advance(Block& block) {
   } else {
     pull(block, bytes);
   }
-  return true;
 }
 
 // Waiting to be told of each piece would add a round trip to every link of a chain. Such pulls say
@@ -285,15 +313,16 @@ bool BlockReceiver::may_pull_early(const Block& block) const {
   const BlockHandle& handle = block.handle;
   // Do not pull early from a reader that has no bytes yet: the memory that this takes could be what
   // that reader is waiting for.
-  return block.asked < handle.size &&
-         early_bytes_ < (block.is_near ? near_window_ : window_).size() &&
+  return block.asked < handle.size && early_bytes_ < window_for(block).size() &&
          (!handle.is_referral || handle.ready > 0);
 }
 
 void BlockReceiver::pull(Block& block, uint32_t bytes) {
   const BlockHandle& handle = block.handle;
   const Time now = host_.now();
-  Pulled& pulled = block.pulls.emplace_back(Pulled{.end = block.asked + bytes});
+  if (block.pulls.empty()) block.pulled_since = now;
+  Pulled& pulled =
+      block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source)});
   if (pulled.end > handle.ready) {
     early_bytes_ += pulled.early_bytes = bytes;
   } else {
@@ -320,7 +349,10 @@ bool BlockReceiver::begin(Block& block) {
   block.has_begun = true;
   block.progress = resume(block.handle);
   block.asked = block.progress.received;
-  filling_bytes_ += block.handle.size;
+  block.began = host_.now();
+  if (std::ranges::none_of(block.claims, is_granted)) {
+    filling_[block.handle.block] = {block.handle.source, block.handle.size};
+  }
   promote(block);
   // A write is passed on from now. An answer gets its memory only when its first piece comes, as
   // that is then likely to be what the caller has just freed, and still in the cache.
@@ -334,6 +366,7 @@ bool BlockReceiver::allocate(Block& block) {
   Value value = Value::or_refused(
       handle.size, [&] { return Value::uninitialized(handle.size, handle.checksum, handle.kept); });
   if (value.is_refused()) return false;
+  if (handle.digest != 0) value.set_digest(handle.digest);
   block.progress = {std::move(value), std::make_unique<RunningHash>()};
   return true;
 }
@@ -348,9 +381,35 @@ bool BlockReceiver::start_filling(Block& block) {
   return true;
 }
 
+// Where there are too many, the answer that is oldest goes, or the other value that has got least
+// far. So one of several writers that keep trying gets through, and then the next.
+void BlockReceiver::keep_pieces(Block& block, bool is_answer) {
+  unfinished_.push_back({block.handle.block, is_answer, std::move(block.progress),
+                         host_.now() + (is_answer ? kResumeWithin : kUnfinishedLife)});
+  if (std::ranges::count(unfinished_, true, &Unfinished::is_answer) > kMostUnfinishedAnswers) {
+    unfinished_.erase(std::ranges::find(unfinished_, true, &Unfinished::is_answer));
+  }
+  uint64_t bytes = 0;
+  for (const Unfinished& each : unfinished_) {
+    bytes += each.is_answer ? 0 : each.progress.value.size();
+  }
+  while (bytes > kMostUnfinishedBytes) {
+    const auto least = std::ranges::min_element(unfinished_, {}, [](const Unfinished& each) {
+      return std::pair(each.is_answer, each.progress.received);
+    });
+    bytes -= least->progress.value.size();
+    unfinished_.erase(least);
+  }
+}
+
+// A put that is repeated has a new name, so that its pieces can never complete the earlier write.
 BlockReceiver::Progress BlockReceiver::resume(const BlockHandle& handle) {
-  const auto found = std::ranges::find(unfinished_, handle.block, &Unfinished::id);
-  if (found == unfinished_.end() || found->progress.value.size() != handle.size) return {};
+  const auto found = std::ranges::find_if(unfinished_, [&](const Unfinished& each) {
+    const Value& value = each.progress.value;
+    return value.size() == handle.size &&
+           (each.id == handle.block || (handle.digest != 0 && value.digest() == handle.digest));
+  });
+  if (found == unfinished_.end()) return {};
   host_.count("block_resumed");
   Progress progress = std::move(found->progress);
   unfinished_.erase(found);
@@ -362,22 +421,30 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
   if (arrival != Arrival::kWhole)
     host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
   drop_pulls(block);
-  if (block.has_begun) filling_bytes_ -= block.handle.size;
+  filling_.erase(id);
   const bool is_whole = block.progress.received == block.handle.size;
-  const bool may_resume = arrival != Arrival::kWhole && block.progress.received > 0 &&
-                          std::ranges::any_of(block.claims, &Claim::may_resume);
+  const bool has_pieces = arrival != Arrival::kWhole && block.progress.received > 0;
+  const bool may_resume = has_pieces && std::ranges::any_of(block.claims, &Claim::may_resume);
   if (!is_whole) sender_.on_abandoned(id, may_resume || arrival == Arrival::kLost);
   host_.send(block.handle.source, Release{id, block.handle.series, block.offers, may_resume});
   leave(block);
 
   const Value value = is_whole ? block.progress.value : Value::refused(block.handle.size);
-  if (may_resume) {
-    if (unfinished_.size() >= kMostUnfinished) unfinished_.pop_front();
-    unfinished_.push_back({id, std::move(block.progress), host_.now() + kResumeWithin});
+  // What came quickly can come again.
+  if (may_resume || (has_pieces && host_.now() >= block.began + kHoldUp)) {
+    keep_pieces(block, may_resume);
   }
   const std::vector<Claim> claims = std::move(block.claims);
   blocks_.erase(id);
   for (const Claim& claim : claims) claim.on_arrival(value, arrival);
+}
+
+// Whether the source of an answer has sent nothing at all since it was asked. The reader can then
+// ask again, for the value to come by another way.
+bool BlockReceiver::is_cut_off(const Block& block) const {
+  const Time heard = std::max(host_.last_heard(block.handle.source), block.pulled_since);
+  return !block.pulls.empty() && std::ranges::all_of(block.claims, &Claim::may_resume) &&
+         heard < host_.now() - host_.backstop() * 3 / 4;
 }
 
 // An empty pull tells the sender that the block is still wanted, and finds out a link that only
@@ -388,10 +455,13 @@ void BlockReceiver::sweep() {
   std::vector<std::pair<BlockId, Arrival>> ended;
   const Duration slack = host_.backstop() - kResendBackstop;
   for (auto& [id, block] : blocks_) {
+    if (block.has_begun && now >= block.began + kHeadStart) {
+      windows_.on_still_slow(block.handle.source);
+    }
     const Duration silence = block.handle.is_referral ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);
-    } else if (now >= block.heard + kSilentBackstops * (silence + slack)) {
+    } else if (now >= block.heard + kSilentBackstops * (silence + slack) || is_cut_off(block)) {
       ended.emplace_back(id, Arrival::kLost);
     } else if (now >= std::max(block.heard, block.probed) + silence) {
       block.probed = now;
@@ -400,6 +470,26 @@ void BlockReceiver::sweep() {
   }
   for (const auto& [id, arrival] : ended) {
     if (const auto found = blocks_.find(id); found != blocks_.end()) end(found->second, arrival);
+  }
+  test_holder_of_window();
+}
+
+// See PullWindows.
+void BlockReceiver::test_holder_of_window() {
+  const auto first = first_in_line_ ? blocks_.find(*first_in_line_) : blocks_.end();
+  if (first == blocks_.end() || !first->second.has_begun ||
+      host_.now() < first->second.began + kHeadStart || windows_.is_testing()) {
+    return;
+  }
+  const Member suspect = first->second.handle.source;
+  for (const Line& each : lines_) {
+    for (const auto& [turn, lot, id] : each) {
+      const Block& block = blocks_.at(id);
+      const Member source = block.handle.source;
+      if (source == suspect || !block.pulls.empty() || !windows_.is_shared(source)) continue;
+      host_.send(source, Pull{id});
+      return windows_.on_test_sent(id, suspect);
+    }
   }
 }
 

@@ -12,10 +12,11 @@
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "transfer/block_sender.h"
+#include "transfer/pull_windows.h"
 
 namespace holdfast::core {
 
-// Pulls the values that this process is offered, under one window for all their senders. The
+// Pulls the values that this process is offered, under a window that their senders share. The
 // oldest goes first, and those that are under way have a head start.
 //
 // It makes no forecast. A block is tried, and cancelled when its time is up. Only after that has
@@ -44,17 +45,15 @@ class BlockReceiver {
     Time deadline = kNever;
     bool may_resume = false;  // If it fails, it is likely to be made again.
     std::function<bool()> is_wanted;
+    // Whether it may begin, if its owner bounds its memory. Otherwise the receiver does.
+    std::function<bool()> has_room;
     std::function<void(const Value&, Arrival)> on_arrival;
   };
 
   // `sharers` processes use this one's port, itself included.
   BlockReceiver(TransferHost& host, BlockSender& sender, uint32_t sharers, const Lateness& lateness,
                 uint64_t seed)
-      : host_(host),
-        sender_(sender),
-        window_(sharers, /*crossings=*/2, lateness, host.now(), host.make_bases()),
-        near_window_(window_),
-        random_(seed) {}
+      : host_(host), sender_(sender), windows_(host, sharers, lateness), random_(seed) {}
 
   void fetch(const BlockHandle& handle, Claim claim);
   // Ends the block if none of its claims is wanted any more.
@@ -77,6 +76,7 @@ class BlockReceiver {
   };
   struct Pulled {
     uint32_t end = 0;
+    PullWindows::Ptr window;
     Window::Ticket ticket = Window::kNoTicket;
     uint32_t early_bytes = 0;  // In place of a ticket, if the source did not have them yet.
   };
@@ -92,13 +92,15 @@ class BlockReceiver {
     Time probed = Time::min();
     Progress progress;
     uint32_t asked = 0;
-    bool is_near = false;  // As of its first pull that is out.
+    Time pulled_since;  // Some pull has been out without a break.
     absl::InlinedVector<Pulled, 4> pulls;
     bool has_begun = false;
+    Time began;
     bool is_filling = false;  // It has its memory, and its claims have been told.
   };
   struct Unfinished {
     BlockId id;
+    bool is_answer;
     Progress progress;
     Time kept_until;
   };
@@ -106,8 +108,8 @@ class BlockReceiver {
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
 
   [[nodiscard]] Line& line(Priority priority) { return lines_[static_cast<size_t>(priority)]; }
-  [[nodiscard]] Window& window_for(const Block& block) {
-    return block.is_near ? near_window_ : window_;
+  [[nodiscard]] Window& window_for(const Block& block) const {
+    return windows_.of(block.handle.source)->window;
   }
   void enter(const Block& block);
   void leave(const Block& block);
@@ -115,7 +117,8 @@ class BlockReceiver {
   void take_up(Block& block, const BlockHandle& handle);
   Block* next_block();
   Block* first_of(Priority priority);
-  bool advance(Block& block);
+  [[nodiscard]] bool has_room(const Block& block) const;
+  void advance(Block& block);
   [[nodiscard]] bool may_pull_early(const Block& block) const;
   void pull(Block& block, uint32_t bytes);
   void drop_pulls(Block& block);
@@ -123,23 +126,27 @@ class BlockReceiver {
   bool begin(Block& block);
   static bool allocate(Block& block);
   bool start_filling(Block& block);
+  void keep_pieces(Block& block, bool is_answer);
   Progress resume(const BlockHandle& handle);
   void rewind(Block& block);
   void end(Block& block, Arrival arrival);
+  [[nodiscard]] bool is_cut_off(const Block& block) const;
   void sweep();
+  void test_holder_of_window();
 
   TransferHost& host_;
   BlockSender& sender_;
-  Window window_;
-  Window near_window_;  // For senders on this node, whose speed says nothing of its port.
+  PullWindows windows_;
+  std::optional<BlockId> first_in_line_;  // For the shared window, if that was full.
   std::minstd_rand random_;
   std::map<BlockId, Block> blocks_;
   std::array<Line, 4> lines_;  // By priority.
   absl::btree_set<std::pair<Time, BlockId>> deadlines_;
-  std::deque<Unfinished> unfinished_;  // Oldest first.
+  std::vector<Unfinished> unfinished_;  // Oldest first.
   bool copies_turn_ = false;
   Triage triage_;
-  size_t filling_bytes_ = 0;
+  // The values that have begun, and whose memory no owner bounds, with their sources and sizes.
+  std::map<BlockId, std::pair<Member, uint32_t>> filling_;
   uint64_t early_bytes_ = 0;
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;

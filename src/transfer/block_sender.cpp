@@ -25,7 +25,8 @@ BlockHandle BlockSender::handle_of(Blocks::const_iterator block) const {
           .kept = static_cast<uint32_t>(value.bytes().size()),
           .checksum = value.checksum(),
           .source = host_.self(),
-          .ready = block->second.ready};
+          .ready = block->second.ready,
+          .digest = value.digest()};
 }
 
 BlockHandle BlockSender::offer(Member to, const Value& value) {

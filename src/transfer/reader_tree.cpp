@@ -13,12 +13,12 @@ constexpr uint32_t kMostChildren = 2;
 
 std::optional<Member> ReaderTree::add(const Reader& reader) {
   if (const auto known = places_.find(reader.member); known != places_.end()) {
-    if (std::exchange(known->second.call, reader.call) != reader.call) return known->second.source;
+    if (known->second.calls.insert(reader.call).second) return known->second.source;
     // It repeats a call, so its source has failed it. Those behind it will ask again too.
     *this = {};
   }
   const std::optional<Member> source = source_for(reader);
-  places_[reader.member] = {reader.call, source};
+  places_[reader.member] = {{reader.call}, source};
   return source;
 }
 

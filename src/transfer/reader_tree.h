@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
@@ -33,7 +34,7 @@ class ReaderTree {
     uint32_t children = 0;  // On other nodes.
   };
   struct Place {
-    uint64_t call = 0;
+    absl::btree_set<uint64_t> calls;  // All that were sent to `source`.
     std::optional<Member> source;
   };
 

@@ -24,7 +24,8 @@ struct BlockHandle {
   bool is_referral = false;  // The source is another reader, and has yet to hear of this one.
   // Of offers to one receiver. A new series begins when the source has forgotten the earlier ones.
   uint32_t series = 0;
-  HOLDFAST_FIELDS(block, size, kept, checksum, source, ready, is_referral, series)
+  uint64_t digest = 0;  // As in Value. It finds the pieces that an earlier try has left.
+  HOLDFAST_FIELDS(block, size, kept, checksum, source, ready, is_referral, series, digest)
 };
 
 }  // namespace holdfast::core

@@ -43,9 +43,9 @@ struct Entry {
   WriteResult result;
   Effect effect = Effect::kNone;
   std::string key;
-  Value value;        // Left out of an Append for kStoreStaged: it travels in a Stage.
-  size_t growth = 0;  // What it adds to the copy whose tail it is in. It is not sent.
-  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value)
+  Value value;                  // Left out of an Append for kStoreStaged: it travels in a Stage.
+  uint64_t replaced_bytes = 0;  // Of the keys and values that it overwrites or erases.
+  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value, replaced_bytes)
 };
 
 // Makes an Append pass from follower to follower. The last one answers for all.
@@ -56,7 +56,8 @@ struct Chain {
   uint64_t room_kib = 0;                // The least of those before the receiver.
   Duration rest{};                      // The longest of theirs.
   bool is_reversed = false;             // It goes round the holders by rising rank.
-  HOLDFAST_FIELDS(primary, epoch, onward, room_kib, rest, is_reversed)
+  uint64_t freeing_kib = 0;             // As in Appended.
+  HOLDFAST_FIELDS(primary, epoch, onward, room_kib, rest, is_reversed, freeing_kib)
 };
 
 // Primary to follower: entries from `first` on, and a round to confirm.
@@ -83,7 +84,8 @@ struct Appended {
   uint64_t room_kib = 0;       // For new user data.
   Duration rest{};             // As in ReturnPath.
   bool ends_chain = false;     // All this is true of every holder.
-  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest, ends_chain)
+  uint64_t freeing_kib = 0;    // More room, once the tails of all the rank's ranges have committed.
+  HOLDFAST_FIELDS(term, copy, round, matched, lack, room_kib, rest, ends_chain, freeing_kib)
 };
 
 // A block goes to the followers before it is ordered, so that it holds up no other write.

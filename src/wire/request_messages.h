@@ -3,14 +3,16 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "wire/block_handle.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
 
-// How long a primary keeps a wait before it answers "not yet", which has the origin renew it.
+// An origin checks on a wait that its primary holds this often, or less often if it has many.
 inline constexpr Duration kWaitHold = std::chrono::seconds(1);
+inline constexpr uint8_t kLongestHold = 16;  // In units of that.
 
 // A deadline on its way to another rank, whose clock differs. Only waste depends on it, not safety.
 struct TimeLeft {
@@ -44,7 +46,9 @@ struct ReturnPath {
   Sharing sharing = Sharing::kAllowed;
   // Set by the primary: for how long to send the range no heavy call. See Precedence.
   uint16_t rest_ms = 0;
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms)
+  // The origin's own link to the primary is in doubt, so a large answer is to take the hops too.
+  bool by_hops = false;
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops)
 
   void ask_for_rest(Duration rest) {
     rest_ms = std::clamp<int64_t>(rest / std::chrono::milliseconds(1), rest_ms, UINT16_MAX);
@@ -61,14 +65,18 @@ struct Request {
   std::string key;
   Value value;
   uint64_t argument = 0;
-  uint64_t released = 0;         // The origin needs no result of its writes below this number.
-  bool hold = false;             // For kWait: the answer may be kept back for kWaitHold.
+  uint64_t released = 0;  // The origin needs no result of its writes below this number.
+  // For kWait: if the key is not newer, answer only once it is. The origin checks again after so
+  // many kWaitHold.
+  uint8_t hold = 0;
   std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
   TimeLeft time_left;
   Time expires = kNever;   // By the clock of the rank that has the request. It is not sent.
   Duration age{};          // Of the call, when this left the last rank.
   Time began;              // Like `expires`.
   bool was_block = false;  // Until this rank cancelled it. It is not sent.
+  // A block's place in its primary's memory, which lasts as long as any copy of this. Not sent.
+  std::shared_ptr<const void> room;
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
                   time_left, age)
 
@@ -92,8 +100,10 @@ struct Request {
     was_block = was_block || is_block();
     op = Op::kSettle;
     value = {};
+    room.reset();
   }
 
+  [[nodiscard]] Duration hold_time() const { return std::min(hold, kLongestHold) * kWaitHold; }
   [[nodiscard]] WriteId write_id() const {
     return guest.value_or(WriteId{path.origin, path.number});
   }
@@ -114,7 +124,8 @@ struct Reply {
   Verdict verdict = Verdict::kAnswered;
   Outcome outcome;
   std::optional<BlockHandle> block;  // In place of the outcome's value.
-  HOLDFAST_FIELDS(path, verdict, outcome, block)
+  bool is_carried = false;           // The block is offered to this reply's receiver, even a hop.
+  HOLDFAST_FIELDS(path, verdict, outcome, block, is_carried)
 };
 
 }  // namespace holdfast::core

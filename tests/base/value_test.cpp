@@ -11,8 +11,6 @@
 #include <xxhash.h>
 #include "base/block_pool.h"
 
-#include <thread>
-
 #include "base/checksum.h"
 #include "tests/wire/random_item.h"
 

@@ -152,7 +152,7 @@ TEST_F(ChainStart, ALateChainDoesNotOverwriteNewerAnswers) {
   ASSERT_EQ(flush().size(), 2);
   answer_each();
   pipeline.on(kThird, late);
-  for (const Pipeline::Link& link : pipeline.links()) EXPECT_GT(link.room, 0);
+  for (const Pipeline::Link& link : pipeline.links()) EXPECT_GT(link.room.now, 0);
 }
 
 // Slack would put off the verdict on a follower that has died.

@@ -164,5 +164,32 @@ TEST_F(Copying, ALearnerThatIsDoneRefusesWritesLikeAHolder) {
   EXPECT_EQ(std::get<Staged>(sent.back()).result, StageResult::kNoMemory);
 }
 
+TEST_F(Copying, ACopyThatAddsNothingIsNotRefusedHoweverFullTheRankIs) {
+  replica.table.store("key", 1, Value::copy_of(std::string(1 << 20, 'x')));
+  services.memory_bytes = [&] { return 2 * context.settings.memory_budget; };
+  Learner learner(services, replica, kOther,
+                  {.term = kTerm, .copy = 1, .memory_bytes = replica.memory_bytes() + 100});
+  EXPECT_TRUE(accepts(learner));
+}
+
+TEST_F(Copying, ARestartedRankTakesBackItsPartOfAStoreThatHasOvershotItsLimit) {
+  const uint64_t full = context.settings.memory_budget / 100 * 83;
+  Learner learner(services, replica, kOther, {.term = kTerm, .copy = 1, .memory_bytes = full});
+  EXPECT_TRUE(accepts(learner));
+}
+
+TEST_F(OneRank, AFollowerKeepsNoValueOfAWriteThatHasLostARace) {
+  Follower follower(services, replica, kTerm, kOther);
+  const Stage stage{kTerm, {kOther, 1}};
+  Append append{.term = kTerm, .round = 1, .first = 1};
+  append.entries.push_back(
+      {.generation = kTerm.generation, .id = stage.id, .result = {Status::kConflict}});
+  EXPECT_TRUE(follower.wants(stage));
+  follower.on(std::move(append));
+  EXPECT_FALSE(follower.wants(stage));
+  // The next primary may lack that entry, and decide the write anew.
+  EXPECT_TRUE(Follower(services, replica, {kTerm.range, {2}}, kOther).wants(stage));
+}
+
 }  // namespace
 }  // namespace holdfast::core

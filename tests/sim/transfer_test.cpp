@@ -191,5 +191,52 @@ TEST(Transfer, RanksThatKeepPausingDoNotDelayTheCopyThatARangeAwaits) {
   EXPECT_TRUE(job.serves());
 }
 
+TEST(Transfer, TwoGetsOnOneRankGetPastAReaderThatHasFinished) {
+  Job shape = slow_job(1);
+  shape.sites = uniform_sites(12, 2, 3);
+  Script job(shape);
+  const std::string block = block_of(size_t{4} << 20);
+  ASSERT_EQ(job.put(block).status, Status::kOk);
+  std::vector<Script::Pending> gets;
+  for (uint32_t rank = 0; rank < 24; rank += 2) gets.push_back(job.start(Rank{rank}, Op::kGet));
+  for (const Script::Pending& get : gets) ASSERT_EQ(job.finish(get).status, Status::kOk);
+  for (uint32_t rank = 23; rank > 16; rank -= 2) {
+    for (const auto& get : {job.start(Rank{rank}, Op::kGet), job.start(Rank{rank}, Op::kGet)}) {
+      EXPECT_EQ(job.finish(get).status, Status::kOk) << rank;
+    }
+  }
+}
+
+TEST(Transfer, ARepeatedPutGoesOnFromThePiecesThatHaveArrived) {
+  const std::string block = block_of(size_t{8} << 20);
+  std::string other = block;
+  other.front() ^= 1;
+  Script job(slow_job(0.025));  // One transfer takes 2.8 s.
+  EXPECT_EQ(job.put(other).status, Status::kUnavailable);
+  EXPECT_EQ(job.put(block).status, Status::kUnavailable);
+  int tries = 1;
+  while (job.put(block).status != Status::kOk && tries < 10) ++tries;
+  EXPECT_LE(tries, 2);
+  EXPECT_TRUE(job.get(job.primary()) == block);
+}
+
+TEST(Transfer, ALargeValueIsReadAcrossACutLink) {
+  for (const size_t link_budget : {1, 256}) {
+    for (const size_t bytes : {kLargeValueBytes, size_t{8} << 20}) {
+      Job shape = slow_job(1);
+      shape.sites = uniform_sites(32, 1, 4);
+      shape.settings.link_budget = link_budget;
+      Script job(shape);
+      const std::string block = block_of(bytes);
+      ASSERT_EQ(job.put(block).status, Status::kOk);
+      job.faults.obstruct({job.client()}, {job.primary()}, {}, kForGood);
+      job.faults.obstruct({job.primary()}, {job.client()}, {}, kForGood);
+      for (int get = 0; get < 30; ++get) {
+        EXPECT_TRUE(job.get(job.client()) == block) << link_budget << " " << bytes << " " << get;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::sim

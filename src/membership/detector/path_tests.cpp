@@ -225,7 +225,14 @@ Time PathTests::grow(Test& test) {
     return pass(test, kFailureHolds);
   }
   test.was_idle = test.was_idle || test.suspect.prompt_answers >= kPromptAnswers;
-  if (test.was_idle) return begin_step(test, test.bytes * kGrowth);
+  if (test.was_idle) {
+    if (now <= test.control.answered_full + kPrompt) return begin_step(test, test.bytes * kGrowth);
+    // This rank's port may have filled since then, and larger probes would silence it.
+    test.step_began = now;
+    test.control.answered_full = kNever;
+    send_full_probe(context_, test.control.who, test.bytes);
+    return now + kControlWait;
+  }
   // A queue of blocks drains now and then. One of too many calls does not.
   if (test.purpose != Purpose::kReturn) {
     return now >= test.opened + kPassHolds ? pass(test, kFailureHolds) : probe_again(test);

@@ -2,8 +2,6 @@
 key.
 """
 
-# Expected to fail: bug 108.
-
 import time
 
 from job import CONTROL, run

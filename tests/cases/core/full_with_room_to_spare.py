@@ -2,8 +2,6 @@
 overwritten.
 """
 
-# Expected to fail: bug 100.
-
 from job import CONTROL, run
 
 STEPS = """

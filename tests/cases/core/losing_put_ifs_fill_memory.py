@@ -1,7 +1,5 @@
 """Two ranks that race put_if on one 8 MB key make each of its followers take gigabytes."""
 
-# Expected to fail: bug 99.
-
 import time
 
 from job import CONTROL, run

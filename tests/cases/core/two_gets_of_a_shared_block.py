@@ -2,8 +2,6 @@
 again.
 """
 
-# Expected to fail: bug 106.
-
 import time
 
 from job import CONTROL, run

@@ -2,8 +2,6 @@
 timeout.
 """
 
-# Expected to fail: bug 113.
-
 from job import CONTROL, run
 
 PRODUCE = """

@@ -2,8 +2,6 @@
 None.
 """
 
-# Expected to fail: bug 113.
-
 import collections
 import random
 import time

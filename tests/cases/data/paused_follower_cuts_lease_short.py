@@ -3,7 +3,6 @@ stale values.
 """
 
 # Needs: root.
-# Expected to fail: bug 103.
 
 import os
 import shutil

@@ -3,7 +3,6 @@ crash loses keys.
 """
 
 # Needs: root.
-# Expected to fail: bug 99.
 
 import itertools
 import os

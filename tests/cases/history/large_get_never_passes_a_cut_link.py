@@ -3,7 +3,6 @@ more, however long they try.
 """
 
 # Needs: root.
-# Expected to fail: bug 107.
 
 import itertools
 import os

@@ -3,7 +3,6 @@ crash hastens it.
 """
 
 # Needs: root.
-# Expected to fail: bug 104.
 
 import os
 import threading

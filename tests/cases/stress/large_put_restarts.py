@@ -1,7 +1,6 @@
 """A put of a large value starts from nothing at each try, so it never gets through."""
 
 # Needs: root.
-# Expected to fail: bug 109.
 
 import time
 from pathlib import Path

@@ -3,7 +3,6 @@ over 30 s.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 105.
 
 import threading
 import time

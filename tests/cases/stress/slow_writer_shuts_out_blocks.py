@@ -3,7 +3,6 @@ as its put lasts.
 """
 
 # Needs: root.
-# Expected to fail: bug 112.
 
 import os
 import time

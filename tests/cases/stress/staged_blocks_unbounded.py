@@ -3,7 +3,6 @@ bound.
 """
 
 # Needs: root.
-# Expected to fail: bug 99.
 
 import threading
 import time

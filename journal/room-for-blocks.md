@@ -1,0 +1,19 @@
+# Room for the blocks that are under way
+
+Follows [bug 99](bugs/099-blocks-pile-up-in-holders.md) and [bug 105](bugs/105-slow-puts-hold-up-repair.md). A block takes memory on every holder from its first byte until its write commits. Something has to make the next one wait.
+
+| Option | Result |
+|---|---|
+| Each rank counts all that it holds, and pulls no more beyond a limit | Rejected by reasoning. Neighbouring ranges have the same holders. With values of 64 MiB each holder has its own and one other, and each waits for a follower that is full |
+| That, and a follower that has waited long has the write cancelled | Rejected: the same four writes meet again, so it trades the deadlock for a livelock |
+| That, and a follower drops a younger value for an older one | Rejected: the log then stands still while dropped values are sent again |
+| Count the bytes that have arrived, not whole values | Rejected: many half values fill the room, and none can finish |
+| **Only the primary makes a block wait, within a limit for its range** | Kept. A block that waits holds nothing, so there is no cycle, and followers hold only what primaries have let in |
+
+The limit is 32 MiB plus half of the room for data that the fullest holder has, divided by the number of copies. So in a store with room, blocks under way are within the budget, and a full store still moves.
+The largest block of a range is not counted. Any size then fits, and a huge block from a slow writer leaves the whole limit to the others. An origin that has a block under way gets more only within half of the limit.
+
+The price of having no deadlock is that a rank's bound has one largest value for each of its ranges. It is reached only if all of them are written with such values at once.
+A stricter bound would need the holders to agree on whose turn it is before each huge block.
+
+Two huge blocks to one range go one after the other if the second exceeds the limit: with four copies and an empty budget of 256 MiB, above 33 MiB.

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "wire/request_messages.h"
+
+namespace holdfast::core {
+
+// Bounds the memory of a range's blocks, from before their first byte is pulled until their writes
+// have committed or been given up. Every holder keeps the same blocks, so this bounds them all.
+//
+// Only the primary makes a block wait. Followers that did so too could each be full of blocks that
+// wait for another.
+//
+// The largest block is not counted, so any size fits, and a huge one that arrives slowly leaves the
+// whole limit to the others. An origin with a block under way gets more only within half the limit.
+// Of the blocks that fit, the oldest goes first. See journal/room-for-blocks.md.
+class BlockRoom {
+ public:
+  struct Place {
+    Member origin;
+    uint64_t bytes = 0;
+    Time began;
+    bool is_granted = false;
+  };
+  // The place, or the wait for it, ends with the last copy of its ticket.
+  using Ticket = std::shared_ptr<const Place>;
+
+  // All attempts at one write get the same ticket.
+  Ticket ask(const Request& request, uint64_t bytes, uint64_t limit);
+  // Gives the room that has come free to those that wait. Returns whether any got some.
+  bool review(uint64_t limit);
+  [[nodiscard]] bool is_idle() const { return granted_.empty() && waiting_.empty(); }
+
+ private:
+  using Places = std::map<WriteId, std::weak_ptr<Place>>;
+
+  [[nodiscard]] bool fits(const Place& place, uint64_t limit) const;
+
+  Places granted_;
+  Places waiting_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,69 @@
+#include "transfer/pull_windows.h"
+
+namespace holdfast::core {
+namespace {
+
+// A port that queues each connection apart makes any sender look slow. All windows then share it.
+constexpr size_t kMostSlowSenders = 8;
+constexpr int kSlowerBy = 4;
+
+}  // namespace
+
+PullWindows::PullWindows(TransferHost& host, uint32_t sharers, const Lateness& lateness)
+    : host_(host), sharers_(sharers), lateness_(lateness) {}
+
+PullWindows::Ptr PullWindows::make() const {
+  return std::make_shared<Entry>(
+      Entry{Window(sharers_, /*crossings=*/2, lateness_, host_.now(), bases_)});
+}
+
+void PullWindows::for_each(const auto& visit) {
+  visit(*far_);
+  visit(*near_);
+  for (const auto& [source, entry] : slow_) visit(*entry);
+}
+
+const PullWindows::Ptr& PullWindows::of(Member source) const {
+  if (const auto slow = slow_.find(source); slow != slow_.end()) return slow->second;
+  return host_.path_to(source) == 0 ? near_ : far_;
+}
+
+void PullWindows::begin_pass(bool is_urgent) {
+  std::erase_if(slow_, [&](const auto& each) { return host_.now() >= each.second->needed_until; });
+  for_each([&](Entry& entry) {
+    entry.is_full = false;
+    entry.window.set_urgent(is_urgent && &entry != near_.get());
+  });
+}
+
+Time PullWindows::review() {
+  Time next = kNever;
+  for_each([&](Entry& entry) { next = std::min(next, entry.window.review(host_.now())); });
+  return next;
+}
+
+void PullWindows::on_test_sent(BlockId waiting, Member suspect) {
+  test_ = {waiting, suspect, host_.now()};
+}
+
+bool PullWindows::is_testing() const {
+  return test_ && host_.now() < test_->sent + kResendBackstop;
+}
+
+void PullWindows::on_empty_piece(BlockId block) {
+  if (!test_ || test_->block != block) return;
+  const Test test = *test_;
+  test_.reset();
+  const bool is_slow = kSlowerBy * (host_.now() - test.sent) < far_->window.delay();
+  if (!is_slow || slow_.size() >= kMostSlowSenders) return;
+  host_.count("slow_sender_set_apart");
+  slow_.emplace(test.suspect, make());
+  on_still_slow(test.suspect);
+}
+
+void PullWindows::on_still_slow(Member source) {
+  const auto slow = slow_.find(source);
+  if (slow != slow_.end()) slow->second->needed_until = host_.now() + kPromisedBound;
+}
+
+}  // namespace holdfast::core
