@@ -5,12 +5,11 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <thread>
 
-#include <xxhash.h>
 #include "base/block_pool.h"
-
 #include "base/checksum.h"
 #include "tests/wire/random_item.h"
 
