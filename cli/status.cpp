@@ -8,6 +8,7 @@
 #include "api/failure.h"
 #include "cli/command.h"
 #include "cli/guest.h"
+#include "directory/directory.h"
 #include "guest/attach.h"
 #include "tools/status/health_text.h"
 
@@ -35,8 +36,9 @@ void print(const Arguments& arguments, const tools::HealthReport& health) {
   std::fflush(stdout);
 }
 
-// Empty if the job has ended. Its ranks then stop answering, which says nothing about its health.
-std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::ViewPtr& last) {
+// Empty if the job has closed. Its ranks then stop answering, which says nothing about its health.
+std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::ViewPtr& last,
+                                               const std::string& dir) {
   try {
     core::Reading reading = core::read_job(job, fetch_view(job, last));
     const bool all_answered =
@@ -45,6 +47,9 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
     if (!after->closing()) return reading;
   } catch (const core::Failure& failure) {
     if (failure.status != HOLDFAST_CLOSED) throw;
+    if (const auto record = core::Directory(dir).read_job(); !record || !record->finished) {
+      throw std::runtime_error("the job is gone, and its record does not say that it closed");
+    }
   }
   return std::nullopt;
 }
@@ -56,9 +61,9 @@ int status(const Arguments& arguments) {
   do {
     std::this_thread::sleep_until(earlier.time +
                                   std::chrono::duration<double>(arguments.interval_seconds));
-    std::optional<core::Reading> now = arguments.watch
-                                           ? read_unless_ended(*job, earlier.view)
-                                           : core::read_job(*job, fetch_view(*job, earlier.view));
+    std::optional<core::Reading> now =
+        arguments.watch ? read_unless_ended(*job, earlier.view, arguments.guest.dir)
+                        : core::read_job(*job, fetch_view(*job, earlier.view));
     if (!now) break;
     const tools::HealthReport health = core::assess(earlier, *now);
     print(arguments, health);

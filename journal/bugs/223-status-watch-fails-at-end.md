@@ -8,9 +8,12 @@ Rank: 3. Status: fixed. Tests: `cases.operator.status_watch_fails_at_end`.
 
 **Cause.** It stopped only on seeing the closing view, which lasts for milliseconds. Its next question nearly always met a job that had finished.
 
-**Fix.** `Closed` ends the watch, with the code of the last report. By reading, there was a second way to fail: a job that closes between the view and the questions to
+**Fix.** A job that has closed ends the watch, with the code of the last report. By reading, there was a second way to fail: a job that closes between the view and the questions to
 its ranks looks unavailable. So a reading in which a rank was silent is now dropped if the job has ended since. That race was not reproduced.
 
-**Test.** The case failed before the fix. A job that is killed still fails the watch.
+**Wrong guess.** I took `Closed` to mean a job that had closed. A guest also gets it from one that was killed, so the first fix exited with 0 after a crash.
+The watch now asks the job's record, and `cases.operator.status_watch_passes_killed_job` failed until it did.
+
+**Test.** The case failed before the fix.
 
 **Cost.** One more fetch of the view for each report while ranks are down.
