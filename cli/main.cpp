@@ -14,26 +14,32 @@
 namespace {
 
 // CLI11 takes a word in brackets for a list, and would split a program's argument "[1,2]" in two.
-// So such a word is parsed with this at its end.
+// It has meanings for "++", "%%" and "{}" too. So every word but an option or a subcommand, which
+// begin with a dash or a letter, is parsed with this at its end.
 constexpr const char* kShield = "\x1f\x1f";
+
+bool needs_shield(const std::string& word) {
+  return !word.empty() && word[0] != '-' && !absl::ascii_isalnum(word[0]);
+}
 
 // Last first, as CLI11 wants them.
 std::vector<std::string> shielded_words(std::span<char*> arguments) {
   std::vector<std::string> words(arguments.rbegin(), arguments.rend());
   for (std::string& word : words) {
-    if (word.starts_with('[') && (word.ends_with(']') || word.ends_with(kShield))) word += kShield;
+    if (needs_shield(word)) word += kShield;
   }
   return words;
 }
 
 std::string unshielded(std::string word) {
-  if (word.starts_with('[') && word.ends_with(kShield))
+  if (needs_shield(word) && word.ends_with(kShield))
     word.resize(word.size() - std::strlen(kShield));
   return word;
 }
 
 // CLI11 reads 010 as octal, so `--dead-ranks 010` would name rank 8.
 std::string decimal(std::string word) {
+  word = unshielded(std::move(word));
   while (word.size() > 1 && word[0] == '0' && absl::ascii_isdigit(word[1])) word.erase(0, 1);
   return word;
 }

@@ -30,7 +30,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
 | [fragmentation](fragmentation.md) | Gaps between stored values | |
-| [refused-memory](refused-memory.md) | Memory that the system refuses | [one-way-out](one-way-out.md): `new` handlers |
+| [refused-memory](refused-memory.md) | Memory that the system refuses | [one-way-out](one-way-out.md): `new` handlers. [standing-still](standing-still.md): it never gives up |
+| [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
 | [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
 | [one-instant](one-instant.md) | A snapshot as one instant | |
 

@@ -38,7 +38,7 @@ Six ranks and a guest, with 150 MiB to spare, wrote batches of five sizes from 1
   allocation took a whole page. Any late thread of the application would do the same to a step of the rank. So when fewer addresses than that are left,
   we tell glibc to share its heaps. That is the application's setting, and it lasts; smaller windows would have mended only our own thread.
 - **A thread that kept taking every free page** got most of each slice, and the rank left after 10 s. Now a rank with no reserve stands
-  still until there is memory, which to the job is a pause. It gives up only after keeping a caller waiting for 1.5 s, since that caller may hold the memory.
+  still until there is memory, which to the job is a pause. It gave up after keeping a caller waiting for 1.5 s, until [standing-still.md](standing-still.md).
 - **A put just after an erase was still `Full`.** A primary asks its own followers for fresh room, but they had yet to hear that other ranges' erases
   had committed, which an idle range told them after 250 ms. Of 16 MiB blocks, 0 or 1 fitted at once and 3 after a pause. An erase's commit now starts a round.
 

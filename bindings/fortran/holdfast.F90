@@ -184,7 +184,7 @@ contains
 #undef PACKED
 #undef DROP
 #undef UNPACK
-#define PACKED pack_bytes
+#define PACKED pack_shaped
 #define DROP call drop_bytes
 #define UNPACK call unpack_bytes
 #define ANY_VALUE type(*), dimension(:)

@@ -83,14 +83,43 @@ static void move(const CFI_cdesc_t* object, char* packed, size_t bytes, int back
   }
 }
 
+/* gfortran gives an empty array such as z(5:2) a negative extent. */
+static size_t extent_of(const CFI_cdesc_t* object, int axis) {
+  return object->dim[axis].extent > 0 ? (size_t)object->dim[axis].extent : 0;
+}
+
+/* The bytes from one element to the next before any stride, or 0 if that cannot be told. Fortran
+ * calls this without bind(c), so it gets the compiler's own descriptor. */
+size_t holdfast_fortran_spacing_(const void* descriptor) {
+#ifdef CFI_type_kind_shift /* gfortran, since version 8. */
+  const struct {
+    void* data;
+    size_t offset, element_bytes;
+    int version, kinds;
+    size_t span;
+  }* own = descriptor;
+  return own->span;
+#else
+  (void)descriptor;
+  return 0;
+#endif
+}
+
+/* gfortran describes a polymorphic array by its declared type, so the rest of each element would
+ * pass for a gap. A pointer to derived components looks the same, so both are refused. */
+static int hides_its_type(const CFI_cdesc_t* object, size_t spacing) {
+  return (object->type == CFI_type_struct || object->type == CFI_type_cptr) && object->rank > 0 &&
+         spacing != 0 && spacing != object->elem_len;
+}
+
 /* The elements of a scalar or an array, side by side: its own memory, or else new memory, which
  * holds them if `fill` is set. Drop or unpack the result. */
-holdfast_fortran_span holdfast_fortran_pack(const CFI_cdesc_t* object, int fill) {
+holdfast_fortran_span holdfast_fortran_pack(const CFI_cdesc_t* object, int fill,
+                                            int may_be_assumed_size, size_t spacing) {
+  if (may_be_assumed_size && object->dim[object->rank - 1].extent < 0) return kRefused;
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
-  for (int axis = 0; axis < object->rank; ++axis) {
-    if (object->dim[axis].extent < 0) return kRefused; /* Assumed size. */
-    span.size *= (size_t)object->dim[axis].extent;
-  }
+  for (int axis = 0; axis < object->rank; ++axis) span.size *= extent_of(object, axis);
+  if (span.size > 0 && hides_its_type(object, spacing)) return kRefused;
   if (span.size == 0 || first_run(object).axes == object->rank) return span;
   span.data = malloc(span.size);
   if (span.data == NULL) return kRefused;
@@ -142,9 +171,12 @@ static char letter_of(CFI_type_t type) {
 /* Describes an array of numbers, whose elements are packed in `span`. */
 void holdfast_fortran_array(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
                             holdfast_array* array) {
-  *array = (holdfast_array){.data = span->data, .order = HOLDFAST_FORTRAN_ORDER};
+  static char none; /* An empty array may have no address, which would ask a get to allocate. */
+  *array = (holdfast_array){.data = span->size > 0 ? span->data : &none,
+                            .order = HOLDFAST_FORTRAN_ORDER};
   array->dimensions = span->data == NULL && span->size > 0 ? -1 : object->rank;
   snprintf(array->type, sizeof array->type, "%c%u", letter_of(object->type),
            (unsigned)object->elem_len);
-  for (int axis = 0; axis < object->rank; ++axis) array->shape[axis] = object->dim[axis].extent;
+  for (int axis = 0; axis < object->rank; ++axis)
+    array->shape[axis] = (int64_t)extent_of(object, axis);
 }

@@ -53,10 +53,17 @@ module holdfast_raw
   end type
 
   interface
-    type(raw_bytes) function pack_bytes(object, fill) bind(c, name="holdfast_fortran_pack")
+    type(raw_bytes) function raw_pack(object, fill, may_be_assumed_size, spacing) &
+        bind(c, name="holdfast_fortran_pack")
       import
       type(*), intent(in), target :: object(..)
-      integer(c_int), value :: fill
+      integer(c_int), value :: fill, may_be_assumed_size
+      integer(c_size_t), value :: spacing
+    end function
+
+    integer(c_size_t) function holdfast_fortran_spacing(object)
+      import
+      type(*), intent(in) :: object(..)
     end function
 
     subroutine unpack_bytes(object, packed, changed) bind(c, name="holdfast_fortran_unpack")
@@ -242,13 +249,33 @@ contains
     if (trimmed%size > 0) trimmed%data = c_loc(text)
   end function
 
+  ! For an argument of assumed rank, which may also be of assumed size. That is refused.
+  type(raw_bytes) function pack_bytes(object, fill)
+    type(*), intent(in), target :: object(..)
+    integer(c_int), intent(in) :: fill
+    pack_bytes = raw_pack(object, fill, merge(1_c_int, 0_c_int, size(object, kind=c_int64_t) < 0), &
+                          holdfast_fortran_spacing(object))
+  end function
+
+  type(raw_bytes) function pack_shaped(object, fill)
+    type(*), intent(in), target :: object(..)
+    integer(c_int), intent(in) :: fill
+    pack_shaped = raw_pack(object, fill, 0_c_int, holdfast_fortran_spacing(object))
+  end function
+
+  ! gfortran 12's storage_size leaves out the length of a polymorphic string.
   type(raw_bytes) function scalar_bytes(object)
     class(*), intent(in), target :: object
+    integer, parameter :: wide = max(selected_char_kind("ISO_10646"), kind("a"))
+    scalar_bytes = raw_bytes(address_of(object), storage_size(object, c_size_t)/8)
+    ! Each has its own construct, as the two may be of one kind.
     select type (object)
     type is (character(*))
-      scalar_bytes = pack_bytes(object, filled)
-    class default
-      scalar_bytes = raw_bytes(address_of(object), storage_size(object, c_size_t)/8)
+      scalar_bytes%size = len(object, c_size_t)
+    end select
+    select type (object)
+    type is (character(*, kind=wide))
+      scalar_bytes%size = len(object, c_size_t)*(storage_size(char(0, wide), c_size_t)/8)
     end select
   end function
 

@@ -3,13 +3,14 @@ find_program(Python3_EXECUTABLE python3 REQUIRED)
 find_package(Python3 3.9 REQUIRED COMPONENTS Interpreter Development.Module)
 set(PYBIND11_NOPYTHON ON)
 find_package(pybind11 REQUIRED)
+find_package(Threads REQUIRED)
 
 set(package ${PROJECT_BINARY_DIR}/python/holdfast)
 Python3_add_library(holdfast_python MODULE WITH_SOABI
-  arguments.cpp batch.cpp ensemble_calls.cpp module.cpp outcomes.cpp)
+  arguments.cpp batch.cpp ensemble_calls.cpp exit.cpp module.cpp outcomes.cpp)
 set_target_properties(holdfast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
-target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers)
+target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers Threads::Threads)
 
 file(MAKE_DIRECTORY ${package})
 file(GLOB modules CONFIGURE_DEPENDS holdfast/*.py holdfast/*.pyi holdfast/py.typed)

@@ -22,7 +22,8 @@ constexpr int kOpBits = 4;
 template <class Number>
 Number number_of(py::handle number, const char* rule) {
   py::detail::make_caster<Number> caster;
-  if (!caster.load(number, /*convert=*/std::is_floating_point_v<Number>)) refuse(rule);
+  const auto load = [&] { return caster.load(number, std::is_floating_point_v<Number>); };
+  if (!parking_at_exit(load)) refuse(rule);
   return caster;
 }
 
@@ -39,10 +40,14 @@ bool holds_objects(const char* format) {
 // NumPy's masked array is a class written in Python, so other buffers are spared the look-up.
 bool hides_elements(py::handle data) {
   if (PyType_HasFeature(Py_TYPE(data.ptr()), Py_TPFLAGS_HEAPTYPE) == 0) return false;
-  const py::object masked = py::module_::import("sys").attr("modules").attr("get")("numpy.ma");
-  if (masked.is_none() || !py::isinstance(data, masked.attr("MaskedArray"))) return false;
-  const py::object mask = masked.attr("getmask")(data);
-  return py::module_::import("numpy").attr("count_nonzero")(mask).cast<size_t>() > 0;
+  PyObject* masked = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy.ma");
+  PyObject* numpy = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy");
+  if (masked == nullptr || numpy == nullptr) return false;
+  const Owned mask =
+      owned([&] { return PyObject_CallMethod(masked, "getmask", "(O)", data.ptr()); });
+  const Owned count =
+      owned([&] { return PyObject_CallMethod(numpy, "count_nonzero", "(O)", mask.get()); });
+  return PyObject_IsTrue(count.get()) != 0;
 }
 
 py::bytes packed(Py_buffer& view) {
@@ -107,7 +112,7 @@ void Argument::view(py::handle data, const char* what) {
   if (PyObject_CheckBuffer(data.ptr()) == 0) {
     refuse(std::string(what) + " must be bytes, an array of numbers or another buffer", data);
   }
-  if (PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO) != 0) {
+  if (parking_at_exit([&] { return PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO); }) != 0) {
     const std::string reason = py::str(py::error_already_set().value());
     refuse(std::string(what) + " cannot be used as bytes (" + reason +
            "); pass an array of plain numbers");
@@ -139,7 +144,7 @@ void Argument::keep_value(const Argument* before) {
                     std::memcmp(before->call.value, call.value, call.value_size) == 0;
   packed_ = same ? before->packed_ : packed(view_);
   call.value = PyBytes_AS_STRING(packed_.ptr());
-  PyBuffer_Release(&view_);
+  view_.release();
 }
 
 void Argument::take_buffer(py::handle data) {

@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "gil.h"
 #include "holdfast/holdfast.h"
 
 // From Python's objects to the C API's arguments. Errors raise InvalidArgument.
@@ -50,7 +51,10 @@ class Argument {
   struct View : Py_buffer {
     View() : Py_buffer{} {}
     View(const View&) = delete;
-    ~View() { PyBuffer_Release(this); }
+    ~View() { release(); }
+    void release() {
+      parking_at_exit([&] { PyBuffer_Release(this); });
+    }
   };
 
   void view(py::handle data, const char* what);

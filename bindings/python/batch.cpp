@@ -1,7 +1,5 @@
 #include "batch.h"
 
-#include <algorithm>
-
 #include "gil.h"
 #include "outcomes.h"
 
@@ -17,17 +15,21 @@ bool is_plain(py::handle source) {
 // A settle that ended Unavailable would say that its write never happened.
 bool has_settle(py::handle calls) {
   const py::int_ settle(static_cast<int>(HOLDFAST_SETTLE));
-  return std::any_of(calls.begin(), calls.end(), [&](py::handle call) {
-    return PyTuple_Check(call.ptr()) && PyTuple_GET_SIZE(call.ptr()) > 0 &&
-           settle.equal(py::handle(PyTuple_GET_ITEM(call.ptr(), 0)));
-  });
+  const Owned iterator = owned([&] { return PyObject_GetIter(calls.ptr()); });
+  while (const Owned call = owned([&] { return PyIter_Next(iterator.get()); })) {
+    if (PyTuple_Check(call.get()) && PyTuple_GET_SIZE(call.get()) > 0 &&
+        settle.equal(py::handle(PyTuple_GET_ITEM(call.get(), 0)))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
 
-Batch::Batch(const py::iterable& each, py::handle source, bool retries) {
+Batch::Batch(py::handle each, py::handle source, bool retries) {
   const bool plain = is_plain(source);
-  const size_t size = plain ? py::len(source) : 0;
+  const size_t size = plain ? parking_at_exit([&] { return py::len(source); }) : 0;
   if (size > HOLDFAST_MAX_BATCH) {
     calls.resize(HOLDFAST_MAX_BATCH + 1);  // The library refuses so many without reading them.
     return;
@@ -35,7 +37,8 @@ Batch::Batch(const py::iterable& each, py::handle source, bool retries) {
   calls.reserve(size);
   bool may_skip = plain && !retries;
   Pace pace;
-  for (const py::handle call : each) {
+  const Owned iterator = owned([&] { return PyObject_GetIter(each.ptr()); });
+  while (const Owned call = owned([&] { return PyIter_Next(iterator.get()); })) {
     if (pace.step() > HOLDFAST_LONGEST_CONVERSION && may_skip && !calls.empty() &&
         calls.size() < size) {
       may_skip = !each.is(source) || !has_settle(source);
@@ -46,7 +49,7 @@ Batch::Batch(const py::iterable& each, py::handle source, bool retries) {
       }
     }
     const Argument* before = arguments.empty() ? nullptr : &arguments.back();
-    Argument& argument = arguments.emplace_back(call.cast<py::tuple>());
+    Argument& argument = arguments.emplace_back(py::handle(call.get()).cast<py::tuple>());
     if (!plain) argument.keep_value(before);
     calls.push_back(argument.call);
     if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.

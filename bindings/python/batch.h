@@ -12,7 +12,7 @@ namespace holdfast::python {
 struct Batch {
   Batch() = default;
   // `source` is what the user gave, and `each` its calls. A store that `retries` has time for all.
-  Batch(const py::iterable& each, py::handle source, bool retries);
+  Batch(py::handle each, py::handle source, bool retries);
   Batch(const Batch&) = delete;
   ~Batch();
 

@@ -3,13 +3,13 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <map>
 #include <memory>
 
 #include "arguments.h"
 #include "batch.h"
 #include "ensemble_calls.h"
+#include "exit.h"
 #include "handle.h"
 #include "holdfast/store.h"
 #include "outcomes.h"
@@ -74,7 +74,7 @@ struct Queue {
   static constexpr size_t kCollected = 128;
 
   // Returns the first call's tag, and the one after the last's.
-  std::pair<uint64_t, uint64_t> submit(const py::iterable& each) {
+  std::pair<uint64_t, uint64_t> submit(py::handle each) {
     const auto batch = std::make_shared<Batch>(each, each, retries);
     const size_t count = batch->calls.size();
     const uint64_t first = next_tag;
@@ -84,10 +84,8 @@ struct Queue {
     const holdfast_result result = without_gil([&] {
       return holdfast_submit_converted(queue.get(), batch->calls.data(), count, batch->conversion);
     });
-    if (result.status != HOLDFAST_OK) {
-      if (count > 0) in_flight.erase(first);
-      raise(result);
-    }
+    if (result.status != HOLDFAST_OK && count > 0) in_flight.erase(first);
+    checked(result);
     return {first, first + count};
   }
 
@@ -172,19 +170,11 @@ struct Store {
     checked(without_gil([&] { return holdfast_close(store.get(), seconds); }));
   }
 
-  // Python's exit handlers cannot see the status that the process will exit with, but C's can.
-  // Returns whether one has been set. This object is then never freed.
-  [[nodiscard]] bool close_at_exit() const {
-#ifdef __GLIBC__
-    const auto close_unless_failed = [](int status, void* raw) {
-      if (status == 0) holdfast_close(static_cast<holdfast_store*>(raw), HOLDFAST_FOREVER);
-    };
-    if (on_exit(close_unless_failed, store.get()) != 0) return false;
+  // Returns whether the store will end at exit. This object is then never freed.
+  [[nodiscard]] bool close_at_exit(bool begins_early) const {
+    if (!end_at_exit(store.get(), begins_early)) return false;
     py::cast(this).release();
     return true;
-#else
-    return false;
-#endif
   }
 
   void leave(bool after_error) const {
@@ -209,7 +199,7 @@ struct Store {
     return returned(argument.answers, argument.delivered(result));
   }
 
-  [[nodiscard]] py::list batch(const py::iterable& each, py::handle source) const {
+  [[nodiscard]] py::list batch(py::handle each, py::handle source) const {
     const Batch batch(each, source, retries());
     std::vector<holdfast_result> raw(batch.calls.size());
     without_gil([&] {
@@ -223,7 +213,7 @@ struct Store {
     return batch.outcomes(raw);
   }
 
-  [[nodiscard]] Task start(const py::iterable& each, py::handle source) const {
+  [[nodiscard]] Task start(py::handle each, py::handle source) const {
     auto batch = std::make_unique<Batch>(each, source, retries());
     Handle<holdfast_task> task = create(holdfast_task_free, [&](holdfast_task** out) {
       return holdfast_start_converted(store.get(), batch->calls.data(), batch->calls.size(),

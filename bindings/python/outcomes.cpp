@@ -67,7 +67,10 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
   if (op == HOLDFAST_GET_INTO && result.size > 0) {
     message = py::str("{} ({} bytes)").format(message, result.size);
   }
-  py::object error = errors().attr(exception_name(result.status))(message);
+  const py::object type = errors().attr(exception_name(result.status));
+  const Owned made =
+      owned([&] { return PyObject_CallFunctionObjArgs(type.ptr(), message.ptr(), nullptr); });
+  auto error = py::reinterpret_borrow<py::object>(made.get());
   if (result.status == HOLDFAST_CONFLICT) error.attr("version") = result.version;
   if (result.status == HOLDFAST_UNKNOWN) error.attr("ticket") = ticket_of(op, result.ticket);
   return error;

@@ -64,7 +64,9 @@ class ArrayView {
       : raw_(detail::array_of<std::remove_const_t<T>>(order)) {
     const auto size = static_cast<std::int64_t>(std::ranges::size(elements));
     T* first = std::ranges::data(elements);
-    raw_.data = const_cast<std::remove_const_t<T>*>(first);
+    // An empty container may have no address, and a null one would ask a get to allocate.
+    static std::remove_const_t<T> none{};
+    raw_.data = size > 0 ? const_cast<std::remove_const_t<T>*>(first) : &none;
     raw_.dimensions = std::max(static_cast<int>(shape.size()), 1);
     raw_.shape[0] = size;
     double product = shape.empty() ? static_cast<double>(size) : 1;

@@ -29,6 +29,11 @@ HOLDFAST_API int holdfast_retries(const holdfast_store* store);
 HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key,
                                                        size_t key_size);
 
+/* Closes where no caller can be told of a failure, as in a destructor. If it ends FAILED, as after
+ * a last snapshot that could not be saved, the message goes to stderr, and a process that then
+ * exits with status 0 exits with 1 instead. */
+HOLDFAST_API void holdfast_close_implicitly(holdfast_store* store);
+
 /* Otherwise like holdfast_batch, holdfast_start and holdfast_submit. */
 HOLDFAST_API holdfast_status holdfast_batch_converted(holdfast_store* store,
                                                       const holdfast_call* calls, size_t count,

@@ -23,12 +23,23 @@ concept PlainRange = std::ranges::contiguous_range<Range> && std::ranges::sized_
 
 // NOLINTBEGIN(google-explicit-constructor): containers are meant to convert.
 
-// A value to store. A C string ends before its NUL.
+// A value to store. A container gives all of its bytes. A string literal, or a C string that is
+// given as a pointer, ends before its NUL.
 struct Bytes {
-  Bytes(const void* data, std::size_t size) : data(data), size(size) {}
-  Bytes(const char* text) : Bytes(std::string_view(text)) {}
+  constexpr Bytes(const void* data, std::size_t size) : data(data), size(size) {}
+  template <class Char>
+  requires std::is_same_v<const Char, const char> Bytes(Char* const& text)
+      : Bytes(std::string_view(text)) {}
+  // Any other array of const char could be text or data, and a guess would lose bytes. If the
+  // compiler stops here, write std::span(array) for all of it, or std::string_view(array) for text.
+  template <std::size_t Size>
+  consteval Bytes(const char (&literal_only_else_use_span_or_string_view)[Size])
+      : Bytes(literal_only_else_use_span_or_string_view,
+              literal_only_else_use_span_or_string_view[Size - 1] == '\0' ? Size - 1 : Size) {}
+  template <std::size_t Size>
+  Bytes(char (&array)[Size]) : Bytes(array, Size) {}
   template <PlainRange Range>
-  Bytes(const Range& range)
+  requires(!std::is_same_v<std::remove_extent_t<Range>, char>) Bytes(const Range& range)
       : Bytes(std::ranges::data(range),
               std::ranges::size(range) * sizeof(std::ranges::range_value_t<Range>)) {}
 
@@ -49,6 +60,11 @@ struct Buffer {
 };
 
 // NOLINTEND(google-explicit-constructor)
+
+struct KeyValue {
+  std::string_view key;
+  Bytes value;
+};
 
 // One call of a batch, a task or a queue. Its key and value must last until it is handed to the
 // store, and a buffer until its result is handed back.

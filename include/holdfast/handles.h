@@ -27,7 +27,8 @@ inline std::vector<Result> adopt(std::span<const holdfast_result> raw) {
 
 }  // namespace detail
 
-// A snapshot, a prefix erase or a started batch. Destroying it neither blocks nor cancels.
+// A snapshot, a prefix erase or a started batch. Destroying it does not block, and cancels only
+// its waits.
 class Task {
  public:
   explicit Task(holdfast_task* task, std::size_t calls = 0)
@@ -77,13 +78,15 @@ class Queue {
 };
 
 // A scan. Take pages with next(), or use `for (std::string_view key : cursor)`, which throws Error
-// rather than end early.
+// rather than end early. After a break, another loop or next() goes on with the following key.
 class Cursor {
  public:
   explicit Cursor(holdfast_cursor* cursor) : cursor_(cursor, holdfast_cursor_free) {}
 
   // A page, perhaps empty, that lasts until the next one; kNotFound after the last.
   Expected<std::span<const holdfast_entry>> next() {
+    if (is_first_seen_) skip_first();
+    if (!rest_.empty()) return {Result(), std::exchange(rest_, {})};
     const holdfast_entry* entries = nullptr;
     Result result(holdfast_cursor_next(cursor_.get(), &entries));
     const std::span<const holdfast_entry> page(entries, result.size());
@@ -95,34 +98,42 @@ class Cursor {
     using value_type = std::string_view;
     using difference_type = std::ptrdiff_t;
 
-    explicit Iterator(Cursor& cursor) : cursor_(&cursor) { refill(); }
-    std::string_view operator*() const { return {page_[0].key, page_[0].key_size}; }
+    explicit Iterator(Cursor& cursor) : cursor_(&cursor) { cursor.refill(); }
+    std::string_view operator*() const {
+      cursor_->is_first_seen_ = true;
+      return {cursor_->rest_[0].key, cursor_->rest_[0].key_size};
+    }
     Iterator& operator++() {
-      page_ = page_.subspan(1);
-      refill();
+      cursor_->skip_first();
+      cursor_->refill();
       return *this;
     }
     void operator++(int) { ++*this; }
-    bool operator==(std::default_sentinel_t /*end*/) const { return page_.empty(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return cursor_->rest_.empty(); }
 
    private:
-    void refill() {
-      while (page_.empty()) {
-        auto page = cursor_->next();
-        if (page.status() == Status::kNotFound) return;
-        page_ = page.value();
-      }
-    }
-
     Cursor* cursor_;
-    std::span<const holdfast_entry> page_;
   };
 
   Iterator begin() { return Iterator(*this); }
   static std::default_sentinel_t end() { return {}; }
 
  private:
+  void skip_first() {
+    rest_ = rest_.subspan(1);
+    is_first_seen_ = false;
+  }
+  void refill() {
+    do {
+      auto page = next();
+      if (page.status() == Status::kNotFound) return;
+      rest_ = page.value();
+    } while (rest_.empty());
+  }
+
   detail::Handle<holdfast_cursor> cursor_;
+  std::span<const holdfast_entry> rest_;  // Of the page that a loop has reached.
+  bool is_first_seen_ = false;
 };
 
 }  // namespace holdfast

@@ -1,13 +1,16 @@
 /* Holdfast's C API: a key/value store that lives in a parallel job and outlives its failing nodes.
  *
  * Keys     are 1 to 1,024 bytes and values 0 bytes to 64 MiB; both may hold any bytes. Inputs are
- *          copied before a function returns, so the caller may reuse them at once.
+ *          copied before a function returns, so the caller may reuse them at once. A key that
+ *          contains "\0holdfast1/" is the library's own, and cannot be written.
  * Versions are above 0. They rise with each write of a key and never repeat, even after an erase.
- * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout or
- *          the store has `retry_for`.
+ * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout,
+ *          hands this rank's copies over, or the store has `retry_for`.
  * Threads  may share every handle. Only a *_free function must not race with other uses of its
  *          handle. Handles may be freed in any order; once the store has closed or been freed,
  *          calls end with HOLDFAST_CLOSED. So do calls in a child made by fork().
+ *          pthread_cancel takes effect only in waits for a key, task, queue, barrier or claim.
+ *          A thread's floating-point traps and modes do not apply, and its flags do not change.
  * The library never aborts, writes to stdout or installs a signal handler. */
 #ifndef HOLDFAST_HOLDFAST_H
 #define HOLDFAST_HOLDFAST_H
@@ -143,7 +146,7 @@ HOLDFAST_API holdfast_result holdfast_open_snapshot(const char* path, holdfast_s
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
  * can take its copies, it serves on, as in holdfast_close. A process that exits with the store open
- * does the same. If the wait is interrupted, the rank serves on. */
+ * does the same. If the wait is interrupted, the rank goes on leaving. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* The same for a program that has failed and must end. If the hand-over is not done in 5 s, it
  * stops as soon as each of its copies has another holder that is up. So does a process that exits
@@ -198,7 +201,7 @@ HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* ke
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
  * CANCELLED. UNKNOWN again, and never UNAVAILABLE, means that nobody can tell yet; ask again.
  * INVALID_ARGUMENT is final: the ticket is another store's, too old, or from before a reset of its
- * key (docs/guarantees.md). Only the key can tell then. */
+ * key (docs/guarantees.md). Only the key can tell then. The calls of ensemble.h give no ticket. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
 
 /* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */
@@ -253,8 +256,8 @@ HOLDFAST_API holdfast_status holdfast_put_many(holdfast_store* store, const hold
 typedef struct holdfast_task holdfast_task;
 
 /* Starts a batch, and does not wait for it. The task is OK once every call has a result. While
- * calls under way fill their share of the memory budget, this and holdfast_submit wait for room;
- * calls that find none in time end UNAVAILABLE. */
+ * calls under way fill their share of the memory budget, or the rank is overloaded, this and
+ * holdfast_submit wait for room; calls that find none in time end UNAVAILABLE. */
 HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
                                             size_t count, holdfast_task** task);
 /* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that

@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "holdfast/holdfast.h"
@@ -34,7 +35,7 @@ inline const char* to_string(Status status) {
 }
 
 // Thrown only when asked for: by Result::check, by taking the value of a failed Expected, and by
-// iterating over a Cursor.
+// iterating over a Cursor or a Ledger.
 class Error : public std::runtime_error {
  public:
   Error(Status status, const std::string& message) : std::runtime_error(message), status_(status) {}
@@ -103,7 +104,11 @@ class [[nodiscard]] Expected {
 
   [[nodiscard]] Status status() const { return result_.status(); }
   [[nodiscard]] bool ok() const { return result_.ok(); }
-  explicit operator bool() const { return ok(); }
+  // For a bool, whether it is there and true, so that `if (claim.finish())` means what it says.
+  explicit operator bool() const {
+    if constexpr (std::is_same_v<T, bool>) return value_.value_or(false);
+    return ok();
+  }
   [[nodiscard]] const std::string& message() const { return result_.message(); }
 
   T& value() & {

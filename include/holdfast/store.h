@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "holdfast/binding.h"
 #include "holdfast/call.h"
 #include "holdfast/ensemble_handles.h"
 #include "holdfast/handles.h"
@@ -93,7 +94,7 @@ class Store {
   ~Store() {
     if (!store_) return;
     if (std::uncaught_exceptions() <= exceptions_) {
-      holdfast_close(raw(), HOLDFAST_FOREVER);
+      holdfast_close_implicitly(raw());
     } else {
       leave_after_error();
     }
@@ -143,7 +144,7 @@ class Store {
     return batch_over(keys, [](const auto& key) { return Call::get(key); });
   }
   // `pairs` is a container or a view of keys and values, such as a std::map.
-  template <class Pairs = std::vector<std::pair<std::string_view, Bytes>>>
+  template <class Pairs = std::vector<KeyValue>>
   [[nodiscard]] std::vector<Result> put_many(const Pairs& pairs) {
     return batch_over(pairs, [](const auto& pair) {
       const auto& [key, value] = pair;

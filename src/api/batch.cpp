@@ -30,7 +30,7 @@ void collect(Queue& queue, std::span<holdfast_result> results) {
     }
   }
   queue.take_in_place(results);
-  queue.session().block(checked_timeout(HOLDFAST_FOREVER), [&](Duration slice) {
+  queue.session().block_cancellably(checked_timeout(HOLDFAST_FOREVER), [&](Duration slice) {
     if (queue.uncollected() > 0 && queue.session().closing()) throw Failure(HOLDFAST_CLOSED);
     return finished(slice);
   });
@@ -58,7 +58,7 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_
 }
 
 void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,
-               holdfast_conversion conversion, std::span<holdfast_result> results) noexcept {
+               holdfast_conversion conversion, std::span<holdfast_result> results) {
   // A write that has started must get its own result.
   const ReserveAccess access(Need::kVital);
   std::ranges::fill(results, holdfast_result{});
@@ -66,7 +66,7 @@ void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast
     Queue queue(session);
     queue.submit(calls, conversion, CallSource::Pace::kAsNeeded);
     collect(queue, results);
-  } catch (...) {
+  } catch (const std::exception&) {
     const holdfast_result rest = result_of_exception();
     for (size_t index = 0; index < calls.size(); ++index) {
       if (results[index].message == nullptr) results[index] = reported(Shape(calls[index]), rest);

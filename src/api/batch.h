@@ -14,6 +14,6 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_
 
 // Gives every call a result, whatever happens, within 2 s, retry_for or a wait's timeout.
 void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,
-               holdfast_conversion conversion, std::span<holdfast_result> results) noexcept;
+               holdfast_conversion conversion, std::span<holdfast_result> results);
 
 }  // namespace holdfast::core

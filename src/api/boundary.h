@@ -7,6 +7,7 @@
 #include "api/process_exit.h"
 #include "api/session.h"
 #include "base/memory_reserve.h"
+#include "runtime/caller_state.h"
 
 // What the files of the C API share.
 
@@ -20,6 +21,8 @@ namespace holdfast::core {
 template <class Body>
 holdfast_result guarded(const Body& body) {
   if (!prepare_to_throw()) return result_of(HOLDFAST_FAILED);
+  const CallerState caller;
+  renew_exit_watch();
   const InsideLibrary inside;
   const ReserveAccess access(Need::kOptional);
   try {
@@ -81,6 +84,7 @@ holdfast_result create(Handle** out, const Make& make) {
 // In a forked child a handle is left alone: its threads and locks are the parent's.
 template <class Handle>
 void destroy(Handle* handle) {
+  const CallerState caller;
   if (handle != nullptr && !handle->session->forked()) delete handle;
 }
 

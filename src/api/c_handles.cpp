@@ -98,7 +98,7 @@ int holdfast_task_done(holdfast_task* task) {
 holdfast_result holdfast_task_wait(holdfast_task* task, double timeout) {
   return guarded([&] {
     const auto ended = [&](Duration slice) { return task->task->ended(slice); };
-    if (!usable(task).session->block(checked_timeout(timeout), ended)) {
+    if (!usable(task).session->block_cancellably(checked_timeout(timeout), ended)) {
       return result_of(HOLDFAST_TIMEOUT);
     }
     return numbered(task->task->outcome());
@@ -138,7 +138,7 @@ holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results
     if (room.empty()) throw Failure(HOLDFAST_INVALID_ARGUMENT, "give room for at least one result");
     size_t count = 0;
     const bool in_time =
-        usable(queue).session->block(checked_timeout(timeout), [&](Duration slice) {
+        usable(queue).session->block_cancellably(checked_timeout(timeout), [&](Duration slice) {
           queue->queue.wait_for(1, slice);
           count = queue->queue.take(room);
           return count > 0 || queue->queue.uncollected() == 0;

@@ -83,6 +83,11 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
   return guarded([&] { session_of(store)->close(checked_timeout(timeout)); });
 }
 
+void holdfast_close_implicitly(holdfast_store* store) {
+  const holdfast_result result = holdfast_close(store, HOLDFAST_FOREVER);
+  if (result.status == HOLDFAST_FAILED) fail_at_exit(result.message);
+}
+
 void holdfast_leave(holdfast_store* store) {
   guarded([&] { session_of(store)->leave(Leaving::kInGoodOrder, /*interruptible=*/true); });
 }
@@ -128,8 +133,9 @@ holdfast_result holdfast_status_json(holdfast_store* store, double interval) {
   return guarded([&] {
     Session& session = *session_of(store);
     const auto read = [&] {
+      const ViewPtr view = session.fetch_view();
       const Session::Work work(session);
-      return read_job(session.endpoint(), session.fetch_view());
+      return read_job(session.endpoint(), view);
     };
     const Duration pause = checked_timeout(interval);
     const Reading earlier = read();

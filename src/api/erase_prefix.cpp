@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <thread>
 
 #include "api/failure.h"
@@ -21,8 +22,6 @@ using namespace std::chrono_literals;
 
 constexpr size_t kWindowCalls = 4096;
 constexpr size_t kWindowPages = 32;
-// Every key is promised to be usable again within this time of a failure.
-constexpr auto kPatience = 30s;
 
 // Keys of one range that are erased by one write, whose value stays small.
 using List = std::span<const ItemView>;
@@ -52,12 +51,16 @@ Call call_to_erase(List list) {
 
 class Eraser {
  public:
-  Eraser(Endpoint& endpoint, const CallOptions& options) : endpoint_(endpoint), options_(options) {}
+  Eraser(Endpoint& endpoint, const CallOptions& options, Duration patience)
+      : endpoint_(endpoint), options_(options), patience_(std::max(patience, options.retry_for)) {}
 
   // The scan goes on while earlier pages are erased, so that all ranges work at once.
   int64_t run(Scanner& scanner) {
     std::vector<ScannedPage> pages;
+    uint64_t pages_read = 0;
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
+      if (scanner.pages_read() > pages_read) failing_since_.reset();
+      pages_read = scanner.pages_read();
       if (status != Status::kOk) {
         finish_until(0);
         if (scanner.is_lost() && options_.knows_lost) throw Failure(HOLDFAST_LOST);
@@ -73,10 +76,7 @@ class Eraser {
   }
 
  private:
-  struct Target {
-    const ItemView* item;
-    bool maybe_erased = false;
-  };
+  using Target = const ItemView*;
 
   // Touched only under the endpoint's lock. It may outlive the eraser.
   struct Answers {
@@ -121,23 +121,36 @@ class Eraser {
 
   // Adds the keys of the lists that failed to `open`.
   void await(const StartedPage& started, std::vector<Target>& open) {
-    std::vector<Outcome> outcomes(started.lists.size(), {Status::kUnknown});
-    endpoint_.drive(
-        [&] {
-          std::ranges::copy(started.answers->outcomes, outcomes.begin());
-          return started.answers->awaited == 0;
-        },
-        kLongestCall);
-    for (size_t index = 0; index < outcomes.size(); ++index) {
-      const Status status = outcomes[index].status;
-      if (status == Status::kOk || status == Status::kConflict) {
-        erased_ += outcomes[index].number;
-        last_progress_ = Clock::now();
+    while (!endpoint_.drive([&] { return started.answers->awaited == 0; }, kLongestCall)) continue;
+    for (size_t index = 0; index < started.lists.size(); ++index) {
+      const List list = started.lists[index];
+      const Outcome outcome = settled(started.answers->outcomes[index], list.front().key);
+      if (outcome.status == Status::kOk || outcome.status == Status::kConflict) {
+        erased_ += outcome.number;
+        failing_since_.reset();
       } else {
-        for (const ItemView& item : started.lists[index]) {
-          open.push_back({&item, status == Status::kUnknown});
-        }
+        for (const ItemView& item : list) open.push_back(&item);
       }
+    }
+  }
+
+  // A key's absence does not tell who erased it, so only an erase's own outcome is counted.
+  Outcome settled(Outcome outcome, std::string_view key) {
+    const uint64_t ticket = outcome.ticket;
+    if (outcome.status != Status::kUnknown) return outcome;
+    while (true) {
+      outcome = endpoint_.run({.op = Op::kSettle, .argument = ticket});
+      if (outcome.status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
+      if (outcome.status == Status::kInvalid) {
+        throw Failure(HOLDFAST_UNAVAILABLE,
+                      "the outcome of some erases can no longer be known; erase the prefix again");
+      }
+      if (outcome.status != Status::kUnknown && outcome.status != Status::kUnavailable)
+        return outcome;
+      if (options_.knows_lost && endpoint_.run({.key = std::string(key)}).is_lost) {
+        throw Failure(HOLDFAST_LOST);
+      }
+      tolerate(outcome.status);
     }
   }
 
@@ -157,10 +170,9 @@ class Eraser {
     while (!targets.empty()) {
       std::vector<Call> calls;
       calls.reserve(targets.size());
-      for (const Target& target : targets) {
-        calls.push_back({.op = Op::kEraseIf,
-                         .key = std::string(target.item->key),
-                         .argument = target.item->version});
+      for (const Target target : targets) {
+        calls.push_back(
+            {.op = Op::kEraseIf, .key = std::string(target->key), .argument = target->version});
       }
       std::vector<Outcome> outcomes(calls.size());
       endpoint_.run(calls, outcomes);
@@ -173,14 +185,14 @@ class Eraser {
     std::vector<Target> open;
     Status failure = Status::kOk;
     for (size_t index = 0; index < targets.size(); ++index) {
-      const auto& [item, maybe_erased] = targets[index];
-      const Status status = outcomes[index].status;
-      if (outcomes[index].is_lost && options_.knows_lost) throw Failure(HOLDFAST_LOST);
+      const Outcome outcome = settled(outcomes[index], targets[index]->key);
+      const Status status = outcome.status;
+      if (outcome.is_lost && options_.knows_lost) throw Failure(HOLDFAST_LOST);
       if (status == Status::kOk || status == Status::kConflict || status == Status::kNotFound) {
-        if (status == Status::kOk || (maybe_erased && outcomes[index].version == 0)) ++erased_;
-        last_progress_ = Clock::now();
+        if (status == Status::kOk) ++erased_;
+        failing_since_.reset();
       } else {
-        open.push_back({item, maybe_erased || status == Status::kUnknown});
+        open.push_back(targets[index]);
         failure = status;
       }
     }
@@ -188,31 +200,32 @@ class Eraser {
     return open;
   }
 
-  void tolerate(Status status) const {
+  void tolerate(Status status) {
     if (status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
-    const Duration patience = std::max<Duration>(kPatience, options_.retry_for);
-    if (std::chrono::ceil<Duration>(Clock::now() - last_progress_) > patience) {
+    if (!failing_since_) failing_since_ = Clock::now();
+    if (-time_until(*failing_since_) > patience_) {
       throw Failure(HOLDFAST_UNAVAILABLE,
                     fmt::format("erased {} keys, but others were unavailable for {} s; see "
                                 "`holdfast status`, then erase the prefix again",
-                                erased_, patience / 1s));
+                                erased_, patience_ / 1s));
     }
     std::this_thread::sleep_for(20ms);
   }
 
   Endpoint& endpoint_;
   CallOptions options_;
+  Duration patience_;
   std::deque<StartedPage> started_;
   int64_t erased_ = 0;
-  Clock::time_point last_progress_ = Clock::now();
+  std::optional<Clock::time_point> failing_since_;  // With no progress in between.
 };
 
 }  // namespace
 
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
-                     const CallOptions& options) {
+                     const CallOptions& options, Duration patience) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint, options).run(scanner);
+  return Eraser(endpoint, options, patience).run(scanner);
 }
 
 }  // namespace holdfast::core

@@ -85,7 +85,10 @@ holdfast_result result_of_exception() noexcept {
     holdfast_result result =
         translate(Shape(holdfast_call{.op = HOLDFAST_PUT}), Outcome(failed.outcome));
     if (result.status == HOLDFAST_UNKNOWN) {
-      result.message = "a write of this call may or may not have happened; repeat the call";
+      // The ticket would settle one write of a series, and pass for the outcome of all.
+      result.ticket = 0;
+      result.message =
+          "a write of this call may or may not have happened; repeat the call, as it has no ticket";
     }
     return result;
   } catch (const ForkedError& error) {

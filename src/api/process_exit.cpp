@@ -2,6 +2,8 @@
 
 #include <cxxabi.h>
 
+#include <bit>
+#include <cstdio>
 #include <cstdlib>
 
 #include "api/boundary.h"
@@ -17,6 +19,8 @@ struct Opened {
 };
 std::atomic<const Opened*> last_opened;
 std::atomic<Leaving> exit_leaving = Leaving::kNo;
+std::atomic<bool> has_untold_failure = false;
+std::atomic<uint32_t> calls_since_open = UINT32_MAX;
 
 ThreadSlot<const InsideLibrary>& innermost_call() {
   static ThreadSlot<const InsideLibrary> slot;
@@ -44,6 +48,7 @@ void abandon_interrupted_call() {
 [[gnu::destructor]] void hand_over_all() {
   if (last_opened == nullptr) return;
   [[maybe_unused]] const bool can_throw = prepare_to_throw();  // It must go on regardless.
+  const CallerState caller;
   abandon_interrupted_call();
   if (innermost_call().get() != nullptr) return;
   const InsideLibrary inside;
@@ -61,7 +66,11 @@ void hand_over_quickly() {
 }
 
 [[maybe_unused]] void on_exit_status(int status, void* /*unused*/) {
+  // glibc lets a handler call exit: the remaining ones run, and the later status counts.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (status == 0 && has_untold_failure.exchange(false)) std::exit(EXIT_FAILURE);
   if (status != 0) exit_leaving = Leaving::kAfterError;
+  const CallerState caller;
   abandon_interrupted_call();
 }
 
@@ -76,12 +85,26 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   auto* opened = new Opened{session, last_opened};
   while (!last_opened.compare_exchange_weak(opened->earlier, opened)) continue;
+  calls_since_open = 0;
   if (opened->earlier != nullptr) return;
   std::at_quick_exit(hand_over_quickly);
   watch_exit_status();
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
   // destructors of its thread, and a handler that one of those adds is the latest of all.
   abi::__cxa_thread_atexit(watch_exit_status, nullptr, &exit_leaving);
+}
+
+void fail_at_exit(const char* message) {
+  std::fprintf(stderr, "holdfast: %s\n", message);
+  has_untold_failure = true;
+}
+
+// The thread that exits may not be the one that opened. A handler cannot be removed, so this adds
+// one ever more rarely.
+void renew_exit_watch() {
+  constexpr uint32_t kLastCall = 1 << 12;
+  if (calls_since_open.load(std::memory_order_relaxed) >= kLastCall) return;
+  if (std::has_single_bit(++calls_since_open)) watch_exit_status();
 }
 
 Leaving leaving_at_exit() { return exit_leaving; }

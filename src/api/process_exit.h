@@ -11,6 +11,13 @@ class Session;
 // Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
 void hand_over_at_exit(const std::shared_ptr<Session>& session);
 
+// Says why on stderr, and turns an exit status of 0 into 1.
+void fail_at_exit(const char* message);
+
+// Every call of the program's does this first. It keeps the handler that learns the exit status
+// ahead of those that the program adds after open, such as the destructor of a static store.
+void renew_exit_watch();
+
 // How ranks must leave instead of closing, once the program has called exit with an error or from
 // within a call. Otherwise kNo.
 Leaving leaving_at_exit();

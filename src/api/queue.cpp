@@ -1,11 +1,11 @@
 #include "api/queue.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <deque>
-#include <iterator>
+#include <list>
 #include <optional>
+#include <set>
 
 #include "api/failure.h"
 #include "api/translate.h"
@@ -15,10 +15,23 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kFarOff = std::chrono::hours(24 * 365);  // Added to a clock, it still fits.
+// A caller that submits on and on before it collects still gets this long for each submit.
+constexpr Duration kLeastWaitForRoom = std::chrono::milliseconds(100);
+
+using Times = std::multiset<Clock::time_point>;
+
+Clock::time_point first_of(const Times& times) {
+  return times.empty() ? Clock::time_point::max() : *times.begin();
+}
 
 constexpr const char* kNotStarted =
     "time ran out before this call started, as too many others were under way; repeat it, or set "
     "retry_for";
+
+constexpr const char* kOnlyGets =
+    "a snapshot can only be read and scanned; for other calls, restore it into a job";
+constexpr const char* kUnreadable =
+    "a file of the snapshot is damaged or cannot be read; get the key alone to see which";
 
 // The time that a binding spent converting these calls, which counts against their deadline. It is
 // capped, so that one slow conversion leaves its call time to run.
@@ -26,103 +39,128 @@ Duration time_of(holdfast_conversion conversion) {
   return checked_timeout(std::min(conversion.seconds, HOLDFAST_LONGEST_CONVERSION));
 }
 
+const char* fault_for(const holdfast_call& call, const CallOptions& options) {
+  const bool is_get = call.op == HOLDFAST_GET || call.op == HOLDFAST_GET_INTO;
+  return options.is_snapshot && !is_get ? kOnlyGets : fault_in(call);
+}
+
 }  // namespace
 
-struct Queue::Finished {
+// One call. All that it needs is allocated by its submit, so it can end in a process without
+// memory.
+struct Queue::Member {
   holdfast_result result(bool knows_lost) {
-    if (fault != nullptr) return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), shape.tag);
+    if (fault != nullptr) return tagged(result_of(fault_status, fault), shape.tag);
     holdfast_result result = translate(shape, std::move(outcome), knows_lost);
     if (!started && result.status == HOLDFAST_UNAVAILABLE) result.message = kNotStarted;
     return result;
   }
+  [[nodiscard]] bool is_error() const {
+    return outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown;
+  }
 
-  Shape shape;
-  uint32_t index;  // In its submit.
+  Shape shape{holdfast_call{}};
+  Group* group = nullptr;
+  uint32_t index = 0;  // In its submit.
   bool started = false;
+  const char* fault = nullptr;  // Why the call could not be made. A literal.
+  holdfast_status fault_status = HOLDFAST_INVALID_ARGUMENT;
   Outcome outcome{Status::kUnavailable};
-  const char* fault = nullptr;  // Why the call is invalid.
-  // If it ended unavailable or unknown: when the time that it was given began.
-  std::optional<Clock::time_point> error_began;
+  std::optional<Times::iterator> timeout;  // Of a wait that has not finished, or has failed.
+  Member* next = nullptr;                  // To be collected.
+};
+
+// The calls of one submit. It must not own the session, as it may die on the rank's thread.
+struct Queue::Group {
+  Clock::time_point began;
+  std::vector<Member> members;
+  std::vector<uint32_t> valid;  // Their indices.
+  // Neither counts waits, as they could hold up close for ever.
+  size_t busy = 0;
+  std::atomic<size_t> running = 0;  // Started, and not finished.
+  bool is_away = false;             // The submit runs the user's code, which may call close.
+  std::optional<Session::Work> work;
+  size_t uncollected = 0;
+  size_t uncollected_plain = 0;  // Those that are no waits.
+  std::list<std::shared_ptr<Group>>::iterator place;
 };
 
 struct Queue::Mailbox {
-  void post(Finished&& call) {
-    const std::scoped_lock lock(mutex);
-    if (call.error_began) errors.insert(*call.error_began);
-    finished.push_back(std::move(call));
-    count = finished.size();
+  void post(Member& member) {
+    if (is_dropped) return;
+    (last != nullptr ? last->next : first) = &member;
+    last = &member;
+    errors += member.is_error() && member.fault == nullptr ? 1 : 0;
+    ++count;
   }
 
-  // Returns when the oldest busy group or uncollected error began.
-  Clock::time_point add_busy(Clock::time_point began) {
+  void finish(Member& member, Outcome&& outcome) {
     const std::scoped_lock lock(mutex);
-    busy.insert(began);
-    return errors.empty() ? *busy.begin() : std::min(*busy.begin(), *errors.begin());
-  }
-  void remove_busy(Clock::time_point began) {
-    const std::scoped_lock lock(mutex);
-    busy.erase(busy.find(began));
+    Group& group = *member.group;
+    if (!is_dropped) member.outcome = std::move(outcome);
+    if (member.timeout) {
+      if (!member.is_error()) timeouts.erase(*std::exchange(member.timeout, {}));
+      --waits;
+    } else {
+      group.running -= member.started ? 1 : 0;
+      if (--group.busy == 0) busy.erase(busy.find(group.began));
+      if (group.busy == 0 || (group.is_away && group.running == 0)) group.work.reset();
+    }
+    post(member);
   }
 
-  void add_wait(Clock::time_point timeout) {
-    const std::scoped_lock lock(mutex);
-    timeouts.insert(timeout);
+  Member pop() {
+    Member member = std::move(*first);
+    Group& group = *member.group;
+    first = member.next;
+    if (first == nullptr) last = nullptr;
+    --count;
+    errors -= member.is_error() && member.fault == nullptr ? 1 : 0;
+    if (member.timeout) timeouts.erase(*member.timeout);
+    if (member.shape.op != HOLDFAST_WAIT && --group.uncollected_plain == 0) {
+      uncollected.erase(uncollected.find(group.began));
+    }
+    if (--group.uncollected == 0) groups.erase(group.place);
+    return member;
   }
-  void remove_wait(Clock::time_point timeout) {
-    const std::scoped_lock lock(mutex);
-    timeouts.erase(timeouts.find(timeout));
-  }
-  Clock::time_point first_timeout() {
-    const std::scoped_lock lock(mutex);
-    return timeouts.empty() ? Clock::time_point::max() : *timeouts.begin();
+
+  // A submit waits for room only until the oldest call's deadline, so that the caller can collect
+  // that call in time. A wait's time counts from its timeout. While all is well, a caller that
+  // leaves results for longer than the bound is not collecting by turns, and they do not count.
+  [[nodiscard]] Duration patience(Clock::time_point began) const {
+    const auto left_of = [](Clock::time_point start) { return time_until(start) + kCallDeadline; };
+    const Duration strict = left_of(std::min({began, first_of(busy), first_of(timeouts)}));
+    const Duration for_results = left_of(std::min(began, first_of(uncollected)));
+    if (errors > 0) return std::min(strict, for_results);
+    if (for_results < kCallDeadline - kPromisedBound) return strict;
+    return std::min(strict, std::max(for_results, kLeastWaitForRoom));
   }
 
   std::mutex mutex;
-  absl::btree_multiset<Clock::time_point> busy;      // When those groups began.
-  absl::btree_multiset<Clock::time_point> timeouts;  // Of the waits that have not finished.
-  absl::btree_multiset<Clock::time_point> errors;    // The `error_began` of those in `finished`.
-  std::deque<Finished> finished;
+  std::list<std::shared_ptr<Group>> groups;  // Those with uncollected calls.
+  Times busy;                                // When the groups with unfinished calls began.
+  Times uncollected;                         // Likewise. Neither counts waits.
+  Times timeouts;
+  Member* first = nullptr;  // Of those that have finished.
+  Member* last = nullptr;
+  size_t errors = 0;  // Among them.
   std::atomic<size_t> count = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
-};
-
-// The valid calls of one submit. It must not own the session, as it may die on the rank's thread.
-struct Queue::Group {
-  struct Member {
-    Shape shape;
-    uint32_t index;
-    bool started = false;
-    Clock::time_point timeout;  // Of a wait.
-  };
-
-  void finish(const Member& member, Outcome&& outcome) {
-    const bool is_wait = member.shape.op == HOLDFAST_WAIT;
-    Finished call{member.shape, member.index, member.started, std::move(outcome)};
-    if (call.outcome.status == Status::kUnavailable || call.outcome.status == Status::kUnknown) {
-      call.error_began = is_wait ? member.timeout : began;
-    }
-    mailbox->post(std::move(call));
-    if (is_wait) {
-      mailbox->remove_wait(member.timeout);
-      --mailbox->waits;
-    } else if (--busy == 0) {
-      mailbox->remove_busy(began);
-      work.reset();
-    }
-  }
-
-  std::shared_ptr<Mailbox> mailbox;
-  Clock::time_point began;
-  std::vector<Member> members;
-  size_t busy = 0;  // Waits do not count, as they could hold up close for ever.
-  std::optional<Session::Work> work;
+  bool is_dropped = false;
 };
 
 Queue::Queue(std::shared_ptr<Session> session)
     : session_(std::move(session)), mailbox_(std::make_shared<Mailbox>()) {}
 
 Queue::~Queue() {
-  if (mailbox_->waits > 0 && !session_->forked()) session_->endpoint().cancel_waits(mailbox_.get());
+  if (session_->forked()) return;
+  {
+    const std::scoped_lock lock(mailbox_->mutex);
+    mailbox_->is_dropped = true;
+    while (mailbox_->first != nullptr) mailbox_->pop();
+    mailbox_->groups.clear();
+  }
+  if (mailbox_->waits > 0) session_->endpoint().cancel_waits(mailbox_.get());
 }
 
 void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion conversion,
@@ -137,56 +175,104 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "more than 131072 calls would be in flight; collect some, or start fewer");
   }
-  const size_t converted = calls.size() - std::min(calls.size(), conversion.skipped);
-  group->mailbox = mailbox_;
-  group->began = began;
-  group->members.reserve(converted);
+  if (calls.empty()) return;
 
-  // From here on every call must get its result.
   const ReserveAccess access(Need::kVital);
-  const bool is_alone = (uncollected_ += calls.size()) == 1;
-  const Duration retry_for = session_->call_options().retry_for;
+  const size_t converted = calls.size() - std::min(calls.size(), conversion.skipped);
+  group->began = began;
+  group->uncollected = calls.size();
+  group->members.reserve(calls.size());
+  group->valid.reserve(converted);
+  Times timeouts;
   for (uint32_t index = 0; index < calls.size(); ++index) {
     const holdfast_call& call = calls[index];
-    if (index >= converted) {
-      mailbox_->post({Shape(call), index});
-    } else if (const char* fault = fault_in(call)) {
-      mailbox_->post({.shape = Shape(call), .index = index, .fault = fault});
+    Member& member = group->members.emplace_back(Member{Shape(call), group.get(), index});
+    group->uncollected_plain += call.op != HOLDFAST_WAIT ? 1 : 0;
+    if (index < converted) member.fault = fault_for(call, session_->call_options());
+    if (index >= converted || member.fault != nullptr) continue;
+    group->valid.push_back(index);
+    if (call.op == HOLDFAST_WAIT) {
+      member.timeout =
+          timeouts.insert(began + std::min<Duration>(checked_timeout(call.timeout), kFarOff));
     } else {
-      group->members.push_back({Shape(call), index});
-      if (call.op == HOLDFAST_WAIT) {
-        const auto timeout = began + std::min<Duration>(checked_timeout(call.timeout), kFarOff);
-        mailbox_->add_wait(group->members.back().timeout = timeout);
-      } else {
-        ++group->busy;
-      }
+      ++group->busy;
     }
   }
-  mailbox_->waits += group->members.size() - group->busy;
-  // Wait for room only until the oldest call's deadline, so that the caller gets its result in
-  // time. A wait's time counts from its timeout. An error counts until it is collected, or a rank
-  // that is cut off would hold it back for one more deadline with each submit. A success does not,
-  // so that a caller may submit for as long as it likes before it collects.
-  auto oldest = group->busy > 0 ? mailbox_->add_busy(began) : began;
-  if (mailbox_->waits > 0) oldest = std::min(oldest, mailbox_->first_timeout());
+  std::list place{group};
+  group->place = place.begin();
+  Times busy = group->busy > 0 ? Times{began} : Times{};
+  Times uncollected = group->uncollected_plain > 0 ? Times{began} : Times{};
   if (group->busy == 0) group->work.reset();
+  const Duration retry_for = session_->call_options().retry_for;
+  std::function<bool()> asks_user;
+  if (is_patient(retry_for)) asks_user = [this, own = group.get()] { return gives_up(*own); };
+  std::function<void(size_t, Outcome &&)> done = [group, mailbox = mailbox_](size_t turn,
+                                                                             Outcome&& outcome) {
+    mailbox->finish(group->members[group->valid[turn]], std::move(outcome));
+  };
 
-  const auto charge = [&](size_t place) { return charge_of(calls[group->members[place].index]); };
-  const auto copy = [&](size_t place) {
-    group->members[place].started = true;
-    Call call = translate(calls[group->members[place].index]);
+  // From here on every call must get its result.
+  const bool is_alone = (uncollected_ += calls.size()) == 1;
+  Duration patience = time_until(began) + retry_for;
+  {
+    const std::scoped_lock lock(mailbox_->mutex);
+    mailbox_->groups.splice(mailbox_->groups.end(), place);
+    mailbox_->busy.merge(busy);
+    mailbox_->uncollected.merge(uncollected);
+    mailbox_->waits += timeouts.size();
+    mailbox_->timeouts.merge(timeouts);
+    if (!is_patient(retry_for)) patience = mailbox_->patience(began);
+    for (Member& member : group->members) {
+      if (member.index >= converted || member.fault != nullptr) mailbox_->post(member);
+    }
+  }
+
+  if (session_->call_options().is_snapshot) return read_snapshot(*group, calls);
+  const auto charge = [&](size_t turn) { return charge_of(calls[group->valid[turn]]); };
+  const auto copy = [&](size_t turn) {
+    Call call = translate(calls[group->valid[turn]]);
     call.retry_for = retry_for;
     call.is_alone = is_alone;
+    group->members[group->valid[turn]].started = true;
+    group->running += call.op != Op::kWait ? 1 : 0;
     return call;
   };
-  std::function<bool()> gives_up;
-  if (is_patient(retry_for)) gives_up = [this] { return is_interrupted(); };
-  session_->endpoint().start(
-      {group->members.size(), charge, copy, pace, -time_until(began), mailbox_.get(),
-       time_until(oldest) + std::max(kCallDeadline, retry_for), retry_for, std::move(gives_up)},
-      [group](size_t place, Outcome&& outcome) {
-        group->finish(group->members[place], std::move(outcome));
-      });
+  session_->endpoint().start({group->valid.size(), charge, copy, pace, -time_until(began),
+                              mailbox_.get(), patience, retry_for, std::move(asks_user)},
+                             std::move(done));
+}
+
+// Each get is made alone, so that a damaged file fails only those that need it.
+void Queue::read_snapshot(Group& group, std::span<const holdfast_call> calls) {
+  for (const uint32_t index : group.valid) {
+    Member& member = group.members[index];
+    Outcome outcome{Status::kUnavailable};
+    try {
+      outcome = session_->endpoint().run(translate(calls[index]));
+    } catch (const std::exception&) {
+      member.fault = kUnreadable;
+      member.fault_status = HOLDFAST_FAILED;
+    }
+    mailbox_->finish(member, std::move(outcome));
+  }
+}
+
+// The user's code may close the store. That waits for the calls that have started, and not for the
+// rest, which only this thread could start.
+bool Queue::gives_up(Group& group) {
+  std::unique_lock lock(mailbox_->mutex);
+  group.is_away = true;
+  if (group.running == 0) group.work.reset();
+  lock.unlock();
+  const bool is_asked_to = is_interrupted();
+  lock.lock();
+  group.is_away = false;
+  try {
+    if (!group.work && group.busy > 0) group.work.emplace(*session_);
+  } catch (const std::exception&) {
+    return true;
+  }
+  return is_asked_to;
 }
 
 bool Queue::is_interrupted() {
@@ -207,38 +293,33 @@ bool Queue::wait_for(size_t count, Duration timeout) {
 }
 
 // Results are made outside the lock, as copying a value to a buffer must not hold up the rank.
-std::vector<Queue::Finished> Queue::take_finished(size_t most) {
-  const std::scoped_lock lock(mailbox_->mutex);
-  auto& finished = mailbox_->finished;
-  const auto end = finished.begin() + static_cast<ptrdiff_t>(std::min(most, finished.size()));
-  std::vector taken(std::make_move_iterator(finished.begin()), std::make_move_iterator(end));
-  finished.erase(finished.begin(), end);
-  for (const Finished& call : taken) {
-    if (call.error_began) mailbox_->errors.erase(mailbox_->errors.find(*call.error_began));
+size_t Queue::take_each(size_t most, absl::FunctionRef<void(size_t, holdfast_result)> place) {
+  constexpr size_t kAtOnce = 64;
+  size_t count = 0;
+  while (count < most && mailbox_->count > 0) {
+    absl::InlinedVector<Member, kAtOnce> taken;
+    {
+      const std::scoped_lock lock(mailbox_->mutex);
+      while (mailbox_->first != nullptr && taken.size() < std::min(kAtOnce, most - count)) {
+        taken.push_back(mailbox_->pop());
+      }
+      uncollected_ -= taken.size();
+    }
+    for (Member& call : taken) place(call.index, call.result(session_->call_options().knows_lost));
+    count += taken.size();
   }
-  mailbox_->count = finished.size();
-  uncollected_ -= taken.size();
-  return taken;
+  return count;
 }
 
 size_t Queue::take(std::span<holdfast_result> results) {
-  std::vector<Finished> taken = take_finished(results.size());
-  const bool knows_lost = session_->call_options().knows_lost;
-  std::ranges::transform(taken, results.begin(),
-                         [&](Finished& call) { return call.result(knows_lost); });
-  return taken.size();
+  size_t next = 0;
+  return take_each(results.size(),
+                   [&](size_t /*index*/, holdfast_result result) { results[next++] = result; });
 }
 
 size_t Queue::take_in_place(std::span<holdfast_result> results) {
-  constexpr size_t kAtOnce = 64;
-  size_t count = 0;
-  while (mailbox_->count > 0) {
-    for (Finished& call : take_finished(kAtOnce)) {
-      results[call.index] = call.result(session_->call_options().knows_lost);
-      ++count;
-    }
-  }
-  return count;
+  return take_each(SIZE_MAX,
+                   [&](size_t index, holdfast_result result) { results[index] = result; });
 }
 
 }  // namespace holdfast::core

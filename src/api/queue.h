@@ -38,11 +38,13 @@ class Queue {
   [[nodiscard]] Session& session() const { return *session_; }
 
  private:
-  struct Finished;
+  struct Member;
   struct Mailbox;
   struct Group;
 
-  std::vector<Finished> take_finished(size_t most);
+  size_t take_each(size_t most, absl::FunctionRef<void(size_t index, holdfast_result)> place);
+  void read_snapshot(Group& group, std::span<const holdfast_call> calls);
+  bool gives_up(Group& group);
 
   std::shared_ptr<Session> session_;
   std::shared_ptr<Mailbox> mailbox_;  // Outlives the queue while calls are in flight.

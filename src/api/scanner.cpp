@@ -86,6 +86,7 @@ void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
       unread_.push_back(position);
       continue;
     }
+    ++pages_read_;
     if (!page->items.empty()) pages.push_back({outcome.value, std::move(page->items)});
     if (!page->last)
       unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});

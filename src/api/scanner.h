@@ -28,6 +28,8 @@ class Scanner {
   Status step(std::vector<ScannedPage>& pages);
   // Whether the last range that could not be read has lost every copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
+  // Also those that had no key with the prefix.
+  [[nodiscard]] uint64_t pages_read() const { return pages_read_; }
 
  private:
   struct Position {
@@ -46,6 +48,7 @@ class Scanner {
   bool is_lost_ = false;
   std::deque<Position> unread_;
   size_t asked_ = 0;
+  uint64_t pages_read_ = 0;
   std::shared_ptr<Arrivals> arrivals_;  // Outlives the scanner while pages are on their way.
   Status failure_ = Status::kOk;        // Not reported yet.
 };

@@ -7,6 +7,7 @@
 
 #include "api/failure.h"
 #include "api/process_exit.h"
+#include "runtime/caller_state.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -16,8 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxJobs = 64;
 
-ViewImage view_from(Endpoint& endpoint, Duration retry_for = {}) {
-  const Outcome outcome = endpoint.run({.op = Op::kView, .retry_for = retry_for});
+ViewImage image_in(const Outcome& outcome) {
   if (outcome.status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
   auto image = decode_value<ViewImage>(outcome.value);
   if (outcome.status != Status::kOk || !image) {
@@ -43,14 +43,32 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
       writer_(std::move(writer)),
       local_(dynamic_cast<LocalRank*>(endpoint_.get())),
       rank_(local_ != nullptr ? static_cast<int>(local_->self().rank.value) : -1),
-      size_(local_ != nullptr ? local_->layout()->size() : view_from(*endpoint_).ranks.size()),
+      size_(local_ != nullptr ? local_->layout()->size()
+                              : image_in(endpoint_->run({.op = Op::kView})).ranks.size()),
       interrupted_(std::move(interrupted)),
       process_(getpid()) {}
 
+// It asks again and again, so that the user can interrupt in between.
+ViewImage Session::fetch_image() const {
+  Outcome outcome;
+  const Duration retry_for = call_options_.retry_for;
+  block(is_patient(retry_for) ? retry_for : 0s, [&](Duration slice) {
+    const auto next_try = Clock::now() + slice;
+    outcome = endpoint_->run({.op = Op::kView});
+    if (outcome.status != Status::kUnavailable) return true;
+    std::this_thread::sleep_until(next_try);
+    return false;
+  });
+  return image_in(outcome);
+}
+
 std::vector<Rank> Session::down_ranks() {
-  const Work work(*this);
-  if (local_ != nullptr) return local_->down_ranks();
-  const ViewImage image = view_from(*endpoint_, call_options_.retry_for);
+  if (closing_) throw Failure(HOLDFAST_CLOSED);
+  if (local_ != nullptr) {
+    const Work work(*this);
+    return local_->down_ranks();
+  }
+  const ViewImage image = fetch_image();
   std::vector<Rank> down;
   for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
     if (image.ranks[rank].is_down()) down.push_back({rank});
@@ -61,7 +79,7 @@ std::vector<Rank> Session::down_ranks() {
 ViewPtr Session::fetch_view() {
   if (call_options_.is_snapshot)
     throw std::invalid_argument("a snapshot is no job, and has no ranks");
-  return View::from_image(view_from(*endpoint_, call_options_.retry_for));
+  return View::from_image(fetch_image());
 }
 
 bool Session::forked() const { return getpid() != process_; }
@@ -78,6 +96,15 @@ bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for
     if (interrupted_ && interrupted_()) throw Failure(HOLDFAST_INTERRUPTED);
   }
   return true;
+}
+
+bool Session::block_cancellably(Duration timeout,
+                                absl::FunctionRef<bool(Duration)> wait_for) const {
+  return block(timeout, [&](Duration slice) {
+    if (wait_for(slice)) return true;
+    if (slice > 0s) CallerState::allow_cancellation();
+    return false;
+  });
 }
 
 std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> job) {
@@ -158,10 +185,12 @@ void Session::leave(Leaving how, bool interruptible) {
 
 // The only place that stops the rank.
 bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
+  const auto deadline = Clock::now() + timeout;
   const auto is_let_go = [&](Duration slice) { return way_out_.wait_for(slice); };
   if (!(interruptible ? block(timeout, is_let_go) : is_let_go(kSlice))) return false;
   const std::scoped_lock lock(mutex_);
   if (stopped_.exchange(true)) return true;
+  if (local_ != nullptr) local_->stop_within(time_until(deadline));
   endpoint_->shutdown();
   if (writer_) writer_->stop();
   if (autosaver_) autosaver_->stop();

@@ -82,6 +82,8 @@ class Session {
   // Repeats `wait_for(slice)` until it is true or `timeout` has passed, and returns it. Throws
   // Failure if the user interrupts between slices.
   bool block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const;
+  // The same for a wait that pthread_cancel may end. Not for close, which destructors call.
+  bool block_cancellably(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const;
   // Runs `job` on a thread of its own, as Work. It must end once its calls end kClosed.
   // If the system refuses a thread, vital jobs take turns on one from the reserve.
   std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
@@ -106,6 +108,7 @@ class Session {
     Thread thread;
   };
 
+  [[nodiscard]] ViewImage fetch_image() const;
   [[nodiscard]] bool finish_work(Duration timeout) const;
   bool stop_when_let_go(Duration timeout, bool interruptible);
 

@@ -6,6 +6,7 @@
 #include "api/scanner.h"
 #include "api/session.h"
 #include "peer/peer.h"
+#include "runtime/caller_state.h"
 
 namespace holdfast::core {
 namespace {
@@ -58,6 +59,7 @@ class SessionFlight final : public Client::Flight {
       return taken;
     }
     if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
+    if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
     if (!is_users_ || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);

@@ -6,6 +6,7 @@
 
 #include "api/failure.h"
 #include "recipes/array_head.h"
+#include "recipes/hidden_keys.h"
 #include "runtime/bulk_yield.h"
 #include "runtime/call_source.h"
 
@@ -65,15 +66,23 @@ void check_batch_size(size_t calls) {
 
 const char* fault_in(const holdfast_call& call) {
   if (static_cast<size_t>(call.op) >= kOps.size()) return "the call's op is not a holdfast_op";
-  if (call.op == HOLDFAST_SETTLE) return nullptr;
+  if (call.op == HOLDFAST_SETTLE) {
+    return call.ticket != 0 ? nullptr
+                            : "there is no ticket to settle; repeat an ensemble call that ended "
+                              "unknown, and after any other read the key";
+  }
   if (call.key_size == 0) return "the key is empty; a key has 1 to 1024 bytes";
   if (call.key_size > kMaxKeyBytes) return "the key is too long; a key has 1 to 1024 bytes";
   if (call.key == nullptr) return "the key is a null pointer";
+  if ((stores_value(call.op) || call.op == HOLDFAST_ADD) && is_hidden({call.key, call.key_size})) {
+    return "the key contains \"\\0holdfast1/\", which marks the library's own keys; change it";
+  }
   if (stores_value(call.op) && call.value_size > kMaxValueBytes) {
     return "the value is larger than 64 MiB (67108864 bytes); split it over several keys";
   }
   if (stores_value(call.op) && call.value == nullptr && call.value_size > 0) {
-    return "the value is a null pointer or, in Fortran, an array of the wrong or no known size";
+    return "the value is a null pointer or, in Fortran, an array of the wrong or no known size, "
+           "or polymorphic; copy that to a plain array";
   }
   if (stores_value(call.op) &&
       ArrayHead::names_chunks({static_cast<const char*>(call.value), call.value_size})) {
@@ -81,7 +90,8 @@ const char* fault_in(const holdfast_call& call) {
            "array with get_array and put_array";
   }
   if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
-    return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size";
+    return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size, "
+           "or polymorphic; copy that to a plain array";
   }
   if (call.op == HOLDFAST_WAIT && !duration_of(call.timeout)) return kBadTimeout;
   return nullptr;

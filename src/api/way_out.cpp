@@ -23,8 +23,10 @@ bool WayOut::open_on(const Outcome& outcome) {
 void WayOut::ask_to_close(Duration timeout) {
   if (open_ != 0) return;
   const ReserveAccess access(Need::kVital);
-  endpoint_.start({.op = Op::kClose, .timeout = timeout},
-                  [this](Outcome&& outcome) { open_on(outcome); });
+  endpoint_.start({.op = Op::kClose, .timeout = timeout}, [this, timeout](Outcome&& outcome) {
+    if (outcome.status == Status::kUnavailable) refused_close_ = timeout;
+    open_on(outcome);
+  });
 }
 
 void WayOut::ask_to_leave(Leaving how) noexcept {
@@ -50,6 +52,13 @@ void WayOut::send_leave() noexcept {
 
 bool WayOut::wait_for(Duration timeout) noexcept {
   send_leave();
+  if (const Duration again = refused_close_.exchange({}); again > Duration{} && !is_leaving()) {
+    try {
+      ask_to_close(again);
+    } catch (const std::exception&) {
+      refused_close_ = again;
+    }
+  }
   const auto whole = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec span{whole.count(), std::chrono::nanoseconds(timeout - whole).count()};
   const InsideLibrary asleep(/*may_hold_locks=*/false);

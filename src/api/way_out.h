@@ -32,6 +32,7 @@ class WayOut {
   std::atomic<uint32_t> open_;  // A futex.
   std::atomic<Leaving> wanted_ = Leaving::kNo;
   std::atomic<Leaving> sent_ = Leaving::kNo;
+  std::atomic<Duration> refused_close_{};  // Its timeout, if the rank had no memory for it.
 };
 
 }  // namespace holdfast::core

@@ -112,7 +112,11 @@ BlockPool::~BlockPool() {
 
 char* BlockPool::allocate(size_t size) {
   do {
-    if (char* block = try_allocate(size)) return block;
+    try {
+      if (char* block = try_allocate(size)) return block;
+    } catch (const std::bad_alloc&) {
+      // The caller may be one that waits for memory, which it must not do with the pool locked.
+    }
   } while (ReserveAccess::make_room());
   throw std::bad_alloc();
 }

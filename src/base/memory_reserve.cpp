@@ -105,5 +105,6 @@ void reserve::refill(uint64_t bytes) {
 bool reserve::is_whole() { return slices_held == kReserveSlices; }
 bool reserve::is_drawn_on() { return !is_whole() && ever_filled; }
 bool reserve::is_critical() { return slices_held < kReserveSlices / 2 && ever_filled; }
+bool reserve::is_exhausted() { return slices_held < kReserveSlices / 4 && ever_filled; }
 
 }  // namespace holdfast::core

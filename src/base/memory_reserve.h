@@ -52,6 +52,7 @@ void refill(uint64_t bytes);
 bool is_whole();
 bool is_drawn_on();  // Filled, and no longer whole.
 bool is_critical();
+bool is_exhausted();  // So little is left that a step may have to wait for memory.
 
 }  // namespace reserve
 }  // namespace holdfast::core

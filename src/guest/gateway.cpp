@@ -66,7 +66,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   } else if (const auto* done = std::get_if<GuestDone>(&packet)) {
     on_done(*guest, done->number);
   } else if (std::holds_alternative<Echo>(packet)) {
-    answer(guest, packet);
+    answer(guest, Echo{machine_.is_cut_off()});
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
@@ -80,7 +80,8 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
     return answer(guest, GuestOutcome{request.number, {Status::kInvalid}});
   }
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
-  const Duration longest = std::clamp<Duration>(request.call.retry_for, kPromisedBound, 24h);
+  const Duration longest =
+      std::clamp<Duration>(request.call.retry_for, kPromisedBound, std::chrono::years(10));
   const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, longest);
   const uint64_t number = request.number;
   if (request.call.value.is_refused()) return answer(guest, GuestOutcome{number, {Status::kFull}});
@@ -261,7 +262,8 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
     }
   };
   const CallId id =
-      machine_.calls.add(op, std::make_shared<PendingCalls::Group>(PendingCalls::Group{done}));
+      machine_.calls.add(op, std::make_shared<PendingCalls::Group>(
+                                 PendingCalls::Group{.done = done, .is_machines = true}));
   if (op == Op::kWait) guest->waits[number] = id;
   machine_.submit(id, std::move(asked.request.call), reactor_.now() - asked.began);
 }
@@ -289,7 +291,7 @@ void Gateway::pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t 
 }
 
 void Gateway::answer(const ClientPtr& guest, const Packet& packet) {
-  if (replaced_() || !guest->connection->send(packet)) dismiss(guest);
+  if (is_out_() || !guest->connection->send(packet)) dismiss(guest);
 }
 
 void Gateway::hold(Client& guest, uint64_t number, uint64_t bytes) {

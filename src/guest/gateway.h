@@ -18,14 +18,15 @@ namespace holdfast::core {
 // waits here too, and takes none of that room.
 class Gateway {
  public:
-  // Once `replaced` holds, guests are dropped unanswered, so that they move on to another rank.
+  // `is_out` says that this rank has ended while the job may run on. Its outcomes would then pass
+  // for the job's, so guests are dropped unanswered, and move on as they do after a crash.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
-          std::function<bool()> replaced, std::function<Progress()> launched,
+          std::function<bool()> is_out, std::function<Progress()> launched,
           std::function<const View&()> view)
       : machine_(machine),
         reactor_(reactor),
         self_(self),
-        replaced_(std::move(replaced)),
+        is_out_(std::move(is_out)),
         launched_(std::move(launched)),
         view_(std::move(view)) {}
 
@@ -91,7 +92,7 @@ class Gateway {
   Machine& machine_;
   const Reactor& reactor_;
   const Member& self_;
-  std::function<bool()> replaced_;
+  std::function<bool()> is_out_;
   std::function<Progress()> launched_;
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;

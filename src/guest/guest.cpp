@@ -129,33 +129,63 @@ void Guest::search() {
   review_.set_after(kReviewInterval);
 }
 
-// The contacts on record change as ranks die and restart.
+// The contacts on record change as ranks die and restart. Refusals may come from a firewall, so
+// they are no reason to stop dialing.
 void Guest::review_search() {
   if (attached_ && pending_.empty()) return search_.reset();
   review_.set_after(kReviewInterval);
   if (!search_) return;
-  background_.post([directory = directory_, latest = latest_] {
-    auto job = directory.read_job();
-    const std::lock_guard lock(latest->mutex);
-    latest->job = std::move(job);
-  });
-  const std::lock_guard lock(latest_->mutex);
-  if (!latest_->job) return;
-  const bool same_job = latest_->job->secret == job_.secret;
-  // A job that was killed has not finished, but its ranks refuse and the record goes no further.
-  const bool was_killed = search_->all_refused() && (!same_job || have_all_exited(*latest_->job));
-  if (attached_ && (latest_->job->has_finished(job_.secret) || was_killed)) {
-    job_ended_ = true;
-    search_.reset();
-    for (const CallId id : pending_ids()) give_up(id);
-  } else if (same_job && !pinned_ && *latest_->job != job_) {
-    job_ = *latest_->job;
-    search();
+  bool starts_again = attached_ && search_->all_refused();
+  if (news_ && news_->has_come) {
+    const std::shared_ptr<RecordNews> news = std::exchange(news_, nullptr);
+    if (attached_ && has_job_ended(*news)) {
+      job_ended_ = true;
+      search_.reset();
+      for (const CallId id : pending_ids()) give_up(id);
+      return;
+    }
+    // Until it has attached, the guest is for whichever job runs in the directory.
+    const bool is_wanted =
+        news->job && (news->job->secret == job_.secret || (!attached_ && !news->job->finished));
+    if (is_wanted && !pinned_ && *news->job != job_) {
+      job_ = *news->job;
+      starts_again = true;
+    }
   }
+  // A read that a background task has dropped is no longer shared.
+  if (!news_ || (news_.use_count() == 1 && !news_->has_come)) read_record();
+  if (starts_again) search();
+}
+
+void Guest::read_record() {
+  news_ = std::make_shared<RecordNews>();
+  background_.post([directory = directory_, news = news_] {
+    news->job = directory.read_job();
+    // Ranks that replace the listed ones change the record, so it must stay the same throughout.
+    news->have_all_exited =
+        news->job && have_all_exited(*news->job) && directory.read_job() == news->job;
+    news->has_come = true;
+  });
+}
+
+// A job that was killed has not finished, but its ranks refuse and its record goes no further. If
+// only the listed ranks of a larger job have died, the others need a moment to write a new one.
+bool Guest::has_job_ended(const RecordNews& news) {
+  constexpr Duration kNewRecordTime = 10s;
+  if (!news.job) return false;
+  if (news.job->has_finished(job_.secret)) return true;
+  if (news.job->secret != job_.secret) return search_->all_refused();
+  const bool is_unchanged = *news.job == job_ || pinned_;
+  exited_since_ =
+      news.have_all_exited && is_unchanged ? std::min(exited_since_, reactor_.now()) : kNever;
+  const bool lists_all = news.job->contacts.size() < kMaxContacts;
+  return exited_since_ != kNever && (lists_all || reactor_.now() - exited_since_ >= kNewRecordTime);
 }
 
 void Guest::use(ConnectionPtr gateway) {
   search_.reset();
+  news_.reset();
+  exited_since_ = kNever;
   gateway_ = std::move(gateway);
   gateway_->on.ended = [this](Ending) { lose_gateway(); };
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
@@ -178,7 +208,8 @@ void Guest::on_packet(Packet&& packet) {
     link_->on(std::move(*envelope));
   } else if (const auto* held = std::get_if<GuestHeld>(&packet)) {
     on_held(held->number);
-  } else if (std::holds_alternative<Echo>(packet)) {
+  } else if (const auto* echo = std::get_if<Echo>(&packet)) {
+    echo->is_cut_off ? seek_better_gateway() : better_search_.reset();
     if (echoes_.empty()) return;
     window_->on_answer(echoes_.front(), reactor_.now());
     echoes_.pop_front();
@@ -192,6 +223,7 @@ void Guest::lose_gateway() {
   for (Contact& contact : job_.contacts) {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
+  better_search_.reset();
   writes_.drop_grant();
   grant_asked_ = false;
   recall_calls();
@@ -202,7 +234,10 @@ void Guest::lose_gateway() {
 
 // A paused gateway keeps its connection, so only an echo shows that it is gone.
 void Guest::watch_gateway() {
-  if (pending_.empty()) return echo_sent_.reset();
+  if (pending_.empty()) {
+    better_search_.reset();
+    return echo_sent_.reset();
+  }
   review_.set_after(kReviewInterval);
   if (!echo_sent_ || gateway_->last_heard() > echo_sent_) {
     echo_sent_ = reactor_.now();
@@ -210,6 +245,21 @@ void Guest::watch_gateway() {
   } else if (reactor_.now() - *echo_sent_ >= kGuestSilence && !pinned_) {
     lose_gateway();
   }
+}
+
+// The gateway is kept until another rank answers. Questions about the job stay with it, as it may
+// be all that is left.
+void Guest::seek_better_gateway() {
+  if (pinned_ || (better_search_ && !better_search_->all_refused())) return;
+  const auto needs_job = [](const auto& entry) { return entry.second.call.op <= Op::kScan; };
+  if (std::ranges::none_of(pending_, needs_job)) return;
+  JobRecord others = job_;
+  std::erase_if(others.contacts,
+                [&](const Contact& contact) { return contact.rank == gateway_->peer().rank; });
+  better_search_.emplace(reactor_, std::move(others), Address{}, [this](ConnectionPtr got) {
+    lose_gateway();
+    use(std::move(got));
+  });
 }
 
 std::vector<CallId> Guest::pending_ids() const {
@@ -220,6 +270,7 @@ std::vector<CallId> Guest::pending_ids() const {
 
 void Guest::stop(std::string_view /*failure*/) {
   search_.reset();
+  better_search_.reset();
   link_.reset();
   gateway_.reset();
 }

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <mutex>
+#include <atomic>
 
 #include "directory/job_search.h"
 #include "flow/answer_sizes.h"
@@ -52,10 +52,11 @@ class Guest final : public Machine {
     std::optional<Outcome> answer;  // While its value is on the way.
     bool is_settling = false;       // A write with retry_for that a lost gateway may have made.
   };
-  // Filled by a background task, as reading the file may block.
-  struct LatestRecord {
-    std::mutex mutex;
+  // What the job's record showed. A background task fills it, as reading the file may block.
+  struct RecordNews {
+    std::atomic<bool> has_come = false;
     std::optional<JobRecord> job;
+    bool have_all_exited = false;  // The ranks that it lists, while it was the latest.
   };
 
   void await_job(const GuestConfig& config, Time deadline);
@@ -64,10 +65,13 @@ class Guest final : public Machine {
   void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();
+  void read_record();
+  bool has_job_ended(const RecordNews& news);
   void use(ConnectionPtr gateway);
   void on_packet(Packet&& packet);
   void lose_gateway();
   void watch_gateway();
+  void seek_better_gateway();
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
 
@@ -84,6 +88,7 @@ class Guest final : public Machine {
   void on_answer(GuestOutcome&& answer);
   void pull_answer(CallId id, const BlockHandle& handle);
   bool tries_again(CallId id, const Outcome& outcome);
+  void send_again(CallId id);
   void recall_calls();
   [[nodiscard]] bool may_have_happened(CallId id) const;
   void land(Pending& pending);
@@ -96,9 +101,11 @@ class Guest final : public Machine {
   JobRecord job_;
   bool attached_ = false;
   bool job_ended_ = false;
-  bool pinned_ = false;  // To one rank.
-  std::shared_ptr<LatestRecord> latest_ = std::make_shared<LatestRecord>();
+  bool pinned_ = false;               // To one rank.
+  std::shared_ptr<RecordNews> news_;  // While a read is under way.
+  Time exited_since_ = kNever;
   std::optional<JobSearch> search_;
+  std::optional<JobSearch> better_search_;  // While the gateway is cut off.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
   std::optional<Time> echo_sent_;

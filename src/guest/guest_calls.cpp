@@ -247,37 +247,57 @@ void Guest::on_answer(GuestOutcome&& answer) {
 }
 
 // The gateway does the waiting that retry_for asks for. Only the guest can give a write that was
-// cancelled a new name.
+// cancelled a new name. Returns whether the outcome has been dealt with.
 bool Guest::tries_again(CallId id, const Outcome& outcome) {
   Pending& pending = pending_[id];
   Call& call = pending.call;
   const Status status = outcome.status;
-  const bool has_failed = pending.is_settling ? status == Status::kCancelled
-                                              : status == Status::kUnavailable && !outcome.is_lost;
-  if (pending.is_settling && (status == Status::kUnavailable || status == Status::kInvalid)) {
-    give_up(id);
-  } else if (!has_failed || !is_patient(call.retry_for) || call.op == Op::kSettle) {
-    return false;
-  } else if (reactor_.now() + kCallDeadline / 2 >= pending.deadline) {
-    finish(id, {Status::kUnavailable});
-  } else {
-    land(pending);
+  const bool is_refused = status == Status::kUnavailable && !outcome.is_lost;
+  if (!is_patient(call.retry_for)) return false;
+  if (pending.is_settling && status != Status::kCancelled && !is_refused) {
+    // These are about the settle, and would be taken to mean that the write never happened.
+    const bool untold =
+        status == Status::kUnavailable || status == Status::kInvalid || status == Status::kClosed;
+    if (untold) give_up(id);
+    return untold;
+  }
+  if (!pending.is_settling && !is_refused) return false;
+  if (!pending.is_settling || status == Status::kCancelled) {
     if (const auto author = std::exchange(call.author, {})) writes_.release(author->id);
     pending.is_settling = false;
-    line(call.value.large()).push_front(id, call.is_alone);
   }
+  send_again(id);
   return true;
+}
+
+// With too little time for another try, the call waits for its deadline.
+void Guest::send_again(CallId id) {
+  Pending& pending = pending_[id];
+  land(pending);
+  pending.answer.reset();
+  if (reactor_.now() + kCallDeadline / 2 >= pending.deadline) return;
+  line(pending.call.value.large()).push_front(id, pending.call.is_alone);
 }
 
 void Guest::pull_answer(CallId id, const BlockHandle& handle) {
   Pending& pending = pending_[id];
   pending.flight.block = handle.block;
-  const auto is_wanted = [this, id] { return pending_.contains(id); };
+  const auto is_wanted = [this, id, block = handle.block] {
+    const auto found = pending_.find(id);
+    return found != pending_.end() && found->second.flight.block == block;
+  };
   const auto on_arrival = [=, this](const Value& value, BlockReceiver::Arrival arrival) {
     if (arrival == BlockReceiver::Arrival::kBegun || !is_wanted()) return;
+    Pending& own = pending_[id];
     // The caller may keep its values for ever, so they must not use up the reserve.
-    if (value.is_refused() || reserve::is_critical()) return give_up(id);
-    Outcome outcome = pending_[id].answer.value_or(Outcome{});
+    if (value.is_refused() || reserve::is_critical()) {
+      if (!is_patient(own.call.retry_for) && arrival != BlockReceiver::Arrival::kLost) {
+        return give_up(id);
+      }
+      gateway_->send(GuestDone{id});
+      return send_again(id);
+    }
+    Outcome outcome = own.answer.value_or(Outcome{});
     outcome.value = value;
     finish(id, std::move(outcome));
   };

@@ -371,6 +371,8 @@ Membership::Membership(Context& context, Router& router,
 
 Membership::~Membership() = default;
 
+bool Membership::is_cut_off() const { return roles_->isolation_.hears_nobody(); }
+
 void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;
   if (roles.context_.view->has_abandoned(epoch)) return;

@@ -21,6 +21,11 @@ bool can_be_cancelled(const Call& call) {
   return call.op == Op::kWait || is_patient(call.retry_for);
 }
 
+// Calls with retry_for do not expire together, and their callers' room bounds them.
+size_t most_pending(const Call& call) {
+  return call.op != Op::kWait && is_patient(call.retry_for) ? SIZE_MAX : kMaxPending;
+}
+
 Status status_without_memory(const Call& call) {
   const bool stores = is_write(call.op) && (call.op == Op::kAdd || call.value.size() > 0);
   return stores ? Status::kFull : Status::kUnavailable;
@@ -38,7 +43,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (pending_like(op) >= kMaxPending) {
+  if (pending_like(op) >= most_pending(call)) {
     return context_.host.complete(id, {Status::kUnavailable});
   }
   if (lacks_memory_for(call)) {

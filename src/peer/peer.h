@@ -38,6 +38,7 @@ class Peer {
   // Whether a restart or a recovery has put this process out of the job for good.
   [[nodiscard]] bool replaced() const;
   [[nodiscard]] bool job_ended() const;
+  [[nodiscard]] bool is_cut_off() const;
   // As in Context.
   [[nodiscard]] Time awake() const;
   [[nodiscard]] bool has_exited(Member who) const;

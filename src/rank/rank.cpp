@@ -84,7 +84,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] LaunchId launch() const { return launch_of(net_.identity.secret); }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
+  void stop_within(Duration time) { stop_by_ = after(read_clock(), time); }
+
   [[nodiscard]] Intake intake() const override { return peer_->intake(); }
+  [[nodiscard]] bool is_cut_off() const override { return peer_->is_cut_off(); }
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
     if (call.op == Op::kHome) {
@@ -138,7 +141,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     gateway_.close();
     links_.reset();
     // The application may go on to remove the job's directory, or to start another job in it.
-    peer_->job_ended() ? background_.finish(kLastRecordWait) : background_.finish();
+    const Duration usual = peer_->job_ended() ? kLastRecordWait : BackgroundTasks::kPatience;
+    background_.finish(std::min(usual, stop_by_.load() - read_clock()));
   }
 
  private:
@@ -220,7 +224,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Gateway gateway_{*this,
                    net_.reactor,
                    net_.identity.self,
-                   [this] { return peer_->replaced(); },
+                   [this] { return peer_->replaced() || (has_stopped && !peer_->job_ended()); },
                    [this] { return describe_launch(); },
                    [this]() -> const View& { return peer_->view(); }};
   std::optional<Peer> peer_;
@@ -232,6 +236,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Time next_drain_;
   std::shared_ptr<LastRecord> record_ = std::make_shared<LastRecord>();
   bool stopping_ = false;
+  std::atomic<Time> stop_by_ = kNever;
 };
 
 class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
@@ -242,6 +247,7 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
     loop().locked([&] { look(machine().peer()); });
   }
   bool abandon_own_wait() override { return loop().abandon_own_wait(); }
+  void stop_within(Duration time) override { machine().stop_within(time); }
   std::vector<Rank> down_ranks() override {
     std::vector<Rank> down;
     inspect([&](const Peer& peer) {

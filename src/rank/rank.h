@@ -17,6 +17,8 @@ class LocalRank : public Endpoint {
   virtual void inspect(const std::function<void(const Peer&)>& look) = 0;
   // As in Loop.
   virtual bool abandon_own_wait() = 0;
+  // Limits how long shutdown waits for the job's directory.
+  virtual void stop_within(Duration time) = 0;
   [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;
   [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
   [[nodiscard]] virtual Member self() const = 0;

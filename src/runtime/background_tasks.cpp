@@ -2,8 +2,8 @@
 
 #include <condition_variable>
 #include <deque>
+#include <exception>
 #include <mutex>
-#include <system_error>
 
 namespace holdfast::core {
 namespace {
@@ -39,12 +39,13 @@ struct BackgroundTasks::Queue {
 BackgroundTasks::BackgroundTasks() : queue_(std::make_shared<Queue>()) {}
 
 BackgroundTasks::~BackgroundTasks() {
-  if (!finish()) thread_.detach();
+  if (!finish(is_stuck_ ? std::chrono::seconds(0) : kPatience)) thread_.detach();
 }
 
-bool BackgroundTasks::finish(std::chrono::seconds patience) {
+bool BackgroundTasks::finish(std::chrono::microseconds patience) {
   std::unique_lock lock(queue_->mutex);
-  return queue_->finished.wait_for(lock, patience, [&] { return !queue_->running; });
+  is_stuck_ = !queue_->finished.wait_for(lock, patience, [&] { return !queue_->running; });
+  return !is_stuck_;
 }
 
 void BackgroundTasks::post(std::function<void()> task) {
@@ -53,8 +54,8 @@ void BackgroundTasks::post(std::function<void()> task) {
   queue_->tasks.push_back(std::move(task));
   try {
     keep_running(Need::kOptional);
-  } catch (const std::system_error&) {
-    // At the limit of threads, the task waits for the next one to be posted.
+  } catch (const std::exception&) {
+    // At the limit of threads or of memory, the task waits for the next one to be posted.
   }
 }
 

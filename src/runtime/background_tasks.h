@@ -12,8 +12,11 @@ namespace holdfast::core {
 // The thread exists only while there is something to do.
 class BackgroundTasks {
  public:
+  static constexpr std::chrono::seconds kPatience{2};
+
   BackgroundTasks();
-  // Waits a short while for those that remain, so a task must own all that it uses.
+  // Waits a short while for those that remain, unless finish already has, so a task must own all
+  // that it uses.
   ~BackgroundTasks();
 
   // Drops the task if too many wait.
@@ -21,7 +24,7 @@ class BackgroundTasks {
   // For a task that must not be dropped or delayed. Throws if the thread cannot start.
   void post_vital(std::function<void()> task);
   // Waits for all that has been posted, and returns whether it is done.
-  bool finish(std::chrono::seconds patience = std::chrono::seconds(2));
+  bool finish(std::chrono::microseconds patience = kPatience);
 
  private:
   struct Queue;
@@ -29,6 +32,7 @@ class BackgroundTasks {
 
   std::shared_ptr<Queue> queue_;
   Thread thread_;
+  bool is_stuck_ = false;  // The last finish ran out of time.
 };
 
 }  // namespace holdfast::core

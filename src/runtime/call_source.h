@@ -38,6 +38,8 @@ struct CallSource {
   Duration retry_for{};               // That of the calls.
   // Asked now and then, outside the lock, while calls with retry_for wait for room. May be empty.
   std::function<bool()> gives_up;
+  // Set for a call that closes or leaves, which goes ahead however short memory is.
+  enum class Ending : uint8_t { kNo, kInGoodOrder, kAfterError } ending = Ending::kNo;
 };
 
 // Calls `use` with a source that moves from `calls`.
@@ -48,7 +50,12 @@ inline void with_source_of(std::span<Call> calls, absl::FunctionRef<void(const C
     charges.push_back(charge_for(call.op == Op::kWait, call.key.size(), call.value.size()));
   const auto charge = [&](size_t index) { return charges[index]; };
   const auto copy = [&](size_t index) { return std::move(calls[index]); };
-  use({calls.size(), charge, copy});
+  CallSource source{calls.size(), charge, copy};
+  if (!calls.empty() && (calls[0].op == Op::kClose || calls[0].op == Op::kLeave)) {
+    const bool has_failed = calls[0].op == Op::kLeave && calls[0].argument == kAfterError;
+    source.ending = has_failed ? CallSource::Ending::kAfterError : CallSource::Ending::kInGoodOrder;
+  }
+  use(source);
 }
 
 }  // namespace holdfast::core

@@ -1,11 +1,11 @@
 #include "runtime/loop.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "base/errors.h"
 #include "flow/deadlines.h"
 #include "runtime/bulk_yield.h"
+#include "runtime/caller_state.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,19 +16,23 @@ constexpr Duration kPollInterval = 200us;
 constexpr Duration kPause = 20ms;
 constexpr int kMaxPollsAfterPause = 8;
 constexpr int kTriesForOwnLock = 2000;
-constexpr Duration kLongestWaitForMemory = 1500ms;
+// A program that has failed frees no memory any more. Its rank then ends as in a crash.
+constexpr Duration kWaitForMemoryAfterError = 30s;
 
 }  // namespace
 
-Loop::Visit::Visit(Loop& loop) : loop_(loop) {
-  ++loop.callers_;
-  loop.mutex_.lock();
-  loop.burst_.enter(loop.reactor_.tick());
+Loop::Visit::Visit(Loop& loop) : loop_(loop) { loop.enter(); }
+Loop::Visit::~Visit() { loop_.leave(); }
+
+void Loop::enter() {
+  ++callers_;
+  mutex_.lock();
+  burst_.enter(reactor_.tick());
 }
 
-Loop::Visit::~Visit() {
-  loop_.hand_over();
-  loop_.mutex_.unlock();
+void Loop::leave() {
+  hand_over();
+  mutex_.unlock();
 }
 
 Loop::Loop(Reactor& reactor, Machine& machine)
@@ -68,6 +72,9 @@ void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
 }
 
 void Loop::start(const CallSource& source, PendingCalls::Done done) {
+  if (source.ending == CallSource::Ending::kAfterError && wait_for_memory_until_.load() == kNever) {
+    wait_for_memory_until_ = read_clock() + kWaitForMemoryAfterError;
+  }
   const auto group =
       std::make_shared<PendingCalls::Group>(PendingCalls::Group{std::move(done), source.owner});
   std::optional<Visit> visit(std::in_place, *this);
@@ -92,15 +99,15 @@ void Loop::stop_retrying(const void* owner) {
 
 bool Loop::drive(absl::FunctionRef<bool()> ready, Duration timeout) {
   const Visit visit(*this);
-  guarded([&] { catch_up(); });
+  if (!is_starved()) guarded([&] { catch_up(); });
   return await({ready, after(visit.began(), timeout)});
 }
 
 void Loop::locked(absl::FunctionRef<void()> action) {
-  ++lockers_;
-  const absl::Cleanup leave = [this] { --lockers_; };
   const ReserveAccess access(Need::kVital);
   const std::lock_guard lock(mutex_);
+  const Time deadline = CallerState::is_callers_thread() ? read_clock() + kCallDeadline : kNever;
+  if (!await_step_end(deadline)) throw std::bad_alloc();
   action();
 }
 
@@ -130,7 +137,13 @@ bool Loop::abandon_own_wait() {
 }
 
 void Loop::shutdown() {
-  locked([&] { stop({}); });
+  wait_for_memory_until_ = Time::min();
+  {
+    const ReserveAccess access(Need::kVital);
+    const std::lock_guard lock(mutex_);
+    await_step_end(kNever);
+    stop({});
+  }
   std::call_once(joined_, [&] { background_.join(); });
 }
 
@@ -140,7 +153,9 @@ bool Loop::await(Waiter waiter) {
   while (!waiter.ready()) {
     if (stopped_) return false;
     const bool expired = reactor_.now() >= waiter.deadline;
-    if (leader_ == nullptr) {
+    if (is_starved()) {
+      stand_aside(!expired);
+    } else if (leader_ == nullptr) {
       leader_ = &waiter;
       turn(!expired);
     } else if (expired) {
@@ -154,6 +169,7 @@ bool Loop::await(Waiter waiter) {
 }
 
 void Loop::follow(Waiter& waiter) {
+  may_lend_ = false;
   std::condition_variable_any woken;
   waiter.woken = &woken;
   followers_.push_back(&waiter);
@@ -233,6 +249,12 @@ void Loop::turn(bool block) {
   if (events.count == 0) reactor_.wait(events, block);
   mutex_.lock();
   if (caller != nullptr) leader_ = nullptr;
+  if (caller != nullptr ? is_starved() : stalled_) {
+    missed_events_ = true;
+    reactor_.tick();
+    if (!stalled_) reactor_.wake();
+    return;
+  }
   guarded([&] {
     absorb(events);
     settle(caller);
@@ -266,6 +288,7 @@ void Loop::absorb(const Reactor::Events& events) {
   machine_.set_time(last_poll_);
   machine_.memory.review(last_poll_);
   reactor_.dispatch(events);
+  if (std::exchange(missed_events_, false)) reactor_.poll_all();  // epoll tells each only once.
 }
 
 // The clock is read after the last message, so that nothing is judged by a time before it came.
@@ -295,36 +318,31 @@ void Loop::settle(const Waiter* driver) {
 }
 
 void Loop::wake_waiters() {
+  const bool could_lend = std::exchange(may_lend_, false);
   for (Waiter* follower : followers_) {
     if (stopped_ || follower->ready()) follower->woken->notify_one();
   }
   if (leader_ != nullptr && (reactor_.has_work() || leader_->ready())) reactor_.wake();
+  may_lend_ = could_lend;
 }
 
 // A machine that has thrown is in no known state. It ends as if it had crashed, which the job
 // survives, and the application carries on.
 void Loop::guarded(absl::FunctionRef<void()> step) {
-  if (stopped_) return;
-  missed_since_ = kNever;
+  if (stopped_ || stalled_) return;
+  may_lend_ = true;
   try {
     step();
+    may_lend_ = false;
   } catch (const std::exception& error) {
+    may_lend_ = false;
     stop(error.what());
   }
 }
 
-// With even the reserve gone, the machine stands still in mid-step. To the job that is a pause,
-// which loses nothing. But a caller must return, and may be the very thread that could free memory.
-bool Loop::wait_for_memory() {
-  const Time now = read_clock();
-  if (callers_ + lockers_ > 0) missed_since_ = std::min(missed_since_, now);
-  if (now - kLongestWaitForMemory > missed_since_) return false;
-  std::this_thread::sleep_for(1ms);
-  return true;
-}
-
 void Loop::stop(std::string_view failure) {
   if (stopped_.exchange(true)) return;
+  machine_.has_stopped = true;
   try {
     machine_.calls.give_up(nullptr, Status::kClosed);
     failure_ = failure;

@@ -27,17 +27,23 @@ class Machine {
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
   [[nodiscard]] virtual Intake intake() const { return {}; }
+  [[nodiscard]] virtual bool is_cut_off() const { return false; }  // From the rest of the job.
   virtual Time flush() = 0;  // Returns when to call it again at the latest.
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;
 
   PendingCalls calls;
   MemoryGauge memory;
+  bool has_stopped = false;  // Set before its last calls are given up.
 };
 
 // Decides which thread drives a machine. A caller that has to wait does so in epoll itself, as a
 // hand-off between threads costs more than a message; further callers follow that leader. The
 // background thread drives whenever no caller is inside.
+//
+// A step that finds no memory waits for it, for as long as that takes. To the job that is a pause,
+// which loses nothing. Callers must still return, as they may hold the memory. So they stop driving
+// before the reserve is gone, and a step that waits lends them the lock to give their calls up.
 class Loop {
  public:
   Loop(Reactor& reactor, Machine& machine);  // Throws StartError.
@@ -51,6 +57,7 @@ class Loop {
   bool drive(absl::FunctionRef<bool()> ready, Duration timeout);
   void shutdown();
 
+  // Within a user's call, throws std::bad_alloc if the machine waits for memory for too long.
   void locked(absl::FunctionRef<void()> action);
   // For a signal handler that never returns to the call that it has interrupted. If that call was
   // waiting, this lets others drive in its place, and returns true.
@@ -105,13 +112,20 @@ class Loop {
     size_t end;  // Of the calls that start together.
     size_t bytes = 0;
   };
+  struct Place {
+    bool is_away = false;  // Its caller runs the user's code, which may make calls of its own.
+  };
   void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
   [[nodiscard]] bool has_room(size_t charge, uint64_t room) const;
+  [[nodiscard]] bool may_start(const CallSource& source) const;
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
-  bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter);
+  bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,
+                 Place& place);
   Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first);
 
+  void enter();
+  void leave();
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
@@ -128,15 +142,22 @@ class Loop {
   void wake_waiters();
   void guarded(absl::FunctionRef<void()> step);
   void stop(std::string_view failure);
+
+  // In loop_memory.cpp.
+  [[nodiscard]] bool is_starved() const { return stalled_ || reserve::is_exhausted(); }
+  void stand_aside(bool may_sleep);
   bool wait_for_memory();
+  bool await_step_end(Time deadline);
 
   Reactor& reactor_;
   Machine& machine_;
   FairMutex mutex_;
   std::atomic<int> callers_ = 0;  // Inside, or waiting for the lock.
-  std::atomic<int> lockers_ = 0;  // Likewise, in locked().
   std::function<bool()> wait_for_memory_ = [this] { return wait_for_memory(); };
-  Time missed_since_ = kNever;  // By a caller, while the machine waits for memory.
+  std::atomic<Time> wait_for_memory_until_ = kNever;  // Set once the process has to end.
+  bool may_lend_ = false;  // A step runs, and is not within the callers' own state.
+  bool stalled_ = false;   // The lock is lent: the machine is in mid-step, and must be left alone.
+  bool missed_events_ = false;
   std::atomic<bool> stopped_ = false;
   std::string failure_;
   Time due_;
@@ -146,7 +167,7 @@ class Loop {
   BusyPoller poller_;         // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
-  std::array<std::vector<const PendingCalls::Group*>, PendingCalls::kAccounts> lines_;  // For room.
+  std::array<std::vector<Place*>, PendingCalls::kAccounts> lines_;  // For room.
 
   bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.
   Descriptor watchdog_;

@@ -43,6 +43,7 @@ class LoopEndpoint : public Interface {
     return *loop_;
   }
   [[nodiscard]] const Driven& machine() const { return *machine_; }
+  Driven& machine() { return *machine_; }
 
  private:
   [[nodiscard]] bool forked() const { return depth_ != fork_depth(); }

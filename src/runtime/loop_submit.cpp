@@ -75,6 +75,12 @@ bool would_be_turned_away(const Machine& machine, const CallSource& source, size
          !is_patient(source.retry_for) && waited > machine.intake().longest_wait;
 }
 
+// When to end a call that the machine cannot. Only a queue hears of that without needing memory.
+Time overdue_at(const CallSource& source, const Call& call, Time began) {
+  if (source.pace == CallSource::Pace::kAtOnce) return kNever;
+  return after(began, std::max(own_timeout(call), kCallDeadline + kWriteGrace));
+}
+
 bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
   return pace == CallSource::Pace::kAsNeeded &&
          (group.charged_calls >= kEnoughCalls || group.charged_bytes >= kMaxValueBytes);
@@ -90,7 +96,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   const Time patient_until = visit->began() + source.patience;
   const Time latest = began + std::max(kCallDeadline, source.retry_for);
   size_t next = 0;
-  for (bool copies_fit = true; copies_fit && next < source.count;) {
+  for (bool all_went = true; all_went && next < source.count;) {
     const size_t charge = source.charge(next);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() >= latest) break;
@@ -103,13 +109,14 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     // Meanwhile other threads drive the machine, and their calls end on time.
     if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
     Copies calls = copy(source, next, end);
-    copies_fit = next + calls.size() == end;
     if (!visit) visit.emplace(*this);
+    await({[&] { return !stalled_; }, std::min(latest, patient_until)});
 
     guarded([&] {
       poll_if_behind();
       for (Call& call : calls) {
-        const CallId id = machine_.calls.add(call.op, group, next, source.charge(next));
+        const CallId id = machine_.calls.add(call.op, group, next, source.charge(next),
+                                             overdue_at(source, call, began));
         ++next;
         if (call.op == Op::kWait) call.timeout = extended_wait(call.timeout, source.spent);
         pass_on(machine_, id, std::move(call), reactor_.now() - began);
@@ -117,6 +124,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
       settle();
     });
     if (next == source.count) return;
+    all_went = next == end;
     reactor_.tick();
     refund(machine_.calls, *group, source, next, end);
   }
@@ -135,36 +143,53 @@ bool Loop::has_room(size_t charge, uint64_t room) const {
   return machine_.calls.charged(account) < room;
 }
 
+bool Loop::may_start(const CallSource& source) const {
+  return source.ending == CallSource::Ending::kNo ? !is_starved() : !stalled_;
+}
+
 // Callers get room in the order in which they came, or the one that drives would take it all.
 bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
                       const PendingCalls::Group& group, size_t charge, Time latest) {
-  const CallSource::Pace pace = source.pace;
   if (stopped_) return false;
-  if (needs_no_room(pace, charge)) return true;
-  if (!await_for(visit, source, {[&] { return !has_enough(pace, group); }, latest})) return false;
+  const bool needs_room = !needs_no_room(source.pace, charge);
+  const auto is_wanted = [&] {
+    return may_start(source) && !(needs_room && has_enough(source.pace, group));
+  };
+  Place place;
+  if (!await_for(visit, source, {is_wanted, latest}, place)) return false;
+  if (!needs_room) return true;
 
-  std::vector<const PendingCalls::Group*>& line = lines_[PendingCalls::account_of(charge)];
-  line.push_back(&group);
-  const absl::Cleanup leave = [&] {
-    std::erase(line, &group);
+  std::vector<Place*>& line = lines_[PendingCalls::account_of(charge)];
+  try {
+    line.push_back(&place);
+  } catch (const std::bad_alloc&) {
+    return false;  // The calls must still get their results.
+  }
+  const absl::Cleanup leave_line = [&] {
+    std::erase(line, &place);
     if (!line.empty()) wake_waiters();
   };
   const auto is_served = [&] {
-    return line.front() == &group && has_room(charge, machine_.room());
+    const auto first = std::ranges::find(line, false, &Place::is_away);
+    return first != line.end() && *first == &place && may_start(source) &&
+           has_room(charge, machine_.room());
   };
-  return await_for(visit, source, {is_served, latest});
+  return await_for(visit, source, {is_served, latest}, place);
 }
 
-bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter) {
+bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,
+                     Place& place) {
   if (!source.gives_up) return await(waiter);
   while (!await({waiter.ready, std::min(waiter.deadline, reactor_.now() + kGivingUpInterval)})) {
     if (stopped_ || reactor_.now() >= waiter.deadline) return false;
+    place.is_away = true;
     visit.reset();
     const bool gives_up = source.gives_up();
     visit.emplace(*this);
+    place.is_away = false;
     if (gives_up) return false;
   }
-  return true;
+  return !stopped_;
 }
 
 Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first) {

@@ -36,6 +36,7 @@ class PendingCalls {
     const void* owner = nullptr;
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
+    bool is_machines = false;  // Its `done` is part of the machine, and no caller's.
   };
 
   // Small calls and large ones have an account each, so that none waits for a block's turn.
@@ -57,10 +58,15 @@ class PendingCalls {
     group.charged_calls -= charge > 0 ? 1 : 0;
   }
 
-  CallId add(Op op, std::shared_ptr<Group> group, size_t index = 0, size_t charge = 0) {
+  // Whether a method, or a caller's `done`, is under way. If not, another thread may give calls up.
+  [[nodiscard]] bool is_busy() const { return busy_ > 0; }
+
+  CallId add(Op op, std::shared_ptr<Group> group, size_t index = 0, size_t charge = 0,
+             Time overdue = kNever) {
+    const Busy busy(*this);
     const void* owner = group->owner;
     shrink_if_sparse(calls_);
-    calls_.emplace(++last_id_, Entry{std::move(group), index, charge, op});
+    calls_.emplace(++last_id_, Entry{std::move(group), index, charge, overdue, op});
     if (op == Op::kWait) waits_.emplace(owner, last_id_);
     return last_id_;
   }
@@ -72,10 +78,12 @@ class PendingCalls {
     const Entry& entry = node.mapped();
     if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
     refund(*entry.group, entry.charge);
+    const Busy busy(*this, !entry.group->is_machines);
     entry.group->done(entry.index, std::move(outcome));
   }
 
-  [[nodiscard]] std::vector<CallId> waits_of(const void* owner) const {
+  [[nodiscard]] std::vector<CallId> waits_of(const void* owner) {
+    const Busy busy(*this);
     std::vector<CallId> ids;
     for (auto wait = waits_.lower_bound({owner, 0}); wait != waits_.end() && wait->first == owner;
          ++wait) {
@@ -85,7 +93,8 @@ class PendingCalls {
   }
 
   // Takes time in proportion to all calls.
-  [[nodiscard]] std::vector<CallId> calls_of(const void* owner) const {
+  [[nodiscard]] std::vector<CallId> calls_of(const void* owner) {
+    const Busy busy(*this);
     std::vector<CallId> ids;
     for (const auto& [id, entry] : calls_) {
       if (entry.group->owner == owner) ids.push_back(id);
@@ -93,23 +102,45 @@ class PendingCalls {
     return ids;
   }
 
-  // Ends the calls of `group`, or all calls if it is null.
+  // Ends the calls of `group`, or all calls if it is null. Neither of these two allocates.
   void give_up(const Group* group, Status status) {
-    std::vector<std::pair<CallId, Op>> chosen;
-    for (const auto& [id, entry] : calls_) {
-      if (group == nullptr || entry.group.get() == group) chosen.emplace_back(id, entry.op);
-    }
-    for (const auto& [id, op] : chosen) complete(id, given_up(op, status));
+    give_up_if(status,
+               [&](const Entry& entry) { return group == nullptr || entry.group.get() == group; });
+  }
+  void give_up_overdue(Time now) {
+    give_up_if(Status::kUnavailable, [&](const Entry& entry) { return entry.overdue <= now; });
   }
 
  private:
+  struct Busy {
+    explicit Busy(PendingCalls& calls, bool counts = true) : calls(calls), step(counts ? 1 : 0) {
+      calls.busy_ += step;
+    }
+    Busy(const Busy&) = delete;
+    ~Busy() { calls.busy_ -= step; }
+
+    PendingCalls& calls;
+    int step;
+  };
+
   struct Entry {
     std::shared_ptr<Group> group;
     size_t index;
     size_t charge;
+    Time overdue;
     Op op;
   };
 
+  // Erasing leaves the other entries in place, and no `done` adds a call.
+  template <class Chooses>
+  void give_up_if(Status status, const Chooses& chooses) {
+    for (auto next = calls_.begin(); next != calls_.end();) {
+      const auto& [id, entry] = *next++;
+      if (chooses(entry)) complete(id, given_up(entry.op, status));
+    }
+  }
+
+  int busy_ = 0;
   CallId last_id_ = 0;
   absl::flat_hash_map<CallId, Entry> calls_;
   absl::btree_set<std::pair<const void*, CallId>> waits_;  // By owner.

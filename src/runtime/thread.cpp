@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <cerrno>
+#include <cfenv>
 #include <chrono>
 #include <memory>
 #include <system_error>
@@ -41,6 +42,7 @@ struct Launch {
 
 void* run_launch(void* argument) noexcept {
   const std::unique_ptr<Launch> launch(static_cast<Launch*>(argument));
+  std::fesetenv(FE_DFL_ENV);  // A thread inherits its creator's floating-point traps.
   pthread_setname_np(pthread_self(), launch->name);
   // Here and not in the creator, as a limit may be set before this thread first runs.
   share_heaps_if_short();
@@ -55,7 +57,6 @@ void* run_launch(void* argument) noexcept {
 Thread::Thread(const char* name, std::function<void()> body, Need need) {
   static const size_t stack_bytes = kStackBytes + thread_local_bytes();
   const SignalsBlocked blocked;
-  const ReserveAccess access(need);
   auto launch = std::make_unique<Launch>(Launch{name, std::move(body)});
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
@@ -63,10 +64,11 @@ Thread::Thread(const char* name, std::function<void()> body, Need need) {
   pthread_t handle{};
   int error = 0;
   // The result is EAGAIN for want of memory and at the limit of threads. Only errno tells which.
-  do {
+  for (const ReserveAccess access(need);;) {
     errno = 0;
     error = pthread_create(&handle, &attributes, run_launch, launch.get());
-  } while (error != 0 && errno == ENOMEM && ReserveAccess::make_room());
+    if (error == 0 || errno != ENOMEM || !ReserveAccess::make_room()) break;
+  }
   pthread_attr_destroy(&attributes);
   if (error != 0) throw std::system_error(error, std::generic_category());
   [[maybe_unused]] const Launch* const now_the_threads = launch.release();

@@ -56,7 +56,8 @@ struct GuestDone {
 
 // A gateway sends it back. That shows that it runs, and has had all that came before.
 struct Echo {
-  HOLDFAST_FIELDS()
+  bool is_cut_off = false;  // The gateway hears nobody outside its domain.
+  HOLDFAST_FIELDS(is_cut_off)
 };
 
 // A block of kWrites IDs for a guest's next writes. The guest asks for one by sending an empty one.

@@ -40,6 +40,16 @@ TEST_F(Commands, AValueOfAnyBytesComesBackUnchanged) {
   EXPECT_EQ(run("holdfast get empty").code, 0);
 }
 
+TEST_F(Commands, WordsThatMeanSomethingToTheParserAreKeptAsTheyAre) {
+  for (const std::string word : {"++", "%%", "{}", "[]", "[a,b]", "[[a]]", "get", "a,b", "\"a\"",
+                                 " a ", "+\x1f\x1f", "/a", "010", "a=b"}) {
+    const std::string quoted = " '" + word + "'";
+    EXPECT_EQ(run("holdfast put" + quoted + quoted + " >/dev/null && holdfast get" + quoted).output,
+              word);
+    EXPECT_EQ(run("holdfast scan" + quoted + " | wc -l").output, "1\n") << word;
+  }
+}
+
 TEST_F(Commands, ExitCodesTellMissingFromConflictFromFailure) {
   EXPECT_EQ(run("holdfast get task").code, 2);
   const auto version = run("holdfast put task mine --if-version 0 --json").json()["version"];

@@ -67,6 +67,57 @@ TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
   loop.shutdown();
 }
 
+// Its first step after a put finds no memory, until there is some again.
+class StarvedMachine : public FaultyMachine {
+ public:
+  void submit(CallId id, Call&& call, Duration /*waited*/) override {
+    if (call.op == Op::kGet) calls.complete(id, {});
+    has_put_ = has_put_ || call.op == Op::kPut;
+  }
+  Time flush() override {
+    if (has_put_ && std::this_thread::get_id() != caller_) {
+      while (!has_memory) {
+        if (!ReserveAccess::make_room()) throw std::bad_alloc();
+        is_waiting = reserve::is_exhausted();
+      }
+    }
+    return read_clock() + 10ms;
+  }
+
+  std::atomic<bool> has_memory = false;
+  std::atomic<bool> is_waiting = false;
+
+ private:
+  std::thread::id caller_ = std::this_thread::get_id();
+  bool has_put_ = false;
+};
+
+TEST(Loop, AMachineWithoutMemoryStandsStillWhileItsCallersGetErrors) {
+  Reactor reactor;
+  StarvedMachine machine;
+  Loop loop(reactor, machine);
+  std::optional<Status> queued;
+  const auto charge = [](size_t) { return size_t{1}; };
+  const auto copy = [](size_t) { return Call{.op = Op::kPut}; };
+  loop.start({1, charge, copy, CallSource::Pace::kAsRoomAllows},
+             [&](size_t, Outcome&& outcome) { queued = outcome.status; });
+  while (!machine.is_waiting) std::this_thread::sleep_for(1ms);
+  const auto get = [&] {
+    Call one;
+    Outcome outcome;
+    loop.run({&one, 1}, {&outcome, 1});
+    return outcome.status;
+  };
+  EXPECT_EQ(get(), Status::kUnavailable);
+  EXPECT_TRUE(loop.drive([&] { return queued.has_value(); }, 10s));
+  EXPECT_EQ(queued, Status::kUnknown);
+
+  machine.has_memory = true;
+  EXPECT_EQ(get(), Status::kOk);
+  loop.shutdown();
+  EXPECT_EQ(machine.failure, "");
+}
+
 // Ends each call at once, but takes 300 ms over every turn that has any.
 class SlowMachine : public FaultyMachine {
  public:

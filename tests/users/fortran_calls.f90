@@ -13,6 +13,8 @@ program fortran_calls
     call strings()
     call arrays()
     call sections()
+    call odd_sizes()
+    call polymorphic_arrays()
     call versions()
     call batches()
     call whole_store()
@@ -28,6 +30,75 @@ contains
     logical, intent(in) :: truth
     character(*), intent(in) :: what
     if (.not. truth) error stop "failed: "//what
+  end subroutine
+
+  subroutine odd_sizes()
+    character(3, kind=4) :: wide = 4_"abc", back, several(2)
+    real, allocatable :: none(:, :)
+    real :: some(4) = 1
+    integer :: last
+    call holdfast_check(store%put("wide", wide))
+    r = store%get_into("wide", back)
+    call expect(r%size == 12 .and. back == wide, "wide string")
+    several = wide
+    call holdfast_check(store%put("wide", several))
+    r = store%get("wide")
+    call expect(r%size == 24, "wide strings")
+    do last = 4, 0, -1
+      allocate (none(5:last, 5:last))
+      call holdfast_check(store%put("none", none))
+      r = store%get_into("none", none)
+      call expect(r%ok .and. r%size == 0, "empty array")
+      call holdfast_check(store%put_array("none", none))
+      call holdfast_check(store%get_array("none", none))
+      deallocate (none)
+    end do
+    call of_unknown_size(some)
+    call holdfast_check(store%erase("wide"))
+    call holdfast_check(store%erase("none"))
+  end subroutine
+
+  subroutine polymorphic_arrays()
+    type :: cell
+      real(real64) :: height = 1
+    end type
+    type, extends(cell) :: wet_cell
+      real(real64) :: depth = 2
+    end type
+    type(cell) :: plain(4)
+    type(wet_cell) :: copy(4)
+    class(cell), allocatable :: wet(:), dry(:)
+    class(*), allocatable :: anything(:)
+    type(holdfast_result), allocatable :: several(:)
+    allocate (wet(4), source=wet_cell())
+    allocate (dry(4), source=cell())
+    allocate (anything(4), source=1_int16)
+    call holdfast_check(store%put("cells", plain(::2)))
+    call holdfast_check(store%put("cells", dry))
+    r = store%put("cells", wet)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "extended elements")
+    r = store%put("cells", wet(::2))
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a section of them")
+    r = store%get_into("cells", wet)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a get into them")
+    r = store%put("cells", anything)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "elements of any type")
+    several = store%put_many(["a", "b"], wet)
+    call expect(all(several%status == HOLDFAST_INVALID_ARGUMENT), "many extended elements")
+    select type (wet)
+    type is (wet_cell)
+      copy = wet
+    end select
+    call holdfast_check(store%put("cells", copy))
+    r = store%get("cells")
+    call expect(r%size == 64, "elements of a known type")
+    call holdfast_check(store%erase("cells"))
+  end subroutine
+
+  subroutine of_unknown_size(values)
+    real, intent(in) :: values(2:*)
+    r = store%put_array("none", values)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size")
   end subroutine
 
   subroutine strings()

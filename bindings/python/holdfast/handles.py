@@ -59,7 +59,7 @@ class Queue:
         self._queue = queue
 
     def submit(self, calls: Iterable[Call]) -> range:
-        """Starts the calls, waiting only for memory, and returns a tag for each."""
+        """Starts the calls, waiting only for room, and returns a tag for each."""
         return range(*self._queue.submit(calls))
 
     def collect(self, timeout: float | None = None) -> list[tuple[int, Any]]:

@@ -27,19 +27,28 @@ bool Isolation::is_outside(Rank rank) const {
 
 bool Isolation::note_heard(Member from) {
   if (from.rank.value >= context_.layout().size() || !is_outside(from.rank)) return false;
+  seat_unheard_since_ = kNever;
+  if (unheard_since_ == kNever) return false;
   unheard_since_ = context_.now;
   probe_at_ = context_.now + kConnectTimeout;
   return std::exchange(cut_off_, false);
 }
 
+bool Isolation::hears_nobody() const {
+  return cut_off_ || context_.now - kCutOffAfter - context_.slack() > seat_unheard_since_;
+}
+
 void Isolation::on_own_pause() {
+  seat_unheard_since_ = kNever;
   if (!cut_off_) unheard_since_ = kNever;
 }
 
 Time Isolation::tick(bool has_doubts) {
   const Time now = context_.now;
+  const bool is_seated = context_.view->is_seated(context_.self);
+  seat_unheard_since_ = is_seated && has_doubts ? std::min(seat_unheard_since_, now) : kNever;
   // A seat carries on, as it is the one to log that the council has no majority.
-  if ((!has_doubts && !cut_off_) || context_.view->is_seated(context_.self)) {
+  if ((!has_doubts && !cut_off_) || is_seated) {
     cut_off_ = false;
     return unheard_since_ = kNever;
   }

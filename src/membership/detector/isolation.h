@@ -14,11 +14,15 @@ class Isolation {
   Isolation(const Context& context, const Router& router) : context_(context), router_(router) {}
 
   // Returns whether that ends a time of being cut off.
-  bool on_heard(Member from) { return unheard_since_ != kNever && note_heard(from); }
+  bool on_heard(Member from) {
+    return (unheard_since_ != kNever || seat_unheard_since_ != kNever) && note_heard(from);
+  }
   void on_own_pause();
   Time tick(bool has_doubts);
 
   [[nodiscard]] bool is_cut_off() const { return cut_off_; }
+  // The same, but also for a seat, which never goes quiet.
+  [[nodiscard]] bool hears_nobody() const;
 
  private:
   bool note_heard(Member from);
@@ -27,7 +31,8 @@ class Isolation {
 
   const Context& context_;
   const Router& router_;
-  Time unheard_since_ = kNever;  // While there are no doubts, never.
+  Time unheard_since_ = kNever;       // While there are no doubts, never.
+  Time seat_unheard_since_ = kNever;  // The same, while this rank has a seat.
   Time probe_at_ = kNever;
   uint32_t probes_ = 0;
   bool cut_off_ = false;

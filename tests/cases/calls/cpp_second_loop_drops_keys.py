@@ -1,7 +1,5 @@
 """C++: a second loop over a cursor, after a `break`, silently skips the rest of the page."""
 
-# Expected to fail: bug 14.
-
 import sys
 import tempfile
 

@@ -1,7 +1,5 @@
 """Fortran: an empty array whose bounds differ by more than one, such as z(5:2), is refused."""
 
-# Expected to fail: bug 22.
-
 import sys
 import tempfile
 

@@ -1,7 +1,5 @@
 """With retry_for, the calls beyond 131,072 that a rank has pending end Unavailable at once."""
 
-# Expected to fail: bug 21.
-
 import time
 
 from procs import CONTROL, run

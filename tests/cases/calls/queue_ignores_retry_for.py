@@ -2,8 +2,6 @@
 once.
 """
 
-# Expected to fail: bug 21.
-
 import time
 
 from procs import CONTROL, run

@@ -1,7 +1,5 @@
 """`pthread_cancel` on a thread that waits in `holdfast_wait` crashes the rank."""
 
-# Expected to fail: bug 18.
-
 import sys
 import tempfile
 

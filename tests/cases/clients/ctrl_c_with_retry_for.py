@@ -2,8 +2,6 @@
 `Queue.submit` it is a SystemError.
 """
 
-# Expected to fail: bug 19.
-
 import os
 import signal
 import sys

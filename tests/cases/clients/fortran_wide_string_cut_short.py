@@ -2,8 +2,6 @@
 acknowledged.
 """
 
-# Expected to fail: bug 6.
-
 import sys
 import tempfile
 

@@ -2,8 +2,6 @@
 then on.
 """
 
-# Expected to fail: bug 11.
-
 import sys
 
 import holdfast

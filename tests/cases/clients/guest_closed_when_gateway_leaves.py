@@ -2,8 +2,6 @@
 order.
 """
 
-# Expected to fail: bug 10.
-
 import collections
 import os
 import sys

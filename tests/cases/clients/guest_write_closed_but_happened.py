@@ -1,7 +1,5 @@
 """A guest with `retry_for` is told `Closed` for writes that did happen."""
 
-# Expected to fail: bug 9.
-
 import collections
 import json
 import os

@@ -2,8 +2,6 @@
 job hangs.
 """
 
-# Expected to fail: bug 16.
-
 import os
 import shutil
 import signal

@@ -1,7 +1,5 @@
 """`holdfast put KEY ++` stores standard input instead of `++`, and exits 0."""
 
-# Expected to fail: bug 7.
-
 import subprocess
 import sys
 

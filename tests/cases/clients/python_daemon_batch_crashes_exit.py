@@ -3,8 +3,6 @@ the program, before its store closes. When the ranks of one program end so, ackn
 is lost with no fault at all.
 """
 
-# Expected to fail: bug 2.
-
 import os
 import shutil
 import subprocess

@@ -2,8 +2,6 @@
 it interrupted.
 """
 
-# Expected to fail: bug 17.
-
 import signal
 import sys
 import threading

@@ -2,8 +2,6 @@
 SIGFPE.
 """
 
-# Expected to fail in some runs: bug 3.
-
 import sys
 import tempfile
 

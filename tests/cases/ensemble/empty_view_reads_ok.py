@@ -2,8 +2,6 @@
 array.
 """
 
-# Expected to fail: bug 8.
-
 import subprocess
 
 from procs import BUILD, CONTROL, run

@@ -2,8 +2,6 @@
 order.
 """
 
-# Expected to fail: bug 10.
-
 import os
 import shutil
 import subprocess

@@ -1,7 +1,5 @@
 """A guest with retry_for gives up on a large get as soon as it wakes from a pause."""
 
-# Expected to fail: bug 23.
-
 import os
 import select
 import shutil

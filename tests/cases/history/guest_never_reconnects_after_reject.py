@@ -3,7 +3,6 @@ again.
 """
 
 # Needs: root.
-# Expected to fail: bug 15.
 
 import select
 import subprocess

@@ -1,7 +1,5 @@
 """A guest with retry_for gets Unknown at once when its rank leaves."""
 
-# Expected to fail: bug 10.
-
 import threading
 import time
 

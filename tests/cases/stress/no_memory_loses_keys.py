@@ -1,7 +1,6 @@
 """A rank without memory stops as a crash. If that hits all holders, acknowledged keys are lost."""
 
 # Needs: root.
-# Expected to fail: bug 4.
 
 import resource
 import time

@@ -1,7 +1,6 @@
 """A queue's result comes more than 2 s after its submit."""
 
 # Needs: root.
-# Expected to fail: bug 20.
 
 import time
 

@@ -1,0 +1,15 @@
+# A queue's result came up to 2.8 s after its submit
+
+Rank: 3. Status: fixed. Tests: `cases.stress.queue_result_late`.
+
+**Found** in the project's own fault runs (F27 in [promises.md](../promises.md)), and then allowed by the manual.
+
+**Cause.** A later submit waited for room for its own 1.6 s, though a success was ready to be collected.
+
+**Fix.** Uncollected results of any outcome bound the wait. Applied strictly, that would refuse every call of a program that submits for ten seconds and only
+then collects. So while there is no error, a submit gets at least 0.1 s, and results that the caller has left for over 2 s no longer count. The manual's
+exception is gone.
+
+**Test.** The case fails on e3f1ec6 and passes now.
+
+**Cost.** A large submit behind an uncollected result has less time to find room, so more of its calls can end `Unavailable`.

@@ -1,0 +1,133 @@
+// What passes between a program and the library: its bytes, and the state of its threads.
+#include <cfenv>
+#include <set>
+
+#include "api/erase_prefix.h"
+#include "api/session.h"
+#include "directory/directory.h"
+#include "tests/support/test_job.h"
+#include "wire/codec.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Boundary : public testing::Test {
+ protected:
+  core::TestJob job{1};
+  Store store = std::move(job.open_stores().front());
+};
+
+// NOLINTBEGIN(modernize-avoid-c-arrays)
+TEST(Bytes, AreAllOfAContainerAndAllOfAStringButItsEnd) {
+  char changing[8] = "ab";
+  static constexpr char kUnended[] = {1, 0, 2};
+  const char* pointer = "abc";
+  EXPECT_EQ(Bytes(changing).size, 8);
+  EXPECT_EQ(Bytes(std::span(std::as_const(changing))).size, 8);
+  EXPECT_EQ(Bytes(kUnended).size, 3);
+  EXPECT_EQ(Bytes("a\0b").size, 3);
+  EXPECT_EQ(Bytes("").size, 0);
+  EXPECT_EQ(Bytes(pointer).size, 3);
+  EXPECT_EQ(Bytes(&changing[0]).size, 2);
+}
+// NOLINTEND(modernize-avoid-c-arrays)
+
+TEST_F(Boundary, AnEmptyVectorHoldsOnlyAnEmptyArray) {
+  std::vector<double> none;
+  std::vector<double> some(3);
+  store.put_array("none", ArrayView(none)).check();
+  store.put_array("some", ArrayView(some)).check();
+  EXPECT_EQ(store.get_array("none", ArrayView(none)).status(), Status::kOk);
+  EXPECT_EQ(store.get_array("some", ArrayView(none)).status(), Status::kInvalidArgument);
+}
+
+TEST_F(Boundary, LoopsAndPagesOfOneCursorListEachKeyOnce) {
+  constexpr size_t kKeys = 500;
+  for (size_t key = 0; key < kKeys; ++key) store.put(std::to_string(key), "").check();
+  Cursor cursor = store.scan().value();
+  std::multiset<std::string> keys;
+  for (int loop = 0; loop < 10; ++loop) {
+    for (const std::string_view key : cursor) {
+      keys.emplace(key);
+      if (keys.size() % 7 == 0) break;
+    }
+  }
+  for (auto page = cursor.next(); page; page = cursor.next()) {
+    for (const holdfast_entry& entry : *page) keys.emplace(entry.key, entry.key_size);
+  }
+  EXPECT_EQ(keys.size(), kKeys);
+  EXPECT_EQ(std::set(keys.begin(), keys.end()).size(), kKeys);
+}
+
+TEST_F(Boundary, AKeyThatAScanWouldLeaveOutCannotBeWritten) {
+  const std::string key("a\0holdfast1/b", 13);
+  EXPECT_EQ(store.put(key, "").status(), Status::kInvalidArgument);
+  EXPECT_EQ(store.put_if(key, "", 0).status(), Status::kInvalidArgument);
+  EXPECT_EQ(store.add(key).status(), Status::kInvalidArgument);
+  EXPECT_EQ(store.put_many({{key, ""}}).at(0).status(), Status::kInvalidArgument);
+  EXPECT_EQ(store.get(key).status(), Status::kNotFound);
+}
+
+TEST_F(Boundary, CallsNeitherTrapNorChangeTheThreadsArithmetic) {
+  std::fenv_t before;
+  std::fegetenv(&before);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  std::fesetround(FE_UPWARD);
+  feenableexcept(FE_ALL_EXCEPT);
+  const int traps = fegetexcept();
+  const holdfast_status waited = holdfast_wait(store.raw(), "k", 1, 0, 0.0123).status;
+  const holdfast_status refused = holdfast_wait(store.raw(), "k", 1, 0, NAN).status;
+  const std::array state{fegetexcept(), std::fegetround(), std::fetestexcept(FE_ALL_EXCEPT)};
+  std::fesetenv(&before);
+  EXPECT_EQ(waited, HOLDFAST_TIMEOUT);
+  EXPECT_EQ(refused, HOLDFAST_INVALID_ARGUMENT);
+  EXPECT_EQ(state, (std::array{traps, FE_UPWARD, 0}));
+}
+
+}  // namespace
+}  // namespace holdfast
+
+namespace holdfast::core {
+namespace {
+
+// One range with no match, whose scan is slow and fails now and then.
+class SlowScan final : public Endpoint {
+ public:
+  void run(std::span<Call> /*calls*/, std::span<Outcome> /*outcomes*/) override { FAIL(); }
+  void start(const CallSource& /*source*/, std::function<void(size_t, Outcome&&)> done) override {
+    std::this_thread::sleep_for(5ms);
+    if (++calls_ % 10 == 0) return done(0, {Status::kUnavailable});
+    done(0, {.value = encode_value(Page{.last = calls_ > 30})});
+  }
+  void cancel_waits(const void* /*owner*/) override {}
+  bool drive(const std::function<bool()>& ready, Duration /*timeout*/) override { return ready(); }
+  void shutdown() override {}
+
+ private:
+  int calls_ = 0;
+};
+
+TEST(ErasePrefix, OutlastsFailuresForAsLongAsItsScanAdvances) {
+  SlowScan endpoint;
+  EXPECT_EQ(erase_prefix(endpoint, 1, "p", {}, /*patience=*/30ms), 0);
+}
+
+// The record's reads and writes queue behind the log's, as they would on a frozen file system.
+TEST(Close, KeepsToItsTimeoutWhileTheDirectoryHangs) {
+  const TestJob job(1);
+  std::promise<void> thaw;
+  Ranks ranks = job.open([thawed = thaw.get_future().share()](RankConfig& config) {
+    config.log = [thawed](std::string_view /*line*/) { thawed.wait(); };
+  });
+  Session session(std::move(ranks[0]), nullptr, nullptr);
+  const auto began = Clock::now();
+  session.close(2s);
+  EXPECT_LT(Clock::now() - began, 10s);
+  thaw.set_value();
+  EXPECT_TRUE(eventually([&] { return Directory(job.dir()).read_job()->finished; }));
+}
+
+}  // namespace
+}  // namespace holdfast::core
