@@ -7,6 +7,7 @@
 #include "cli/guest.h"
 #include "config/topology/host_lists.h"
 #include "guest/attach.h"
+#include "membership/council/requests.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/system/shown.h"
 
@@ -46,86 +47,111 @@ std::set<core::Rank> ranks_on(const std::vector<std::string>& lists, const core:
   return ranks;
 }
 
-// Draining must not leave less than the job would have survived losing.
-void check_the_rest(const std::set<core::Rank>& ranks, const core::View& view) {
-  const core::Layout& layout = view.layout();
-  std::set<core::NodeId> nodes;
-  std::set<core::DomainId> domains;
-  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    if (ranks.contains(rank) || !view.takes_roles(rank)) continue;
-    nodes.insert(layout.node_of(rank));
-    domains.insert(layout.domain_of(rank));
-  }
-  if (nodes.size() >= layout.copies() && domains.size() >= view.floor().domains) return;
+// The processes, and not their ranks, which may be restarted on other nodes at any time.
+core::Drain drain_of(const std::set<core::Rank>& ranks, const core::View& view) {
+  core::Drain drain;
+  for (const core::Rank rank : ranks) drain.members.push_back(view.member(rank));
+  return drain;
+}
+
+[[noreturn]] void refuse(const core::Drain& drain, const core::View& view) {
+  const core::Floor left = view.left_without(drain.members);
   throw std::invalid_argument(fmt::format(
-      "that would leave {} nodes in {} domains, and the job needs {} in {} for its copies; drain "
-      "fewer, or save a snapshot and restart the job",
-      nodes.size(), domains.size(), layout.copies(), view.floor().domains));
+      "that would leave {} nodes in {} domains, and the job needs {} in {} for its copies, not "
+      "counting nodes that have lost most of their ranks; drain fewer, or save a snapshot and "
+      "restart the job",
+      left.nodes, left.domains, view.layout().copies(), view.floor().domains));
 }
 
-// The answer would come only once the rank has left, so the view is watched instead.
-void ask_to_leave(const std::string& dir, core::Rank rank) {
-  try {
-    core::attach({.dir = dir, .through = rank})->run({.op = core::Op::kLeave, .timeout = 200ms});
-  } catch (const core::StartError& error) {
-    fmt::print(stderr, "holdfast: {}\n", error.what());
-  }
-}
-
-// Ranges that still count on one of the ranks, or have yet to replace it.
-size_t ranges_left(const std::set<core::Rank>& ranks, const core::View& view) {
+// Ranges that still count on one of the members, or have yet to replace it.
+size_t ranges_left(const core::Drain& drain, const core::View& view) {
+  // Other nodes may have failed since the drain was granted.
+  const size_t copies = std::min(view.layout().copies(), view.left_without(drain.members).nodes);
   size_t count = 0;
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
     const core::Members& holders = view.range(range).holders;
-    const bool is_done = holders.size() >= view.layout().copies() &&
-                         std::ranges::none_of(holders, [&](core::Member holder) {
-                           return ranks.contains(holder.rank);
-                         });
-    count += is_done ? 0 : 1;
+    const auto is_drained = [&](core::Member who) {
+      return std::ranges::binary_search(drain.members, who);
+    };
+    count += holders.size() < copies || std::ranges::any_of(holders, is_drained) ? 1 : 0;
   }
   return count;
 }
 
+bool is_done(const core::Drain& drain, const core::View& view) {
+  const auto is_in = [&](core::Member who) { return view.is_up(who) || view.is_seated(who); };
+  return std::ranges::none_of(drain.members, is_in) && ranges_left(drain, view) == 0;
+}
+
+// The gateway may have been one of the drained ranks, and the next may hold an older view.
+core::ViewPtr next_view(core::Endpoint& job, const core::ViewPtr& last) {
+  core::ViewPtr view;
+  try {
+    view = fetch_view(job, last);
+  } catch (const std::runtime_error&) {
+    view = fetch_view(job, last);
+  }
+  if (view->closing()) throw std::runtime_error("the job has closed before the drain was done");
+  return view->epoch() > last->epoch() ? view : last;
+}
+
+std::string describe_delay(const core::Drain& drain, const core::View& view) {
+  if (!core::is_granted(drain, view)) {
+    return "the council has yet to decide on the drain; see `holdfast status`";
+  }
+  return fmt::format(
+      "{} ranges have yet to move or to get all their copies; the ranks go on handing over, and "
+      "`holdfast status` says what holds them up",
+      ranges_left(drain, view));
+}
+
+// A launcher restarts the ranks that are noted as drained, and none that are being drained.
+void note_outcome(const tools::JobNotes& notes, const core::Drain& drain, const core::View& view) {
+  const bool is_granted = core::is_granted(drain, view);
+  for (const core::Member who : drain.members) {
+    if (is_granted && view.is_current(who)) {
+      notes.note_drained(who.rank.value);
+    } else if (!view.state(who.rank).drained) {
+      notes.forget_drain(who.rank.value);
+    }
+  }
+}
+
 int drain(const Arguments& arguments) {
-  const std::string& dir = arguments.guest.dir;
   const auto began = Clock::now();
-  const auto job = core::attach(dir);
+  const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
+  const auto job = core::attach(arguments.guest.dir);
   core::ViewPtr view = fetch_view(*job);
   const std::set<core::Rank> ranks = ranks_on(arguments.nodes, view->layout());
-  check_the_rest(ranks, *view);
-  const tools::JobNotes notes(dir);
+  const core::Drain drain = drain_of(ranks, *view);
+  if (!view->can_spare(drain.members)) refuse(drain, *view);
+  // A launcher must find these by the time that a rank exits.
+  const tools::JobNotes notes(arguments.guest.dir);
   for (const core::Rank rank : ranks) notes.note_draining(rank.value);
 
-  std::chrono::duration<double> took{};
   for (;; std::this_thread::sleep_for(100ms + view->layout().size() * 100us)) {
-    for (const core::Rank rank : ranks) {
-      if (view->takes_roles(rank)) ask_to_leave(dir, rank);
+    // The view shows how the request went, even if its answer is lost.
+    if (!core::is_granted(drain, *view)) {
+      job->run({.op = core::Op::kDrain, .value = core::encode_value(drain)});
     }
-    try {
-      view = fetch_view(*job, view);
-    } catch (const std::runtime_error&) {
-      view = fetch_view(*job, view);  // The gateway may have been one of the ranks.
+    view = next_view(*job, view);
+    if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_spare(drain.members)) {
+      break;
     }
-    const size_t left = ranges_left(ranks, *view);
-    const bool are_out = std::ranges::none_of(ranks, [&](core::Rank rank) {
-      return view->is_up(rank) || view->is_seated(view->member(rank));
-    });
-    took = Clock::now() - began;
-    if ((left == 0 && are_out) || view->closing()) break;
-    if (took.count() < arguments.timeout) continue;
-    throw std::runtime_error(fmt::format(
-        "after {:.0f} s, {} ranges have yet to move or to get all their copies; the ranks go on "
-        "handing over, and `holdfast status` says what holds them up",
-        took.count(), left));
+    if (seconds() >= arguments.timeout) {
+      throw std::runtime_error(
+          fmt::format("after {:.0f} s, {}", seconds(), describe_delay(drain, *view)));
+    }
   }
-  for (const core::Rank rank : ranks) notes.note_drained(rank.value);
+  note_outcome(notes, drain, *view);
+  if (!core::is_granted(drain, *view)) refuse(drain, *view);
   if (arguments.guest.json) {
     Json numbers = Json::array();
     for (const core::Rank rank : ranks) numbers.push_back(rank.value);
-    print_json({{"ranks", numbers}, {"seconds", took.count()}});
+    print_json({{"ranks", numbers}, {"seconds", seconds()}});
   } else {
     fmt::print("drained {} rank{} in {:.1f} s; their nodes can be switched off\n", ranks.size(),
-               ranks.size() == 1 ? "" : "s", took.count());
+               ranks.size() == 1 ? "" : "s", seconds());
   }
   return 0;
 }

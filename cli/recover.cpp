@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "config/topology/host_lists.h"
+#include "directory/answering_ranks.h"
 #include "directory/directory.h"
 #include "directory/restart_notes.h"
 #include "guest/attach.h"
@@ -88,16 +89,28 @@ std::string describe_restarts(const std::vector<core::Restart>& restarts) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string still_answer(const core::Layout& layout, std::span<const Rank> ranks) {
+  return fmt::format(
+      "nothing was changed, because these still answer: {}; stop them first, or leave them out of "
+      "--dead",
+      core::describe_ranks(layout, ranks));
+}
+
+// The rank that runs the recovery can dial only a few silent nodes, so this asks every one.
+void check_none_answers(std::vector<Rank> dead, const core::Secret& secret,
+                        const core::View& view) {
+  // The process of a rank that has left may run on.
+  std::erase_if(
+      dead, [&](Rank rank) { return view.is_leaving(rank) && view.is_gone(view.member(rank)); });
+  const std::vector<Rank> answering = core::answering_ranks(secret, view, dead);
+  if (!answering.empty()) throw std::runtime_error(still_answer(view.layout(), answering));
+}
+
 std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
   auto ranks = core::decode_value<std::vector<Rank>>(outcome.value).value_or(std::vector<Rank>{});
   std::erase_if(ranks, [&](Rank rank) { return rank.value >= layout.size(); });
   const std::string names = core::describe_ranks(layout, ranks);
-  if (outcome.status == core::Status::kConflict) {
-    return fmt::format(
-        "nothing was changed, because these still answer: {}; stop them first, "
-        "or leave them out of --dead",
-        names);
-  }
+  if (outcome.status == core::Status::kConflict) return still_answer(layout, ranks);
   if (outcome.status == core::Status::kCancelled) {
     return "nothing was changed: those nodes, with any ranks that were restarted, may have been "
            "enough to run the job by themselves, so if the others were cut off or paused before "
@@ -165,9 +178,11 @@ int recover(const Arguments& arguments) {
   const auto record = core::Directory(arguments.guest.dir).read_job();
   if (!record)
     throw std::runtime_error("the job's record has just been removed from its directory");
-  const core::Recovery recovery{ranks_named(arguments, before->layout()), arguments.reset_lost,
-                                arguments.accept_old_values,
-                                core::restarts_in(arguments.guest.dir, record->secret)};
+  const std::vector<Rank> dead = ranks_named(arguments, before->layout());
+  check_none_answers(dead, record->secret, *before);
+  const core::Recovery recovery{dead, arguments.reset_lost, arguments.accept_old_values,
+                                core::restarts_in(arguments.guest.dir, record->secret),
+                                core::thinnings_in(arguments.guest.dir, record->secret)};
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {

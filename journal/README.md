@@ -16,6 +16,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [hot-keys](hot-keys.md) | Merged reads | [moving-blocks](moving-blocks.md): the tree for blocks |
 | [topology](topology.md) | Reading failure domains from files | |
 | [node-names](node-names.md) | Machines with one name | [restarts-in-numbers](restarts-in-numbers.md): containers |
+| [versions-of-an-era](versions-of-an-era.md) | Versions after a restore or a forced recovery | |
 
 ## Replication and storage
 

@@ -84,7 +84,7 @@ void Cluster::restart(Rank rank, const Relaunch& how) {
   Process& joiner = spawn(rank, how.site.value_or(process(rank).site()));
   if (how.patience != Span::max())
     agenda_.after(how.patience, [this, &joiner] { give_up(joiner); });
-  join(joiner, how.presumes_death);
+  join(joiner);
 }
 
 void Cluster::give_up(Process& joiner) {
@@ -103,7 +103,7 @@ void Cluster::forget_dead_joiners() {
   }
 }
 
-void Cluster::join(Process& joiner, bool presumes_death) {
+void Cluster::join(Process& joiner) {
   agenda_.after(dice_.up_to(kJoinRetryDelay), [=, this, &joiner] {
     if (joiner.dead()) return;
     // A rank's latest process may have died joining, and left an earlier one as its member.
@@ -112,23 +112,23 @@ void Cluster::join(Process& joiner, bool presumes_death) {
     Process& sponsor = !latest.live() && member != nullptr ? *member : latest;
     const bool reachable = !network_.blocked(joiner.rank(), sponsor.rank()) &&
                            !network_.blocked(sponsor.rank(), joiner.rank());
-    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner, presumes_death);
-    join_through(joiner, sponsor, presumes_death);
+    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner);
+    join_through(joiner, sponsor);
   });
 }
 
 // The steps of Rejoining::attempt.
-void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_death) {
+void Cluster::join_through(Process& joiner, Process& sponsor) {
   const Rank rank = joiner.rank();
   const View& known = sponsor.peer().view();
   const bool moved = joiner.site() != known.layout().site_of(rank);
   const auto joined = [=, this, &joiner](std::optional<Outcome> outcome) {
     if (joiner.dead()) return;
-    if (!outcome || outcome->status != Status::kOk) return join(joiner, presumes_death);
+    if (!outcome || outcome->status != Status::kOk) return join(joiner);
     std::optional<ViewImage> image = decode_value<ViewImage>(outcome->value);
     if (!image) throw Violation("join", "its answer is not a view");
     ViewPtr view = View::from_image(std::move(*image), layout_);
-    if (view->state(rank).address != joiner.address()) return join(joiner, presumes_death);
+    if (view->state(rank).address != joiner.address()) return join(joiner);
     const Member self = view->member(rank);
     restarts_.push_back({self, moved, {}, joiner.address()});
     joiner.start(self, std::move(view), settings_of(rank));
@@ -139,9 +139,8 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
 
   Process& old = processes_[Process::index_at(known.state(rank).address)];
   if (old.running() && known.is_up(rank)) return give_up(joiner);
-  Join request{known.member(rank), known.next_incarnation(rank),
-               joiner.address(),   joiner.site(),
-               joiner.index(),     presumes_death || old.state() == Process::State::kKilled};
+  Join request{known.member(rank), known.next_incarnation(rank), joiner.address(), joiner.site(),
+               joiner.index()};
   request.exited = joiner.has_exited(request.replaces, old.address());
   const Restart noted{
       {rank, request.incarnation}, joiner.site() != old.site(), {}, joiner.address()};
@@ -149,7 +148,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, bool presumes_deat
   request.confirmed = true;
   sponsor.call(claim, [=, this, &joiner, &sponsor](const std::optional<Outcome>& outcome) {
     if (joiner.dead()) return;
-    if (!outcome || outcome->status != Status::kOk) return join(joiner, presumes_death);
+    if (!outcome || outcome->status != Status::kOk) return join(joiner);
     restarts_.push_back(noted);
     sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
   });
@@ -185,7 +184,7 @@ void Cluster::on_view(const Process& process) {
   if (view.epoch() > view_->epoch()) {
     view_ = View::from_image(view.image(), layout_);
     for (RangeId range; range.value < layout_->size(); range = range.next()) {
-      if (view.is_lost(range)) once_lost_.insert(range);
+      if (view.is_lost(range)) last_lost_in_[range] = view.epoch();
     }
   }
   for (Observer* observer : observers_) observer->on_view(process);

@@ -30,9 +30,7 @@ struct Job {
 
 // How a rank is started again.
 struct Relaunch {
-  std::optional<Site> site;  // If not where its last process ran.
-  // It takes an old process that does not answer for dead, as if a firewall refused its port.
-  bool presumes_death = false;
+  std::optional<Site> site;     // If not where its last process ran.
   Span patience = Span::max();  // After this it gives up, unless it has joined.
 };
 
@@ -79,7 +77,12 @@ class Cluster {
   [[nodiscard]] const std::vector<Restart>& restarts() const { return restarts_; }
 
   // Whether any view has said so.
-  [[nodiscard]] bool was_ever_lost(RangeId range) const { return once_lost_.contains(range); }
+  [[nodiscard]] const std::vector<Thinning>& thinnings() const { return thinnings_; }
+  void note_thinning(const Thinning& thinning) { thinnings_.push_back(thinning); }
+  // Whether the range was lost in view `epoch` or a later one.
+  [[nodiscard]] bool was_lost_since(RangeId range, Epoch epoch) const {
+    return last_lost_in_.contains(range) && last_lost_in_.at(range) >= epoch;
+  }
   // The latest to watch is told first, so a trace shows an event before a checker objects to it.
   void watch(Observer& observer) { observers_.insert(observers_.begin(), &observer); }
   [[nodiscard]] const std::vector<Observer*>& observers() const { return observers_; }
@@ -94,8 +97,8 @@ class Cluster {
  private:
   Process& spawn(Rank rank, Site site);
   [[nodiscard]] Settings settings_of(Rank rank) const;
-  void join(Process& joiner, bool presumes_death);
-  void join_through(Process& joiner, Process& sponsor, bool presumes_death);
+  void join(Process& joiner);
+  void join_through(Process& joiner, Process& sponsor);
 
   Settings settings_;
   std::set<Rank> leasing_;
@@ -109,7 +112,8 @@ class Cluster {
   std::vector<Process*> latest_;
   std::vector<Restart> restarts_;
   bool ended_ = false;
-  std::set<RangeId> once_lost_;
+  std::map<RangeId, Epoch> last_lost_in_;
+  std::vector<Thinning> thinnings_;
   std::vector<Observer*> observers_;
 };
 

@@ -26,6 +26,8 @@ class Observer {
   virtual void on_way_out(const Process& /*process*/) {}
   // All who held the latest views have died, and the cluster has gone back to the survivors'.
   virtual void on_views_lost() {}
+  // The user accepts that the range may go back to old values.
+  virtual void on_old_values(RangeId /*range*/) {}
   // Something happened to the process, or it logged a line.
   virtual void on_note(const Process& /*process*/, std::string_view /*text*/) {}
   virtual void on_fault(std::string_view /*text*/) {}  // Or its end.

@@ -61,6 +61,11 @@ uint32_t Process::index_at(const Address& address) {
   return index;
 }
 
+bool Process::leaving() const {
+  const View& view = cluster_.view();
+  return leaving_ || (view.is_current(member()) && view.state(rank()).drained);
+}
+
 void Process::call(Call call, Answer answer) {
   if (dead()) return agenda_.after({}, [answer = std::move(answer)] { answer(std::nullopt); });
   finished_ = finished_ || call.op >= Op::kClose;
@@ -266,6 +271,13 @@ Duration Process::least_round_trip() const {
 void Process::log(std::string_view line) { cluster_.note(*this, line); }
 
 bool Process::job_has_ended() { return cluster_.ended(); }
+
+std::optional<std::vector<Restart>> Process::restarts_read() { return cluster_.restarts(); }
+
+bool Process::put_on_record(const Thinning& thinning) {
+  cluster_.note_thinning(thinning);
+  return true;
+}
 
 std::vector<Contact> Process::contacts_on_record() {
   const View& view = cluster_.view();

@@ -59,7 +59,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool live() const { return state_ == State::kLive; }
   [[nodiscard]] bool finished() const { return finished_; }  // It has called close or leave.
-  [[nodiscard]] bool leaving() const { return leaving_; }
+  [[nodiscard]] bool leaving() const;
   [[nodiscard]] bool failed() const { return failed_; }  // It leaves after an error.
   [[nodiscard]] bool dead() const { return state_ >= State::kKilled; }
   [[nodiscard]] bool powered() const { return state_ != State::kPoweredOff; }
@@ -98,6 +98,8 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Duration least_round_trip() const override;
   Outcome snapshot(RangeId range, std::string_view description) override;
   bool job_has_ended() override;
+  bool put_on_record(const Thinning& thinning) override;
+  std::optional<std::vector<Restart>> restarts_read() override;
   std::vector<Contact> contacts_on_record() override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }
 

@@ -65,6 +65,12 @@ class Trial final : Observer {
     }
   }
 
+  void on_old_values(RangeId range) override {
+    if (old_ranges_.empty()) ++result_.rare_paths["(old values accepted)"];
+    old_ranges_.insert(range);
+    old_since_ = std::min(old_since_, history_time(cluster_.now()));
+  }
+
   bool attempt(void (Trial::*step)()) {
     try {
       (this->*step)();
@@ -114,10 +120,12 @@ class Trial final : Observer {
     aftermath_.audit(std::vector(history_.keys()));
   }
 
-  void check() { check_history(history_); }
+  void check() {
+    check_history(without_old_values(history_, cluster_.layout(), old_ranges_, old_since_));
+  }
 
   void end() {
-    aftermath_.reset_lost_ranges();
+    aftermath_.reset_lost_ranges(std::vector(history_.keys()));
     if (!plan_.short_of_memory) aftermath_.demand_full_copies();
     cluster_.agenda().run_for(1s);
     aftermath_.demand_settled();
@@ -153,6 +161,8 @@ class Trial final : Observer {
   std::optional<MemoryFaults> memory_faults_;
   std::optional<OverloadFaults> overloads_;
   std::optional<Trace> trace_;
+  std::set<RangeId> old_ranges_;
+  Time old_since_ = kNever;
   TrialResult result_;
 };
 

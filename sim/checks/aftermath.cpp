@@ -92,17 +92,18 @@ bool Aftermath::dead_were_too_few(const Ranks& dead) const {
   for (const Rank rank : dead) nodes.insert(layout.node_of(rank));
   size_t ranks_there = 0;
   for (const NodeId node : nodes) ranks_there += layout.ranks_of(node).size();
-  const bool tidy = cluster_.restarts().empty() && cluster_.view().floor().nodes == 3 &&
+  const bool tidy = cluster_.restarts().empty() && cluster_.thinnings().empty() &&
+                    cluster_.view().floor().nodes == 3 &&
                     std::ranges::none_of(cluster_.processes(), &Process::leaving);
   return tidy && nodes.size() < 3 && ranks_there == dead.size();
 }
 
 // The flag is given only when it is asked for, so a wrong answer without it fails the run.
-void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
+void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool accept_old_values = false;
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
-    Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts()};
+    Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts(), cluster_.thinnings()};
     Ranks gone;
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
@@ -122,7 +123,9 @@ void Aftermath::recover(bool reset_lost, bool old_values_are_safe) {
     was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
     if (outcome.status == Status::kCancelled) {
       if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
-      if (!old_values_are_safe) throw BeyondRecovery("a range died with all who knew its list");
+      for (Observer* observer : cluster_.observers()) {
+        for (const RangeId range : at_risk) observer->on_old_values(range);
+      }
       accept_old_values = true;
     }
     return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
@@ -135,10 +138,14 @@ void Aftermath::recover_if_needed() {
   // As a user would, this stops the restarts first, and names every rank that has no process.
   for (Process& process : cluster_.processes()) cluster_.give_up(process);
   const ViewPtr latest = cluster_.shared_view();
-  const bool data_lost = any_lost();
+  std::set<RangeId> lost;
+  for (RangeId id; id.value < probes_.size(); id = id.next()) {
+    if (is_lost(id)) lost.insert(id);
+  }
   cluster_.forget_lost_views();
   // The survivors cannot know that their copies have been out of date since.
-  recover(false, !data_lost || cluster_.view().epoch() == latest->epoch());
+  if (cluster_.view().epoch() == latest->epoch()) lost.clear();
+  recover(false, lost);
 }
 
 bool Aftermath::survivors_span_floor() {
@@ -299,11 +306,27 @@ void Aftermath::audit(const std::vector<std::string>& keys) {
   });
 }
 
-void Aftermath::reset_lost_ranges() {
+void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
   if (!any_lost()) return;
+  const auto read = [&](const std::string& key) {
+    return clients_.call_and_wait(any_survivor(), {.op = Op::kGet, .key = key});
+  };
+  std::map<std::string, Version> expected;
+  for (const std::string& key : keys) {
+    expected[key] = is_lost(cluster_.layout().range_of(key)) ? 0 : read(key).version;
+  }
   recover(true);
   demand("reset", kPromisedRecovery, [&] { return any_lost() ? "a range is still lost" : ""; });
+  for (RangeId id; id.value < probes_.size(); id = id.next()) expected.erase(probe_key(id));
   demand_usable();
+  for (const auto& [key, version] : expected) {
+    const Outcome outcome = read(key);
+    if (outcome.status == (version == 0 ? Status::kNotFound : Status::kOk) &&
+        (version == 0 || outcome.version == version)) {
+      continue;
+    }
+    throw Violation("reset", fmt::format("\"{}\" then gives {}", key, describe(outcome)));
+  }
 }
 
 }  // namespace holdfast::sim

@@ -27,7 +27,8 @@ class Aftermath {
   void demand_settled();  // No write can land any more. Lost ranges must have been reset.
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
-  void reset_lost_ranges();
+  // Then every key of theirs must be absent, and every other as it was.
+  void reset_lost_ranges(const std::vector<std::string>& keys);
 
   [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
   [[nodiscard]] bool is_lost(RangeId range);  // No holder has a process.
@@ -39,7 +40,8 @@ class Aftermath {
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
-  void recover(bool reset_lost, bool old_values_are_safe = true);
+  // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
+  void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   void stop_if_ended() const;
   [[nodiscard]] bool restart_awaits_word();

@@ -79,7 +79,7 @@ Floor ListRules::floor_in(const View& view) const {
   for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
     if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
   }
-  return staying.size() == launch.size() ? floor : lower_of(floor, spanned_by(staying, view));
+  return lower_of(floor, spanned_by(staying, view));
 }
 
 void ListRules::on_view(const Process& /*process*/) {
@@ -162,7 +162,14 @@ void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome*
     out_of_date_ = false;
     for (const auto& [key, written] : keys_) check(key, written);
   } else if (call.op == Op::kErase || call.op == Op::kEraseIf) {
-    keys_[call.key].erasable = true;
+    Written& written = keys_[call.key];
+    if (outcome == nullptr) {
+      ++written.open_erases;
+    } else if (outcome->status != Status::kUnknown && written.open_erases > 0) {
+      --written.open_erases;
+      if (outcome->status == Status::kOk)
+        written.erased = std::max(written.erased, outcome->version);
+    }
   } else if (names_key(call.op) && outcome != nullptr && outcome->status == Status::kOk) {
     // What a read has returned must last as surely as what a write was told.
     Written& written = keys_[call.key];
@@ -183,12 +190,26 @@ void Durability::check(const std::string& key, const Written& written) {
   for (const Member holder : state.holders) {
     const Process* process = cluster_.find(holder);
     if (process == nullptr) continue;
-    if (holds(process->peer(), range, key, written.acknowledged, written.erasable)) continue;
+    if (holds(process->peer(), range, key, written.acknowledged, written.may_be_absent())) continue;
     throw Violation("durability",
                     fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
                                 describe(holder), range.value, cluster_.view().epoch().value,
                                 describe(Outcome{.version = written.acknowledged}), key));
   }
+}
+
+void Durability::on_old_values(RangeId range) {
+  for (auto& [key, written] : keys_) {
+    if (cluster_.layout().range_of(key) == range) written.acknowledged = written.erased = 0;
+  }
+}
+
+void FreshVersions::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
+  const bool stores = call.op == Op::kPut || call.op == Op::kPutIf || call.op == Op::kAdd;
+  if (!stores || outcome == nullptr || outcome->status != Status::kOk) return;
+  if (given_.emplace(call.key, outcome->version).second) return;
+  throw Violation("versions",
+                  fmt::format("\"{}\" was given {} twice", call.key, describe(*outcome)));
 }
 
 Invariants::Invariants(Cluster& cluster)
@@ -197,6 +218,7 @@ Invariants::Invariants(Cluster& cluster)
   cluster.watch(lists_);
   cluster.watch(processes_);
   cluster.watch(durability_);
+  cluster.watch(versions_);
   cluster.watch(way_out_);
 }
 
@@ -207,6 +229,18 @@ void check_history(const harness::History& history) {
   const harness::Violation& first = verdict.examples.front();
   throw Violation(fmt::format("history, {}", harness::name_of(first.flaw)),
                   fmt::format("\"{}\": {}", first.key, first.explanation));
+}
+
+harness::History without_old_values(harness::History history, const Layout& layout,
+                                    const std::set<RangeId>& ranges, Time time) {
+  if (ranges.empty()) return history;
+  // A call with no answer may have had any effect, or none.
+  for (harness::Record& record : history.records) {
+    const bool went_back = ranges.contains(layout.range_of(history.key(record.key)));
+    if (went_back && record.response.end >= time) record.response = {};
+  }
+  std::erase_if(history.scans, [&](const harness::Scan& scan) { return scan.end >= time; });
+  return history;
 }
 
 void check_copies_agree(Cluster& cluster) {

@@ -63,11 +63,15 @@ class Durability final : public Observer {
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
   void on_views_lost() override { out_of_date_ = true; }
+  void on_old_values(RangeId range) override;
 
  private:
   struct Written {
     Version acknowledged = 0;
-    bool erasable = false;  // An erase has been asked for, so absence proves nothing.
+    Version erased = 0;
+    uint32_t open_erases = 0;  // Under way, or of unknown outcome.
+
+    [[nodiscard]] bool may_be_absent() const { return open_erases > 0 || erased > acknowledged; }
   };
   void check(const std::string& key, const Written& written);
 
@@ -75,6 +79,15 @@ class Durability final : public Observer {
   std::map<std::string, Written> keys_;
   Epoch checked_;
   bool out_of_date_ = false;  // The survivors' lists may be, until a recovery puts them in force.
+};
+
+// No two writes of a key are given one version, whatever has been reset or given up in between.
+class FreshVersions final : public Observer {
+ public:
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+
+ private:
+  std::set<std::pair<std::string, Version>> given_;
 };
 
 // Starts all of the above.
@@ -87,12 +100,17 @@ class Invariants {
   ListRules lists_;
   ProcessRules processes_;
   Durability durability_;
+  FreshVersions versions_;
   OneWayOut way_out_;
 };
 
 // Every key is linearizable. Clients and Aftermath check the time limits, as only they know which
 // pauses and faults excuse a delay.
 void check_history(const harness::History& history);
+// The part of a history that must be right, though the keys of `ranges` went back to old values at
+// `time`.
+harness::History without_old_values(harness::History history, const Layout& layout,
+                                    const std::set<RangeId>& ranges, Time time);
 
 // These two hold only once the job is at rest.
 void check_copies_agree(Cluster& cluster);

@@ -45,9 +45,12 @@ Span OneWayOut::waited_since(Epoch epoch) const {
 void OneWayOut::on_end(const Process& process) {
   const View& view = process.peer().view();
   for (const Process& worker : cluster_.processes()) {
-    // A restart that this rank has not heard of is in a race with the end of the job anyway.
-    if (!worker.live() || worker.finished() || !view.is_current(worker.member())) continue;
-    if (!view.is_up(worker.member()) &&
+    if (!worker.live() || worker.finished() || worker.peer().replaced()) continue;
+    const bool is_news = worker.member() > view.member(worker.rank());
+    if (is_news ? !view.is_of_this_era(worker.member().incarnation)
+                : !view.is_current(worker.member()))
+      continue;
+    if (!is_news && !view.is_up(worker.member()) &&
         (declared_dead_.contains(worker.rank()) ||
          waited_since(view.state(worker.rank()).since) >= kExpectedBack / kFastestClock)) {
       continue;

@@ -117,11 +117,7 @@ void Injector::break_connections(const Ranks& victims) {
 
 void Injector::replace_while_alive(const Ranks& victims) {
   begin("pause, and start a second process for", victims, kTimeToBeReplaced, pause(victims, false));
-  for (const Rank rank : victims) {
-    Relaunch how = draw_relaunch();
-    how.presumes_death = true;
-    cluster_.restart(rank, how);
-  }
+  for (const Rank rank : victims) cluster_.restart(rank, draw_relaunch());
 }
 
 void Injector::abandon_joins(const Ranks& victims, Span length) {

@@ -154,6 +154,7 @@ void Nemesis::strike(Trouble trouble, const Ranks& victims) {
     case Trouble::kEarlyClose:
       return departures_.close(victims);
     case Trouble::kLeave:
+      if (plan_.drains) return departures_.drain(victims, dice_.chance(0.25) ? kForGood : length);
       return departures_.leave(victims, dice_.chance(0.25) ? kForGood : length,
                                plan_.programs_fail);
     case Trouble::kRecover:
@@ -265,7 +266,9 @@ bool Nemesis::is_overlooked(const Process& process, const View& view) {
 // Without accept_old_values, so whatever comes of it, every answer must stay right.
 void Nemesis::recover_through(Process& process) {
   if (!process.live() || std::ranges::count(overlooked_, &process) > 0) return;
-  Recovery recovery{.dead = injector_.all_but({}), .restarts = cluster_.restarts()};
+  Recovery recovery{.dead = injector_.all_but({}),
+                    .restarts = cluster_.restarts(),
+                    .thinnings = cluster_.thinnings()};
   for (Process& other : cluster_.processes()) {
     if (is_overlooked(other, process.peer().view())) {
       overlooked_.push_back(&other);

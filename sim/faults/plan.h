@@ -64,6 +64,7 @@ struct Plan {
   bool spares_data = true;     // Deaths leave each range a holder.
   bool strikes_again = false;  // Once the job has recovered, within what is promised.
   bool programs_fail = false;  // Ranks that leave do so after an error.
+  bool drains = false;         // Ranks are drained instead, all at once.
   bool closes = false;
 
   [[nodiscard]] bool recovers() const;  // In the middle of the storm.

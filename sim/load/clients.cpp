@@ -14,13 +14,16 @@ constexpr Span kPromisedDeadline = 2s;
 // Only the loss of every copy, or of the rank's place in the job, excuses giving up on a write
 // before its retry_for is nearly over.
 void check_persistence(const Cluster& cluster, const Process& process, const Call& call,
-                       const Outcome& outcome, Time began) {
+                       const Outcome& outcome, Time began, Epoch began_in) {
   if (!names_key(call.op) || !process.live()) return;
   if (process.peer().replaced() || process.peer().job_ended()) return;
   if (outcome.status != Status::kUnknown && !outcome.is_lost) return;
   const View& view = process.peer().view();
   const RangeId range = view.layout().range_of(call.key);
-  if (view.is_lost(range) || cluster.was_ever_lost(range)) return;
+  if (view.is_lost(range) || view.range(range).was_reset_after(began_in) ||
+      cluster.was_lost_since(range, began_in)) {
+    return;
+  }
   const Span took = process.now() - began;
   if (outcome.is_lost || took < call.retry_for - kPromisedDeadline) {
     throw Violation("retry_for", fmt::format("{} on rank {} gave up after {:.3f} s", describe(call),
@@ -60,6 +63,7 @@ void Clients::timed(Process& process, const Call& call, Answer answer) {
   retrying_in_flight_ += retrying;
   const Span deadline = process.time_awake() + kPromisedDeadline + call.timeout + call.retry_for;
   const Time began = process.now();
+  const Epoch began_in = process.live() ? process.peer().view().epoch() : Epoch{};
   process.call(
       call, [=, this, &process, answer = std::move(answer)](std::optional<Outcome> outcome) {
         --in_flight_;
@@ -71,7 +75,7 @@ void Clients::timed(Process& process, const Call& call, Answer answer) {
                                                   describe(call), describe(process.member()),
                                                   seconds_of(process.time_awake() - deadline)));
         }
-        check_persistence(cluster_, process, call, *outcome, began);
+        check_persistence(cluster_, process, call, *outcome, began, began_in);
         answer(std::move(outcome));
       });
 }

@@ -93,8 +93,7 @@ ViewPtr BootstrapMember::run() {
   }
   if (!progress) return nullptr;
   if (!progress->contacts.empty()) {
-    JobRecord job{launch_secret(secret(), {progress->trial.leader}), meeting_.host,
-                  progress->contacts};
+    JobRecord job = running_job_of(*progress, secret(), meeting_.host);
     if (!has_roster_of(job)) {
       running_job_ = std::move(job);
       return nullptr;
@@ -189,7 +188,7 @@ std::optional<Progress> BootstrapMember::register_once() {
   if (answer && answer->stage == Progress::Stage::kWaiting && has_ip(answer->address)) {
     set_collector(answer->address);
   }
-  return answer.value_or(still_waiting());
+  return answer || channel->ended() ? answer : still_waiting();
 }
 
 // Gives nothing if rank 0 is to be asked instead.

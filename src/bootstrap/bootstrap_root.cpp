@@ -57,7 +57,7 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
     check_meeting_is_ours();
     if (called_off()) {
       if (meeting_is_ours()) start_.directory.remove_meeting();
-      identity.meeting.reset();
+      if (!start_.rendezvous) identity.meeting.reset();
       return nullptr;
     }
     if (!complete && start_.expired()) meeting_.failure = start_.timeout_text();

@@ -41,7 +41,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   if (includes_us(*view)) return view;
   old_site_ = view->layout().site_of(rank_);
 
-  const bool refuses = old_process_refuses(secret, *view);
+  reject_if_running(secret, *view);
   const std::optional<Address> address = checks.address(reached);
   if (!address || !checks.suits_restore()) return nullptr;
   const Address& old_address = view->state(rank_).address;
@@ -50,14 +50,17 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
             .address = *address,
             .site = site_in(*view, checks.node(*address)),
             .nonce = nonce_,
-            .refuses = refuses,
-            .epoch = view->epoch(),
             .kernel = kernel_of(kernel_id()),
             .named_by_user = !start_.config.node_is_default,
             // This process may have been given the very port that the old one had.
             .exited = old_address == *address || is_vacant_here(old_address)};
   const Admission admission = view->admission_of(join);
-  if (admission == Admission::kLastCopy) {
+  if (admission == Admission::kUp && !needs_force(join.replaces, *view)) {
+    start_.obstacle = fmt::format(
+        "rank {} is still up in the job, at {}, though it does not answer this process; if it has "
+        "died, see `holdfast status`, and otherwise give each process its own HOLDFAST_RANK",
+        rank_.value, address_text(old_address));
+  } else if (admission == Admission::kLastCopy) {
     start_.obstacle = fmt::format(
         "the process that was rank {0} may only be cut off, and hold the last copy of some keys; "
         "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
@@ -137,12 +140,11 @@ Site Rejoining::site_in(const View& view, std::string node) const {
 }
 
 // A join discards the rank's copies, so a job launched twice by mistake must not get that far.
-bool Rejoining::old_process_refuses(const Secret& secret, const View& view) {
+void Rejoining::reject_if_running(const Secret& secret, const View& view) {
   const RankState& state = view.state(rank_);
-  if (state.standing == Standing::kDead) return false;  // The view already says so.
+  if (state.standing == Standing::kDead) return;  // The view already says so.
   const auto result = start_.probe(secret, view.member(rank_), state.address);
   if (result == StartContext::ProbeResult::kAnswers) start_.reject_duplicate(state.address);
-  return result == StartContext::ProbeResult::kRefuses;
 }
 
 }  // namespace holdfast::core

@@ -22,7 +22,7 @@ class Rejoining {
   void check_same_job(const View& view) const;
   [[nodiscard]] bool includes_us(const View& view) const;
   [[nodiscard]] Site site_in(const View& view, std::string node) const;
-  bool old_process_refuses(const Secret& secret, const View& view);
+  void reject_if_running(const Secret& secret, const View& view);
   bool claim(Channel& gateway, const Join& join);
 
   StartContext& start_;

@@ -34,6 +34,10 @@ Secret rendezvous_secret(const RankConfig& config, uint32_t run) {
   return secret_from(fmt::format("{} {}", std::max(run, 1U), config.secret));
 }
 
+JobRecord running_job_of(const Progress& progress, const Secret& meeting, std::string host) {
+  return {launch_secret(meeting, {progress.trial.leader}), std::move(host), progress.contacts};
+}
+
 bool wait_interruptibly(Reactor& reactor, absl::FunctionRef<bool()> ready, Time until,
                         const std::function<bool()>& interrupted) {
   if (!interrupted) return reactor.run_until(ready, until);
@@ -70,7 +74,11 @@ StartContext::StartContext(const RankConfig& config, Networking& net)
       report_at_(after(net.reactor.now(), kQuietWait)) {
   net.identity.source = resolve_setting(config.address);
   PortRange ports = config.ports;
-  if (rendezvous && config.rank == 0) ports.first = ports.last = rendezvous->addresses.front().port;
+  if (rendezvous) net.rendezvous = rendezvous->addresses.front();
+  if (rendezvous && config.rank == 0) {
+    ports.first = ports.last = net.rendezvous->port;
+    net.identity.meeting = rendezvous->secret;
+  }
   net.listener.emplace(net.reactor, net.identity,
                        listen_socket(net.identity.source, ports, config.rank));
   net.listener->on_connection = [this](ConnectionPtr connection) {
@@ -88,11 +96,22 @@ bool StartContext::wait(absl::FunctionRef<bool()> ready, Duration longest) {
     config.log(fmt::format("rank {} is still waiting to start: {}", config.rank, obstacle));
   }
   const auto answer_and_check = [&] {
+    hear_of_running_job();
     if (answer_callers) answer_callers();
     return ready();
   };
   return wait_interruptibly(net.reactor, answer_and_check, net.reactor.tick() + longest,
                             config.interrupted);
+}
+
+void StartContext::hear_of_running_job() {
+  if (!rendezvous || config.rank != 0 || !net.identity.meeting) return;
+  std::erase_if(callers, [&](const ChannelPtr& caller) {
+    const std::optional<Progress> progress = caller->take<Progress>();
+    if (progress) running_job = running_job_of(*progress, *net.identity.meeting, host_name());
+    // Ranks that register before this one gathers a job are sent back to look for the old one.
+    return progress || (!answer_callers && caller->has_news());
+  });
 }
 
 Duration StartContext::scatter(Duration length) {

@@ -31,6 +31,9 @@ ViewPtr view_in(const std::optional<Outcome>& outcome);
 // HOLDFAST_SECRET and port, which survivors of its earlier runs must not get through with.
 Secret rendezvous_secret(const RankConfig& config, uint32_t run);
 
+// The record of the job that a rank has described, which was launched with the secret `meeting`.
+JobRecord running_job_of(const Progress& progress, const Secret& meeting, std::string host);
+
 // What the steps of one rank's start share. They run on the opening thread, and answer the
 // listener whenever they wait.
 class StartContext {
@@ -81,8 +84,11 @@ class StartContext {
   std::vector<ChannelPtr> callers;       // Other ranks that have dialed this one to start the job.
   std::function<void()> answer_callers;  // If set, runs throughout every wait.
   std::string obstacle;                  // What the start waits for now, and what to do about it.
+  std::optional<JobRecord> running_job;  // What one of its ranks has told rank 0's rendezvous.
 
  private:
+  void hear_of_running_job();
+
   Time deadline_;
   Time report_at_;  // A start that is held up says why, once, long before it times out.
   std::minstd_rand random_{static_cast<uint32_t>(process)};

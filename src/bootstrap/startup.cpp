@@ -72,6 +72,7 @@ class Startup {
   ViewPtr start_as_root();
   std::optional<Meeting> rendezvous_meeting();
   void record_rendezvous(const Meeting& meeting);
+  void record_running_job(const JobRecord& running) const;
   [[nodiscard]] bool expects_gateway() const;
   ViewPtr start_as_member();
   [[nodiscard]] std::string describe_silent_job() const;
@@ -132,6 +133,7 @@ ViewPtr Startup::take_step() {
 
 // Reads the job's record, and searches for that job's ranks unless it has ended.
 void Startup::review_record() {
+  if (const auto running = std::exchange(start_.running_job, {})) record_running_job(*running);
   const auto job = start_.directory.read_job();
   recorded_ = job ? job->secret : Secret{};
   if (search_ && job == search_->job()) {
@@ -259,9 +261,13 @@ void Startup::record_rendezvous(const Meeting& meeting) {
   if (std::ranges::count(contacts, meeting.addresses.front(), &Contact::address) == 0) {
     contacts.push_back({{}, meeting.addresses.front()});
   }
+  record_running_job(*running);
+}
+
+void Startup::record_running_job(const JobRecord& running) const {
   const BatchJob& own = start_.config.batch_job;
   start_.directory.revise_job([&](const auto& old) -> std::optional<JobRecord> {
-    JobRecord record = *running;
+    JobRecord record = running;
     if (old && old->has_finished(record.secret)) return std::nullopt;
     if (old && old->identity && old->identity->batch_job.supersedes(own)) return std::nullopt;
     if (old && old->secret == record.secret) {

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "base/errors.h"
+#include "directory/directory.h"
 #include "runtime/descriptor.h"
 #include "wire/codec.h"
 
@@ -18,46 +19,92 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxNoteBytes = 512;
+constexpr std::string_view kThin = "thin";
 
 fs::path folder_of(const std::string& directory, const Secret& job) {
   return fs::path(directory) / fmt::format("holdfast.restarts.{:016x}", hash_of(encode(job)));
+}
+
+// A note that exists is left alone, and its name alone is enough to keep `recover` safe.
+void write_note(const fs::path& path, const std::string& bytes) {
+  std::error_code ignored;  // Creating the file gives the reason.
+  fs::create_directory(path.parent_path(), ignored);
+  if (fs::exists(path, ignored)) return;
+  if (std::ofstream file(path); file) return void(file << bytes);
+  throw StartError(
+      fmt::format("cannot write {:?} ({}); every rank must be able to write in "
+                  "HOLDFAST_DIR",
+                  path.string(), error_text(errno)));
+}
+
+// A note's name is two numbers and its kind.
+struct Note {
+  fs::path path;
+  uint32_t first = 0;
+  uint32_t second = 0;
+  std::string kind;
+};
+
+std::vector<Note> notes_in(const fs::path& folder) {
+  std::error_code error;
+  std::vector<Note> notes;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
+    Note note{entry.path()};
+    if (words.size() >= 3 && absl::SimpleAtoi(words[0], &note.first) &&
+        absl::SimpleAtoi(words[1], &note.second)) {
+      note.kind = words[2];
+      notes.push_back(std::move(note));
+    }
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return notes;
+  throw StartError(fmt::format("cannot read {:?} ({})", folder.string(), error.message()));
 }
 
 }  // namespace
 
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart) {
   const auto [rank, incarnation] = restart.member;
-  const fs::path path =
-      folder_of(directory, job) /
-      fmt::format("{}.{}.{}", rank.value, incarnation.value, restart.moved ? "moved" : "stayed");
-  std::error_code ignored;  // Creating the file gives the reason.
-  fs::create_directory(path.parent_path(), ignored);
-  // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
-  if (fs::exists(path, ignored)) return;
-  if (std::ofstream file(path); file) return void(file << encode(restart));
-  throw StartError(
-      fmt::format("cannot write {:?} ({}); a restarted rank must be able to write in "
-                  "HOLDFAST_DIR",
-                  path.string(), error_text(errno)));
+  write_note(folder_of(directory, job) / fmt::format("{}.{}.{}", rank.value, incarnation.value,
+                                                     restart.moved ? "moved" : "stayed"),
+             encode(restart));
 }
 
 std::vector<Restart> restarts_in(const std::string& directory, const Secret& job) {
-  const fs::path folder = folder_of(directory, job);
-  std::error_code error;
   std::vector<Restart> restarts;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
-    Member member;
-    if (words.size() >= 3 && absl::SimpleAtoi(words[0], &member.rank.value) &&
-        absl::SimpleAtoi(words[1], &member.incarnation.value)) {
-      std::string bytes(kMaxNoteBytes, '\0');
-      bytes.resize(std::ifstream(entry.path()).read(bytes.data(), kMaxNoteBytes).gcount());
-      Restart details = decode<Restart>(bytes).value_or(Restart{});
-      restarts.push_back({member, words[2] == "moved", std::move(details.node), details.address});
+  for (const Note& note : notes_in(folder_of(directory, job))) {
+    if (note.kind == kThin) continue;
+    std::string bytes(kMaxNoteBytes, '\0');
+    bytes.resize(std::ifstream(note.path).read(bytes.data(), kMaxNoteBytes).gcount());
+    Restart details = decode<Restart>(bytes).value_or(Restart{});
+    restarts.push_back({Member{{note.first}, {note.second}}, note.kind == "moved",
+                        std::move(details.node), details.address});
+  }
+  return restarts;
+}
+
+void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning) {
+  write_note(folder_of(directory, job) /
+                 fmt::format("{}.{}.{}", thinning.range.value, thinning.generation.value, kThin),
+             "");
+}
+
+std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job) {
+  std::vector<Thinning> thinnings;
+  for (const Note& note : notes_in(folder_of(directory, job))) {
+    if (note.kind == kThin) thinnings.push_back({{note.first}, {note.second}});
+  }
+  return thinnings;
+}
+
+std::vector<Restart> processes_on_record(const std::string& directory, const Secret& job) {
+  std::vector<Restart> all = restarts_in(directory, job);
+  if (const auto record = Directory(directory).read_job(); record && record->secret == job) {
+    for (const Contact& each : record->contacts) {
+      all.push_back({.member = {each.rank, each.incarnation}, .address = each.address});
     }
   }
-  if (!error || error == std::errc::no_such_file_or_directory) return restarts;
-  throw StartError(fmt::format("cannot read {:?} ({})", folder.string(), error.message()));
+  return all;
 }
 
 }  // namespace holdfast::core

@@ -8,10 +8,17 @@
 
 // A restarted process leaves a small file in the job's directory before it confirms its Join, and
 // another once it has joined. So `holdfast recover` knows of restarts that only ranks which have
-// since died ever heard of. Both functions throw StartError.
+// since died ever heard of. These functions throw StartError.
 namespace holdfast::core {
 
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart);
 std::vector<Restart> restarts_in(const std::string& directory, const Secret& job);
+// Those, and the processes that the job's record lists. A host's own directory has only its own
+// restarts' notes.
+std::vector<Restart> processes_on_record(const std::string& directory, const Secret& job);
+
+// A primary leaves a note there too, for the same reason, before its list goes below the floor.
+void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning);
+std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job);
 
 }  // namespace holdfast::core

@@ -30,6 +30,12 @@ class Host {
   virtual bool job_has_ended() { return false; }
   // The ranks that the record listed then.
   virtual std::vector<Contact> contacts_on_record() { return {}; }
+  // Notes it in the job's directory, without blocking. Repeat the call until it returns true.
+  virtual bool put_on_record(const Thinning& /*thinning*/) { return true; }
+  // Begins to read which processes have been restarted, by all that the job's directory has.
+  virtual void read_restarts() {}
+  // What the last such reading has found, once it is done.
+  virtual std::optional<std::vector<Restart>> restarts_read() { return std::vector<Restart>{}; }
   // Whether this machine's kernel says that the process at `address` has ended. False for other
   // machines: a refused connection proves nothing, as firewalls refuse too.
   virtual bool has_exited(Member /*who*/, const Address& /*address*/) { return false; }

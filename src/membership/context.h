@@ -34,8 +34,10 @@ struct Context {
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
   SilenceClock silence_clock;
 
-  // Whether a restart or a recovery has put this process out of a job that may run on.
-  [[nodiscard]] bool replaced() const { return stranded || !view->is_current(self); }
+  // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
+  [[nodiscard]] bool replaced() const {
+    return stranded || !view->is_current(self) || view->state(self.rank).is_drained_out();
+  }
   [[nodiscard]] bool job_ended() const { return told_of_end || view->closing(); }
   // Whether this process is out of the job for good, so that all its calls end kClosed.
   [[nodiscard]] bool closed() const { return job_ended() || replaced(); }

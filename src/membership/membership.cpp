@@ -13,10 +13,12 @@
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
+#include "membership/lifecycle/drains.h"
 #include "membership/lifecycle/exit_reports.h"
 #include "membership/lifecycle/joins.h"
 #include "membership/lifecycle/readmission.h"
 #include "membership/lifecycle/recoveries.h"
+#include "membership/lifecycle/sightings.h"
 #include "membership/view/restoring.h"
 #include "wire/codec.h"
 
@@ -69,6 +71,7 @@ class Membership::Roles {
     }
     recoveries_.on_view();
     joins_.on_view();
+    drains_.on_view();
     tell_owner_(news);
     if (early_ && early_->epoch <= context_.view->epoch()) {
       EarlyBallot ballot = *std::exchange(early_, std::nullopt);
@@ -111,7 +114,7 @@ class Membership::Roles {
   }
 
   void handle(Member from, Epoch /*epoch*/, Probe&& probe) {
-    context_.send(from, ProbeAnswer{probe.stamp, closer_.finished()});
+    context_.send(from, ProbeAnswer{probe.stamp, closer_.finished(), context_.job_ended()});
   }
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
@@ -123,6 +126,7 @@ class Membership::Roles {
     if (Proof* proof = readmission_.proof()) proof->on_probe_answer(from, sent);
     upkeep_.on_probe_answer(from, sent, answer.finished);
     recoveries_.on_probe_answer(from, sent);
+    closer_.on_probe_answer(from, sent, answer);
   }
 
   void handle(Member from, Epoch epoch, AskWitness&& ask) {
@@ -135,6 +139,7 @@ class Membership::Roles {
 
   void handle(Member from, Epoch /*epoch*/, Testimony&& testimony) {
     suspicions_.on_testimony(from, testimony);
+    upkeep_.on_testimony(testimony);
     if (testimony.finding == Finding::kAnswers) path_tests_.on_vouched(from, testimony.suspect);
     if (Proof* proof = readmission_.proof()) proof->on_testimony(testimony);
   }
@@ -292,6 +297,7 @@ class Membership::Roles {
     } while (changed_);
     if (!active()) {
       joins_.end_all(Status::kClosed);
+      drains_.end_all(Status::kClosed);
       recoveries_.end_all(Status::kClosed);
     }
     if (replaced()) {
@@ -318,10 +324,11 @@ class Membership::Roles {
 
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
+    sightings_.tick();
     const Time next = std::min({tick_detector(), path_tests_.tick(),
                                 lasting_links_.delays_return() ? kNever : readmission_.tick(),
-                                joins_.tick(), exit_reports_.tick(), council_client_.tick(),
-                                upkeep_.tick(), recoveries_.tick()});
+                                joins_.tick(), drains_.tick(), exit_reports_.tick(),
+                                council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
     return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
                      canvasser_.tick()});
   }
@@ -351,9 +358,11 @@ class Membership::Roles {
   CoWatcher co_watcher_{context_, timeouts_};
   PathTests path_tests_{context_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
-  Recoveries recoveries_{context_, proposer_};
+  Recoveries recoveries_{context_, acceptor_, proposer_};
   ExitReports exit_reports_{context_, council_client_};
   Joins joins_{context_, council_client_, recoveries_};
+  Drains drains_{context_, council_client_};
+  Sightings sightings_{context_, council_client_};
   Closer closer_{context_, told_of_end_, council_client_, [this] {
                    changed_ = true;
                    tell_owner_({});
@@ -381,9 +390,10 @@ void Membership::on_heard(Member from, Epoch epoch) {
   roles.suspicions_.on_heard(from);
   roles.co_watcher_.on_heard(from);
   roles.closer_.on_heard(from);
+  if (roles.sightings_.on_heard(from)) roles.changed_ = true;
   if (epoch > roles.context_.view->epoch()) {
     roles.broadcast_.want(from, epoch);
-    roles.recoveries_.on_later_view(from, epoch);
+    if (roles.trusts(from, epoch)) roles.recoveries_.on_later_view(from, epoch);
     roles.changed_ = true;
   }
 }
@@ -421,6 +431,7 @@ void Membership::on_call(CallId id, Call&& call) {
   if (call.op == Op::kSaved) return roles.on_saved(id, call);
   if (call.op == Op::kStop) return roles.on_stop(id);
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
+  if (call.op == Op::kDrain) return roles.drains_.on_call(id, call);
   if (call.op == Op::kRecover) return roles.recoveries_.on_call(id, call);
   roles.context_.host.complete(id, {Status::kInvalid});
 }

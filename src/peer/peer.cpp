@@ -37,6 +37,7 @@ class Peer::Parts final : private RouterHost {
     switch (call.op) {
       case Op::kJoin:
       case Op::kRecover:
+      case Op::kDrain:
       case Op::kLoaded:
       case Op::kSaved:
       case Op::kStop:

@@ -12,6 +12,8 @@
 #include "kademlia/capacity.h"
 #include "peer/peer.h"
 #include "rank/record_keeper.h"
+#include "rank/record_notes.h"
+#include "rank/rendezvous_caller.h"
 #include "runtime/address.h"
 #include "runtime/background_tasks.h"
 #include "runtime/links.h"
@@ -115,7 +117,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
-      if (!peer_->replaced() && !peer_->job_ended()) keeper_.maintain();
+      if (!peer_->replaced() && !peer_->job_ended()) {
+        keeper_.maintain();
+        rendezvous_caller_.call(peer_->view(), [this] { return describe_launch(); });
+      }
     }
     if (drain_.has_work() && reactor().now() >= next_drain_) {
       const Time began = read_clock();
@@ -180,6 +185,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     const std::lock_guard lock(record_->mutex);
     return record_->contacts;
   }
+  bool put_on_record(const Thinning& thinning) override { return notes_.put_on_record(thinning); }
+  void read_restarts() override { notes_.read_restarts(); }
+  std::optional<std::vector<Restart>> restarts_read() override { return notes_.restarts_read(); }
   bool has_exited(Member /*who*/, const Address& address) override {
     return is_vacant_here(address);
   }
@@ -229,6 +237,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
                    [this]() -> const View& { return peer_->view(); }};
   std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
+  RecordNotes notes_{config_, net_.identity, background_};
+  RendezvousCaller rendezvous_caller_{net_};
   std::optional<Epoch> reviewed_;
   uint64_t kept_free_ = 0;
   Time next_tidy_;

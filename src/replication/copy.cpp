@@ -44,7 +44,7 @@ void Copy::start() {
 // From here on nothing commits without the learner, so it needs no entry that is gone.
 void Copy::join_pipeline() {
   follows_after_ = replica_.committed();
-  source_.follow_log(term_.generation);
+  source_.follow_log(services_.context.view->version_at(term_.generation, 0));
   start();
   pipeline_.add_learner(learner_, number_);
 }
@@ -149,7 +149,7 @@ void Copy::send_page(size_t byte_limit) {
   page.is_at_rate = std::exchange(has_waited_for_rate_, false);
   contends_from_ = context.now + (page.is_at_rate ? kWayBack : Duration{});
   if (page.step == CopyStep::kChanges && page.next == 0 &&
-      source_.relies_on_log(term_.generation)) {
+      source_.relies_on_log(services_.context.view->version_at(term_.generation, 0))) {
     last_round_ = pipeline_.want_round();
   }
   page_bytes_ = repair_bytes(page);

@@ -51,15 +51,15 @@ void CopySource::note(const std::string& key) {
   if (walk_ended_ || Cursor::at(key) < Cursor::at(walked_to_)) written_.insert(key);
 }
 
-void CopySource::follow_log(Generation generation) {
-  followed_from_ = make_version(generation, replica_.committed());
+void CopySource::follow_log(Version base) {
+  followed_from_ = base + replica_.committed();
   changes_.assign(written_.begin(), written_.end());
   written_.clear();
   records_ = replica_.records.image();
 }
 
-bool CopySource::relies_on_log(Generation generation) const {
-  return followed_from_ && make_version(generation, replica_.committed()) > *followed_from_;
+bool CopySource::relies_on_log(Version base) const {
+  return followed_from_ && base + replica_.committed() > *followed_from_;
 }
 
 bool CopySource::comes_by_log(const Row& row) const {

@@ -21,10 +21,11 @@ class CopySource {
   void on_commit(const Entry& entry);  // Of each entry, until follow_log.
   [[nodiscard]] size_t changes() const { return written_.size(); }
   // The learner gets every write from the log that is not yet committed.
-  void follow_log(Generation generation);
+  // `base` is the version that sequence 0 would have in this generation.
+  void follow_log(Version base);
   [[nodiscard]] bool follows_log() const { return followed_from_.has_value(); }
   // Whether the pages may have left out a write.
-  [[nodiscard]] bool relies_on_log(Generation generation) const;
+  [[nodiscard]] bool relies_on_log(Version base) const;
 
   // Changes may be asked for only after follow_log.
   [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit);

@@ -22,8 +22,9 @@ void Reads::answer(Request&& request) {
     const Cursor from{request.argument, request.value.bytes()};
     outcome.value = encode_value(usage_of(replica_.table, request.key, from));
   } else if (request.op == Op::kCut) {
-    outcome = replica_.cuts.take(request, make_version(generation_, replica_.committed()),
-                                 services_.context.now);
+    outcome = replica_.cuts.take(
+        request, services_.context.view->version_at(generation_, replica_.committed()),
+        services_.context.now);
   } else if (request.op == Op::kCheckCut) {
     outcome = replica_.cuts.check(request);
   } else if (const auto row = replica_.table.find(request.key);

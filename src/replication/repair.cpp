@@ -226,6 +226,13 @@ void Repair::thin_if_no_room() {
       std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
   if (!no_room || view.serves(term_.range)) return;
   if (view.lacks_only_the_dead(term_.range)) {
+    // The dead may be behind a firewall, and outlive this rank. `recover` must then know that they
+    // could have missed erases.
+    constexpr Duration kRecordPoll = milliseconds(100);
+    if (!context.host.put_on_record({term_.range, term_.generation})) {
+      plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
+      return;
+    }
     asked_ = true;
     context.count("thin_list_asked");
     services_.membership.promote({term_.range, term_.generation, {}, true});

@@ -155,9 +155,9 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
   } else if (request.op == Op::kEraseIf && request.value.size() > 0) {
-    decide_erase_all(request, make_version(generation_, sequence), entry);
+    decide_erase_all(request, services_.context.view->version_at(generation_, sequence), entry);
   } else {
-    decide(request, current, make_version(generation_, sequence), entry);
+    decide(request, current, services_.context.view->version_at(generation_, sequence), entry);
     if (current.version != 0 && entry.effect != Effect::kNone &&
         entry.effect != Effect::kStoreAll) {
       entry.replaced_bytes = request.key.size() + current.size;

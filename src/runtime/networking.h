@@ -10,6 +10,7 @@ struct Networking {
   Reactor reactor;
   Identity identity;
   std::optional<Listener> listener;
+  std::optional<Address> rendezvous;  // Where rank 0 listens, if the job has one.
 };
 
 }  // namespace holdfast::core

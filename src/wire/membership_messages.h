@@ -30,7 +30,8 @@ struct Probe {
 struct ProbeAnswer {
   uint64_t stamp = 0;
   bool finished = false;  // The sender has called close.
-  HOLDFAST_FIELDS(stamp, finished)
+  bool ended = false;     // It takes the job for ended.
+  HOLDFAST_FIELDS(stamp, finished, ended)
 };
 
 // Asks another rank to probe the suspect, and to answer with a Testimony.
@@ -121,6 +122,13 @@ struct ResumeRequest {
   HOLDFAST_FIELDS(member, epoch, needed)
 };
 
+// A rank that is up has heard from a suspended one, which has yet to finish.
+struct Sighting {
+  Member member;
+  Epoch epoch;
+  HOLDFAST_FIELDS(member, epoch)
+};
+
 struct Requests {
   std::vector<Accusation> accusations;
   std::vector<ResumeRequest> resumes;
@@ -133,8 +141,10 @@ struct Requests {
   std::vector<Member> exited;
   std::vector<SaveReport> saves;
   std::vector<Member> stops;  // The ranks that have passed on `holdfast serve --stop`.
+  std::vector<Drain> drains;
+  std::vector<Sighting> sightings;
   HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
-                  exited, saves, stops)
+                  exited, saves, stops, drains, sightings)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.
@@ -269,10 +279,24 @@ struct ViewUpdate {
   HOLDFAST_FIELDS(epoch, changes, page)
 };
 
-// The job has closed, and the sender knows it.
+// Why a rank takes the job for ended.
+struct Grounds {
+  enum class Kind : uint8_t {
+    kHearsay,  // The job's record says so, and no council answers.
+    kRoll,     // A roll has passed every rank in view `epoch`.
+    kView,     // The council has closed the job.
+    kLast = kView
+  };
+  Kind kind = Kind::kHearsay;
+  Epoch epoch;
+  HOLDFAST_FIELDS(kind, epoch)
+};
+
+// The sender takes the job for ended.
 struct Farewell {
+  Grounds grounds;
   bool is_answer = false;
-  HOLDFAST_FIELDS(is_answer)
+  HOLDFAST_FIELDS(grounds, is_answer)
 };
 
 // The sender and every rank before the receiver on the ring have finished or exited.

@@ -53,7 +53,8 @@ enum class Departure : uint8_t {
   kNone,
   kAsked,      // Its copies and its seat go to others.
   kConfirmed,  // It has seen a view that says so, and the floor no longer counts on it.
-  kReleased,   // Its program has failed. It goes though lists name it, as each has another holder.
+  // It is out: it was drained, or its program has failed and each list has another holder.
+  kReleased,
   kLast = kReleased,
 };
 
@@ -77,7 +78,7 @@ struct RankState {
   Incarnation incarnation;
   Address address;
   Standing standing = Standing::kUp;
-  bool finished = false;  // It has called close, or is leaving.
+  bool finished = false;  // It has called close or leave.
   uint32_t nonce = 0;     // From the Join that made this incarnation.
   Epoch since;            // The view that gave it this standing. Older reports about it are stale.
   // The nonce of the Join whose claim was granted. Cleared when this rank is up again.
@@ -88,14 +89,18 @@ struct RankState {
   // Dead beyond doubt: its machine's kernel or the user has said so, or it was released. A refusal
   // is not enough, as a firewall refuses too.
   bool is_gone = false;
+  bool drained = false;  // It leaves at the operator's wish, so its work may be undone.
+  // The last view that found it at work though suspended, or gave reason to expect its restart.
+  Epoch awaited_in;
 
+  [[nodiscard]] bool is_drained_out() const { return drained && departure == Departure::kReleased; }
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {
     return standing != Standing::kUp || departure != Departure::kNone;
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel, bad_path, is_gone)
+                  kernel, bad_path, is_gone, drained, awaited_in)
 };
 
 struct RangeState {
@@ -129,15 +134,13 @@ struct Join {
   Address address;
   Site site;
   uint32_t nonce = 0;      // Not 0.
-  bool refuses = false;    // The old process's port refuses connections.
   bool confirmed = false;  // The claim has been granted.
-  Epoch epoch;             // Of the rank that passed the request on.
   Kernel kernel;
   bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
   bool exited = false;         // The new process's own kernel says that the old one has ended.
   bool operator==(const Join&) const = default;
-  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, refuses, confirmed, epoch, kernel,
-                  named_by_user, exited)
+  HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, confirmed, kernel, named_by_user,
+                  exited)
 };
 
 // A rank's request to take its next step in leaving.
@@ -146,6 +149,14 @@ struct Leave {
   Departure step = Departure::kAsked;
   bool operator==(const Leave&) const = default;
   HOLDFAST_FIELDS(member, step)
+};
+
+// The operator's request that these processes leave. It is granted for all of them or for none.
+struct Drain {
+  std::vector<Member> members;
+  Epoch epoch;  // Of the rank that passed the request on.
+  bool operator==(const Drain&) const = default;
+  HOLDFAST_FIELDS(members, epoch)
 };
 
 // A primary's request for a new list, made of ranks that it already treats as holders. If the
@@ -169,14 +180,23 @@ struct Restart {
   HOLDFAST_FIELDS(member, moved, node, address)
 };
 
+// A primary's note in the job's directory that it is about to ask for a thin list.
+struct Thinning {
+  RangeId range;
+  Generation generation;
+  bool operator==(const Thinning&) const = default;
+  HOLDFAST_FIELDS(range, generation)
+};
+
 // What the user has declared with `holdfast recover`.
 struct Recovery {
   std::vector<Rank> dead;
-  bool reset_lost = false;         // Ranges whose holders are all gone start again, empty.
-  bool accept_old_values = false;  // Even if the dead may have taken writes by themselves.
-  std::vector<Restart> restarts;   // Left out of a Change.
+  bool reset_lost = false;          // Ranges whose holders are all gone start again, empty.
+  bool accept_old_values = false;   // Even if the dead may have taken writes by themselves.
+  std::vector<Restart> restarts;    // Left out of a Change.
+  std::vector<Thinning> thinnings;  // The same.
   bool operator==(const Recovery&) const = default;
-  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts)
+  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts, thinnings)
 };
 
 // Begins an era with the successor of view `after`.
@@ -222,9 +242,12 @@ struct Change {
   std::vector<Member> exited;                         // By the word of their machine's kernel.
   std::vector<SaveReport> saves;
   bool servers_stop = false;
+  std::vector<Drain> drains;
+  std::vector<Member> sighted;  // Suspended, but heard from.
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author, leaves, fork, bad_paths, exited, saves, servers_stop)
+                  loads, author, leaves, fork, bad_paths, exited, saves, servers_stop, drains,
+                  sighted)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -245,8 +268,9 @@ struct ViewImage {
   SavePlan plan;
   LastSave last_save;
   bool servers_stop = false;  // `holdfast serve --stop` has been run.
+  Sequence version_offset = 0;
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends, capacity, only_kernel, plan, last_save, servers_stop)
+                  era_ends, capacity, only_kernel, plan, last_save, servers_stop, version_offset)
 };
 
 }  // namespace holdfast::core

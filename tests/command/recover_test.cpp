@@ -83,7 +83,7 @@ TEST_F(Recover, RefusesWhatWouldDoHarm) {
   EXPECT_THAT(recover("").output, HasSubstr("say what to do"));
   EXPECT_THAT(recover("--dead n9").output, HasSubstr("no node or domain \"n9\""));
   EXPECT_THAT(recover("--dead-ranks 5").output, HasSubstr("no rank 5"));
-  EXPECT_THAT(recover("--dead 'n[0-2]'").output, HasSubstr("--accept-old-values"));
+  EXPECT_THAT(recover("--dead 'n[0-2]'").output, HasSubstr("answer: node n0, node n1, node n2"));
   const Ran ran = recover("--dead n3");
   EXPECT_EQ(ran.code, 1);
   EXPECT_THAT(ran.output, HasSubstr("still answer: node n3"));

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "joins.h"
 #include "troupe.h"
 
 namespace holdfast::core {
@@ -312,6 +313,89 @@ TEST(Close, WaitsForTheUsersWordIfTheCouncilIsOnlySilent) {
   job.actor(survivor).exits_on_outcome = false;
   EXPECT_EQ(recover(job, survivor, {lost}).status, Status::kOk);
   EXPECT_LT(time_to_succeed(job, calls), 3s);
+}
+
+TEST(Close, WaitsForARestartThatHasClaimedItsRank) {
+  WarmTroupe job(12, 1, 0);
+  job.one_machine = false;
+  std::vector<CallId> calls;
+  const Rank worker = close_all_but_a_worker(job, calls);
+  job.set({worker}, State::kKilled);
+  job.run(25s);
+  Join claim = claim_on(job.view(), job.view().member(worker), 1);
+  claim.exited = true;
+  const Rank sponsor = job.view().council().back().rank;
+  job.actor(sponsor).exits_on_outcome = false;
+  ASSERT_EQ(job.await(job.ask(sponsor, claim)).status, Status::kOk);
+  job.run(25s);
+  EXPECT_FALSE(job.view().closing());
+  EXPECT_LT(time_to_succeed(job, calls), 10s) << "the restart never confirms";
+}
+
+TEST(Close, WaitsForASuspendedRankThatNoSeatCanReach) {
+  WarmTroupe job(24, 1, 0);
+  const auto is_seat = [&](Member who) { return job.view().is_seated(who); };
+  const Rank worker =
+      job.ranks_where([&](Rank rank) {
+           return !is_seat({rank}) && !is_seat(watchers_of(job.view(), rank).front());
+         })
+          .at(0);
+  job.cut_off(worker);
+  job.run(2s);
+  job.drop([&](const Letter& letter) {
+    return (letter.from.rank == worker && (is_seat(letter.to) || letter.is<Petition>())) ||
+           (letter.to.rank == worker && is_seat(letter.from));
+  });
+  job.run(1min);
+  job.actor(worker).exits_on_outcome = true;
+  const std::vector<CallId> calls = close_running(job, 1h);
+  job.actor(worker).exits_on_outcome = false;
+  job.run(1min);
+  EXPECT_FALSE(job.view().is_up(worker));
+  job.fate = nullptr;
+  expect_open_until_the_worker_closes(job, calls);
+}
+
+TEST(Close, ARankThatSleptThroughARollingRestartEndsNobody) {
+  for (const bool on_record : {true, false}) {
+    WarmTroupe job(5, 1, 0);
+    job.call({4}, {.op = Op::kClose, .timeout = 1h});
+    job.run(100ms);
+    job.set({{4}}, State::kSilent);
+    job.run(1s);
+    for (uint32_t rank = 0; rank < 4; ++rank) {
+      job.set({{rank}}, State::kKilled);
+      ASSERT_EQ(job.restart({rank}, {(rank + 1) % 4}), Status::kOk);
+      if (on_record) job.restarts.push_back({job.view().member({rank}), false, {}, {.port = 1}});
+      job.run(1s);
+    }
+    job.set({{4}}, State::kRunning);
+    job.run(10s);
+    for (uint32_t rank = 0; rank < (on_record ? 5 : 4); ++rank) {
+      EXPECT_FALSE(job.actor({rank}).context.closed()) << rank << on_record;
+    }
+  }
+}
+
+TEST(Close, NoRankTakesTheWordOfAFileWhileItsCouncilRuns) {
+  WarmTroupe job(12, 1, 0);
+  job.record_says_ended = true;
+  job.set({{7}}, State::kPaused);
+  job.run(2s);
+  job.drop(
+      [](const Letter& letter) { return letter.from.rank.value == 7 && letter.is<Petition>(); });
+  job.set({{7}}, State::kRunning);
+  job.run(5s);
+  EXPECT_GT(job.count("end_denied_by_council"), 0U);
+  job.cut_off({7});
+  job.run(3s);
+  ASSERT_TRUE(job.actor({7}).context.closed());
+  for (Rank rank; rank.value < 7; rank = rank.next()) {
+    job.actor(rank).membership.on_message({{7}}, job.view().epoch(), Farewell{});
+  }
+  job.run(3s);
+  EXPECT_THAT(job.ranks_where([&](Rank rank) { return job.actor(rank).context.closed(); }),
+              testing::ElementsAre(Rank{7}));
 }
 
 }  // namespace

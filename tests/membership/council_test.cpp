@@ -186,5 +186,20 @@ TEST(Pace, ALargeJobThatKeepsChangingGetsFewViewsAndStillSuspendsPromptly) {
   EXPECT_LT(job.run_until([&] { return !job.view().is_up(victim); }), 150ms);
 }
 
+TEST(Council, FillsASeatThoughTheFirstCannotReachAnother) {
+  WarmTroupe job(24, 1, 0);
+  const std::vector<Member> seats = job.view().council();
+  const Member far = *std::find_if(seats.begin() + 1, seats.end(), [&](Member seat) {
+    return !contains(watchers_of(job.view(), seat.rank), seats[0]) &&
+           !contains(watchers_of(job.view(), seats[0].rank), seat);
+  });
+  job.drop([&](const Letter& letter) {
+    return (letter.from == seats[0] && letter.to == far) ||
+           (letter.from == far && letter.to == seats[0]);
+  });
+  job.set({seats.back().rank}, State::kKilled);
+  EXPECT_LT(job.run_until([&] { return !job.view().is_seated(seats.back()); }), 3s);
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -47,11 +47,8 @@ TEST(Join, KeepsUpWithSeatsThatRestartInQuickSuccession) {
 TEST(Join, CannotSplitAJobOfTwoThatIsOnlyCutInHalf) {
   WarmTroupe job(2, 1, 0);
   job.drop([](const Letter&) { return true; });
-  for (const bool refuses : {false, true}) {
-    const Status refusal = refuses ? Status::kUnavailable : Status::kConflict;
-    EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1, refuses))).status, refusal);
-    EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 2, refuses))).status, refusal);
-  }
+  EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1))).status, Status::kConflict);
+  EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 2))).status, Status::kConflict);
   EXPECT_EQ(job.view().epoch(), Epoch{0});
 }
 
@@ -86,7 +83,8 @@ TEST(Join, AProcessThatDecidesItsOwnReplacementPassesThatOn) {
   Troupe::Actor& old = job.actor(seats[0].rank);
   job.set({seats[2].rank}, State::kSilent);
   // The old process is taken for dead, and its own word to the contrary gets nowhere.
-  const Join claim = claim_on(job.view(), seats[0], 1);
+  Join claim = claim_on(job.view(), seats[0], 1);
+  claim.exited = true;
   job.drop([](const Letter& letter) {
     return letter.envelope.epoch > Epoch{1} || letter.is<Petition>();
   });
@@ -105,6 +103,7 @@ TEST(Join, AProcessThatDecidesItsOwnReplacementPassesThatOn) {
 TEST(Join, OnlyOneOfTwoRacingProcessesGetsTheRank) {
   Troupe job(8, 2, 2);
   job.set({{3}}, State::kKilled);
+  job.settle({{3}});
   const Join one = claim_on(job.view(), {{3}}, 1);
   const Join other = claim_on(job.view(), {{3}}, 2);
   ASSERT_EQ(job.await(job.ask({8}, one)).status, Status::kOk);
@@ -121,8 +120,7 @@ TEST(Join, AClaimThatOutlivesItsProcessReplacesNobody) {
   job.run(1s);
   const auto seats = job.ranks_where([](Rank rank) { return rank.value > 0 && rank.value < 8; });
   job.set(seats, State::kPaused);
-  EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{8}}, 1, false))).status,
-            Status::kUnavailable);
+  EXPECT_EQ(job.await(job.ask({0}, claim_on(job.view(), {{8}}, 1))).status, Status::kUnavailable);
   job.set(seats, State::kRunning);
   job.run(2s);
   ASSERT_EQ(job.view().state({8}).claimant, 1U);
@@ -138,7 +136,7 @@ TEST(Join, IsForcedOnlyOnTheOldKernelsWord) {
     job.set({{0}}, State::kKilled);
     Join join = claim_on(job.view(), {{0}}, 1);
     join.address.ip = job.view().state({0}).address.ip;
-    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kUnavailable);
+    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kConflict);
     join.exited = true;
     EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
   }
@@ -147,7 +145,7 @@ TEST(Join, IsForcedOnlyOnTheOldKernelsWord) {
 TEST(Join, DoesNotReplaceOneSeatOfTwoThatIsBehindAFirewall) {
   WarmTroupe job(2, 1, 0);
   job.reject([](const Letter&) { return true; });
-  EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1))).status, Status::kUnavailable);
+  EXPECT_EQ(job.await(job.ask({1}, claim_on(job.view(), {{0}}, 1))).status, Status::kConflict);
   job.fate = nullptr;
   job.run(5s);
   EXPECT_TRUE(job.view().is_up(Member{{0}}));
@@ -157,7 +155,7 @@ TEST(Join, OfOneSeatOfTwoOnAnotherMachineFollowsRecover) {
   WarmTroupe job(2, 1, 0);
   job.one_machine = false;
   job.set({{0}}, State::kKilled);
-  EXPECT_EQ(job.restart({0}, {1}), Status::kUnavailable);
+  EXPECT_EQ(job.restart({0}, {1}), Status::kConflict);
   ASSERT_EQ(recover(job, {1}, {{{0}}}).status, Status::kOk);
   EXPECT_EQ(job.restart({0}, {1}), Status::kOk);
 }

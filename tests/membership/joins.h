@@ -5,11 +5,9 @@
 namespace holdfast::core {
 
 // The claim of a process that is started for `old`'s rank, by default at the same site.
-inline Join claim_on(const View& view, Member old, uint32_t nonce, bool refuses = true) {
-  return {old,         view.next_incarnation(old.rank),
-          {.port = 1}, view.layout().site_of(old.rank),
-          nonce,       refuses,
-          false,       view.epoch()};
+inline Join claim_on(const View& view, Member old, uint32_t nonce) {
+  return {
+      old, view.next_incarnation(old.rank), {.port = 1}, view.layout().site_of(old.rank), nonce};
 }
 
 inline Join confirmed(Join claim) {
@@ -17,10 +15,12 @@ inline Join confirmed(Join claim) {
   return claim;
 }
 
-// Both steps of each restart, in one change.
+// The death and both steps of each restart, in one change.
 inline Change restarts(std::initializer_list<Join> claims, Change change = {}) {
-  for (const Join& claim : claims)
+  for (const Join& claim : claims) {
+    change.dead.push_back(claim.replaces);
     change.joins.insert(change.joins.end(), {claim, confirmed(claim)});
+  }
   return change;
 }
 

@@ -226,5 +226,42 @@ TEST(Recover, BuildsOnAViewThatOnlyOneSurvivorHeardOf) {
   EXPECT_TRUE(job.view().state(seats.front().rank).finished);
 }
 
+TEST(Recover, FinishesAnEarlierOneThatShutARestartOut) {
+  WarmTroupe job(12, 1, 0);
+  std::vector<Rank> dead;
+  for (const Member seat : job.view().council()) dead.push_back(seat.rank);
+  const auto others = job.ranks_where([&](Rank rank) { return !job.view().is_seated({rank}); });
+  const Rank restarted = others[2];
+  const auto survives = [&](Member who) { return who.rank == others[0] || who.rank == others[1]; };
+  job.drop([&](const Letter& letter) { return survives(letter.from) != survives(letter.to); });
+  job.set({restarted}, State::kKilled);
+  ASSERT_EQ(job.restart(restarted, dead[0]), Status::kOk);
+  job.set(dead, State::kSilent);
+  job.set({restarted}, State::kSilent);
+
+  job.drop([](const Letter& letter) { return letter.is<Accepted>(); });
+  std::vector<Rank> all = dead;
+  all.push_back(restarted);
+  ASSERT_EQ(recover(job, others[0], {.dead = all, .accept_old_values = true}).status,
+            Status::kUnknown);
+  job.fate = nullptr;
+  const Member stranger = job.actor(restarted).context.self;
+  const CallId second = job.call(
+      others[0], {.op = Op::kRecover,
+                  .value = encode_value(Recovery{.dead = dead, .accept_old_values = true})});
+  job.run(100ms);
+  job.actor(others[0]).membership.on_heard(stranger, job.actor(restarted).context.view->epoch());
+  EXPECT_EQ(job.await(second).status, Status::kOk);
+}
+
+TEST(Recover, NeedsTheFlagIfTheDeadMayHaveRunAThinList) {
+  for (const uint32_t generation : {0U, 1U}) {
+    WarmTroupe job(3, 1, 0);
+    job.set({{0}, {1}}, State::kSilent);
+    EXPECT_EQ(recover(job, {2}, {.dead = {{0}, {1}}, .thinnings = {{{0}, {generation}}}}).status,
+              generation == 1 ? Status::kCancelled : Status::kOk);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -156,10 +156,10 @@ CallId Troupe::ask(Rank sponsor, const Join& join) {
 }
 
 Status Troupe::restart(Rank rank, Rank sponsor) {
-  const bool refuses = actor(rank).state == State::kKilled;
-  if (!refuses) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
-  Join claim = claim_on(view(), view().member(rank), last_call_ + 1, refuses);
-  claim.exited = refuses && one_machine;
+  const bool exited = actor(rank).state == State::kKilled && one_machine;
+  if (!exited) run_until([&] { return !actor(sponsor).context.view->is_up(rank); }, 2s);
+  Join claim = claim_on(view(), view().member(rank), last_call_ + 1);
+  claim.exited = exited;
   Outcome outcome = await(ask(sponsor, claim));
   if (outcome.status == Status::kOk) outcome = await(ask(sponsor, confirmed(claim)));
   if (outcome.status == Status::kOk) {

@@ -47,8 +47,9 @@ class Troupe {
     void log(std::string_view line) override { troupe_.log.emplace_back(line); }
     Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
     bool job_has_ended() override {
-      return troupe_.directory_reachable && troupe_.view().closing();
+      return troupe_.record_says_ended || (troupe_.directory_reachable && troupe_.view().closing());
     }
+    std::optional<std::vector<Restart>> restarts_read() override { return troupe_.restarts; }
     bool has_exited(Member who, const Address& /*address*/) override {
       const auto found = troupe_.actors_.find(who);
       const Layout& layout = context.layout();
@@ -116,7 +117,9 @@ class Troupe {
   std::function<LinkState(Member from, Member to)> link_state;  // If unset, all are open.
   std::function<bool(Member from, Member to)> streams;  // Bytes of a long message are arriving.
   bool directory_reachable = false;
-  bool one_machine = true;  // So that a rank can tell when another has exited.
+  bool record_says_ended = false;  // Whatever is true.
+  std::vector<Restart> restarts;   // On record.
+  bool one_machine = true;         // So that a rank can tell when another has exited.
   std::vector<std::string> log;
   std::map<CallId, Outcome> outcomes;
   std::set<Rank> ever_suspended;

@@ -42,7 +42,8 @@ Change random_change(const View& view, std::minstd_rand& random) {
   while (random() % 6 == 0) change.dead.push_back(member());
   while (random() % 5 != 0) change.resumed.push_back(member());
   while (random() % 8 == 0) {
-    change = restarts({claim_on(view, member(), 1 + any(), random() % 4 != 0)}, change);
+    change = restarts({claim_on(view, member(), 1 + any())}, change);
+    if (random() % 4 == 0) change.dead.pop_back();
   }
   while (random() % 4 != 0) {
     Promotion promotion{{any()}};
@@ -134,20 +135,75 @@ TEST(View, OnlyRangesWhoseHoldersAreAllGoneAreLostOrReset) {
   EXPECT_EQ(next->range({0}).born, next->range({0}).generation);
 }
 
-TEST(View, AResetRangeRepeatsNoGenerationOfViewsThatWereGivenUp) {
+// Views are given up only by a recovery that begins an era.
+TEST(View, ANewEraRepeatsNoVersionOfViewsThatWereGivenUp) {
   const ViewPtr known = launch(16, 1, 4);
   const Members holders = known->range({0}).holders;
-  ViewPtr given_up = known;
-  for (int pause = 0; pause < 10; ++pause) {
-    given_up = View::advance(given_up, {.silent = {holders[0]}});
-    given_up = View::advance(given_up, {.resumed = {holders[0]}});
-    given_up = View::advance(given_up, {.silent = {holders[1]}});
-    given_up = View::advance(given_up, {.resumed = {holders[1]}});
+  const auto versions_after_pauses = [&](ViewPtr view, int pauses) {
+    std::set<Version> versions;
+    for (int count = 0; count < pauses; ++count) {
+      for (Sequence sequence = 1; sequence < 20; ++sequence) {
+        versions.insert(view->version_at(view->range({0}).generation, sequence));
+      }
+      view = View::advance(view, {.promotions = {{{0}, view->range({0}).generation}}});
+    }
+    return versions;
+  };
+  const std::set<Version> given_up = versions_after_pauses(known, 3000);
+  for (const bool resets : {false, true}) {
+    Change recovery{.recoveries = {{.reset_lost = true}}, .fork = Fork{known->epoch(), {1, 7}}};
+    if (resets) recovery.exited = {holders.begin(), holders.end()};
+    const std::set<Version> fresh = versions_after_pauses(View::advance(known, recovery), 100);
+    EXPECT_TRUE(std::ranges::none_of(fresh, [&](Version each) { return given_up.contains(each); }));
+    EXPECT_GT(*fresh.begin(), *versions_after_pauses(known, 1000).rbegin());
   }
-  const ViewPtr lost = View::advance(known, {.exited = {holders.begin(), holders.end()}});
-  ASSERT_GT(given_up->range({0}).generation, lost->range({0}).generation.next());
+}
+
+TEST(View, AResetCostsOneGeneration) {
+  const ViewPtr view = launch(16, 1, 4);
+  const Members holders = view->range({0}).holders;
+  const ViewPtr lost = View::advance(view, {.exited = {holders.begin(), holders.end()}});
   const ViewPtr reset = View::advance(lost, {.recoveries = {{.reset_lost = true}}});
-  EXPECT_GT(reset->range({0}).born, given_up->range({0}).generation);
+  EXPECT_EQ(reset->range({0}).born, lost->range({0}).generation.next());
+}
+
+TEST(View, TheFloorRisesOverLostRanges) {
+  ViewPtr view =
+      View::advance(launch(9, 1, 0), {.recoveries = {{{{1}, {2}, {3}, {4}, {5}, {6}, {7}, {8}}}}});
+  for (uint32_t rank = 1; rank < 9; ++rank) {
+    Join join = claim_on(*view, {{rank}}, rank);
+    if (rank > 2) join.site = {"spare"};
+    view = View::advance(view, restarts({join}));
+  }
+  const Members wide{view->member({0}), view->member({1}), view->member({2})};
+  for (RangeId id; id.value < 9; id = id.next()) {
+    if (view->is_lost(id)) continue;
+    view = View::advance(view, {.promotions = {{id, view->range(id).generation, wide}}});
+  }
+  EXPECT_EQ(View::advance(view, {.recoveries = {{.reset_lost = true}}})->floor(), (Floor{3, 2}));
+}
+
+TEST(View, TheFloorIsNeverAboveWhatTheLayoutCanGive) {
+  std::vector<Site> sites = uniform_sites(7, 1, 6);
+  ViewPtr view = View::launch(std::make_shared<Layout>(sites, 4), std::vector<Address>(7));
+  Join join = claim_on(*view, {{6}}, 1);
+  join.site = {"spare", sites[0].domain};
+  view = View::advance(view, restarts({join}));
+  EXPECT_EQ(view->floor(), (Floor{3, 1}));
+  for (RangeId id; id.value < 7; id = id.next()) EXPECT_TRUE(view->serves(id));
+}
+
+TEST(View, GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies) {
+  ViewPtr view = launch(6, 4, 0);
+  const auto node = [&](uint32_t index) {
+    return Drain{{{{4 * index}}, {{4 * index + 1}}, {{4 * index + 2}}, {{4 * index + 3}}}};
+  };
+  view = View::advance(view, {.silent = {{{4}}}, .exited = {{{20}}, {{21}}, {{22}}}});
+  ASSERT_EQ(view->layout().copies(), 4U);
+  view = View::advance(view, {.drains = {node(1), node(2)}});
+  EXPECT_TRUE(view->is_leaving({4}) && view->is_leaving({5}));
+  EXPECT_FALSE(view->state({5}).finished);
+  EXPECT_FALSE(view->is_leaving({8})) << "the last node takes no more than its own copies";
 }
 
 TEST(View, TheFloorRisesAgainOnceEveryListHas) {
@@ -208,6 +264,7 @@ Join in_container(const View& view, uint32_t rank, Kernel kernel, bool named_by_
   join.site.node = "container" + std::to_string(rank);
   join.kernel = kernel;
   join.named_by_user = named_by_user;
+  join.exited = true;
   return join;
 }
 
@@ -250,21 +307,19 @@ TEST(View, CopiesStaySpreadWhicheverFourOfTwelveNodesDie) {
   }
 }
 
-TEST(View, ALateWordThatARankIsGoneDoesNotOutliveItsReturn) {
-  ViewPtr view = launch(9, 1, 3);
+TEST(View, OnlyItsKernelsWordLetsAJoinTakeARankThatIsUpForDead) {
+  const ViewPtr view = launch(9, 1, 3);
   const Member old = view->member({3});
-  const Join claim = claim_on(*view, old, 1);
-  view = View::advance(view, {.joins = {claim}});
-  ASSERT_TRUE(view->is_dead(old));
-  view = View::advance(view, {.resumed = {old}});
-  EXPECT_TRUE(View::advance(view, {.joins = {claim}})->is_up(old));
-  EXPECT_TRUE(View::advance(view, {.joins = {claim_on(*view, old, 2)}})->is_dead(old));
+  Join claim = claim_on(*view, old, 1);
+  EXPECT_TRUE(View::advance(view, {.joins = {claim, confirmed(claim)}})->is_up(old));
+  claim.exited = true;
+  EXPECT_TRUE(View::advance(view, {.joins = {claim}})->is_gone(old));
 }
 
 TEST(View, AJoinReplacesOnlyARankThatHasStayedSuspendedSinceItsClaim) {
   ViewPtr view = launch(9, 1, 3);
   const Member old{{2}};
-  const Join claim = claim_on(*view, old, 1, false);
+  const Join claim = claim_on(*view, old, 1);
   EXPECT_EQ(view->admission_of(claim), Admission::kUp);
   view = View::advance(view, {.silent = {old}, .joins = {confirmed(claim)}});
   view = View::advance(view, {.joins = {claim}});
@@ -278,9 +333,9 @@ TEST(View, NoJoinReplacesASilentRankThatMayHoldTheLastCopy) {
   ViewPtr view = launch(9, 1, 3);
   const Members holders = view->range({0}).holders;
   view = View::advance(view, {.silent = {holders.begin(), holders.end()}});
-  const Join claim = claim_on(*view, holders[0], 1, false);
+  const Join claim = claim_on(*view, holders[0], 1);
   EXPECT_EQ(view->admission_of(claim), Admission::kLastCopy);
-  EXPECT_FALSE(View::advance(view, restarts({claim}))->is_dead(holders[0]));
+  EXPECT_FALSE(View::advance(view, {.joins = {claim, confirmed(claim)}})->is_dead(holders[0]));
   EXPECT_FALSE(
       View::advance(view, restarts({claim}, {.resumed = {holders[1]}}))->is_current(holders[0]));
 }

@@ -71,6 +71,10 @@ void CouncilClient::withdraw(Member suspect) {
 
 void CouncilClient::withdraw(const Join& join) { std::erase(own_.joins, join); }
 
+void CouncilClient::withdraw(const Drain& drain) {
+  std::erase_if(own_.drains, [&](const Drain& each) { return each.members == drain.members; });
+}
+
 void CouncilClient::on_petition(Petition&& petition) {
   const View& view = *context_.view;
   if (petition.seat.value >= view.layout().size()) return;

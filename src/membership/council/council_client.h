@@ -22,6 +22,7 @@ class CouncilClient {
   void withdraw(Member suspect);
   void withdraw(Member suspect, PathFault fault);
   void withdraw(const Join& join);
+  void withdraw(const Drain& drain);
 
   void on_petition(Petition&& petition);
   void on_link_lost(Rank peer);

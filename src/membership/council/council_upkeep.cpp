@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kReviewPeriod = seconds(1);
 constexpr Duration kProbeRetry = milliseconds(20);
+constexpr uint32_t kProbesBeforeWitnesses = 3;
 // Seats are filled once all of a failure is known, not with ranks that are about to be suspended.
 constexpr Duration kCalm = kHeartbeatPeriod + milliseconds(30);
 
@@ -28,9 +29,18 @@ void CouncilUpkeep::on_probe_answer(Member from, Time sent, bool finished) {
   if (sent >= probed_) std::erase(unconfirmed_, from);
 }
 
+void CouncilUpkeep::on_testimony(const Testimony& testimony) {
+  if (testimony.finding == Finding::kAnswers && time_of(testimony.stamp) >= probed_) {
+    std::erase(unconfirmed_, testimony.suspect);
+  }
+}
+
 void CouncilUpkeep::on_view(bool standings_changed) {
   const View& view = *context_.view;
-  if (standings_changed) {
+  const auto is_newly_awaited = [&, last = std::exchange(last_view_, view.epoch())](Rank rank) {
+    return view.state(rank).awaited_in > last;
+  };
+  if (standings_changed || std::ranges::any_of(view.suspended(), is_newly_awaited)) {
     // Entries closer than a review apart are merged, which bounds their number.
     if (!recent_.empty() && recent_.back().second >= context_.awake()) {
       recent_.back().first = view.epoch();
@@ -74,11 +84,21 @@ void CouncilUpkeep::review() {
     probed_ = now;
     probes_ = 0;
   }
-  for (const Member who : unconfirmed_) context_.send(who, Probe{stamp_of(now)});
+  for (const Member who : unconfirmed_) call(who);
   // A restarted rank is in the view a moment before it listens.
   const Duration pause =
       unconfirmed_.empty() ? kReviewPeriod : doubled(kProbeRetry, probes_++, kReviewPeriod);
   review_at_ = std::min(last_call_.due(), recent_.empty() && seats_.empty() ? kNever : now + pause);
+}
+
+// This seat's own link to a candidate may be cut, and carry nothing that would get it noticed.
+void CouncilUpkeep::call(Member candidate) const {
+  const uint64_t stamp = stamp_of(context_.now);
+  context_.send(candidate, Probe{stamp});
+  if (probes_ < kProbesBeforeWitnesses) return;
+  for (const Member witness : seats_) {
+    if (witness != candidate) context_.send(witness, AskWitness{candidate, stamp});
+  }
 }
 
 bool CouncilUpkeep::forget_old() {
@@ -121,7 +141,8 @@ std::vector<Member> CouncilUpkeep::better_council() const {
 }
 
 void CouncilUpkeep::add_changes(Change& change) const {
-  change.closing = closing_ && change.joins.empty() && change.resumed.empty();
+  change.closing =
+      closing_ && change.joins.empty() && change.resumed.empty() && change.sighted.empty();
   // A change that moves standings could suspend or replace the very ranks that it seats.
   if (seats_ready() && change.silent.empty() && change.dead.empty() && change.joins.empty()) {
     change.council = seats_;

@@ -15,6 +15,7 @@ class CouncilUpkeep {
   explicit CouncilUpkeep(const Context& context);
 
   void on_probe_answer(Member from, Time sent, bool finished);
+  void on_testimony(const Testimony& testimony);
   void on_view(bool standings_changed);
   Time tick();
 
@@ -26,11 +27,13 @@ class CouncilUpkeep {
   [[nodiscard]] bool is_expected_back(Rank rank) const;
   [[nodiscard]] std::vector<Member> better_council() const;
   void review();
+  void call(Member candidate) const;
   // Returns whether a suspension has just passed kExpectedBack, so that its rank may lose its seat.
   bool forget_old();
 
   const Context& context_;
-  std::deque<std::pair<Epoch, Time>> recent_;  // When standings changed, by Context::awake.
+  std::deque<std::pair<Epoch, Time>> recent_;  // When ranks began to be awaited, by Context::awake.
+  Epoch last_view_;
   Epoch settled_;  // Ranks suspended before this view are not expected back.
   Time review_at_;
   // Seats are not reviewed before this, as a failure may be only partly known.

@@ -10,15 +10,23 @@ constexpr Duration kCallRound = seconds(1);
 constexpr Duration kTimeToAnswer = 2 * kCallRound;
 constexpr size_t kMostCalledInRound = 128;
 
+bool is_expected(const RankState& state, Epoch recent) {
+  return std::max(state.since, state.awaited_in) >= recent;
+}
+
 }  // namespace
 
-std::vector<Member> LastCall::absent() const {
+std::vector<Member> LastCall::absent(Epoch recent) const {
   const View& view = *context_.view;
   std::vector<Member> absent;
   for (const Rank rank : view.suspended()) {
     const Member who = view.member(rank);
-    if (view.state(rank).finished || view.is_gone(who) || context_.has_exited(who)) continue;
-    absent.push_back(who);
+    const RankState& state = view.state(rank);
+    const bool may_restart = state.claimant != 0 || (state.drained && !state.finished);
+    if ((may_restart && is_expected(state, recent)) ||
+        !(state.finished || view.is_gone(who) || context_.has_exited(who))) {
+      absent.push_back(who);
+    }
   }
   return absent;
 }
@@ -29,7 +37,7 @@ bool LastCall::may_close(Epoch recent) {
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     if (view.is_up(rank) && !view.state(rank).finished) return false;
   }
-  const std::vector<Member> awaited = absent();
+  const std::vector<Member> awaited = absent(recent);
   if (awaited.empty()) return true;
 
   if (round_ends == kNever) {
@@ -41,8 +49,8 @@ bool LastCall::may_close(Epoch recent) {
   } else {
     due_ = round_ends;
   }
-  return context_.awake() >= not_before_ && std::ranges::all_of(awaited, [&](Member who) {
-           return view.state(who.rank).since < recent;
+  return context_.awake() >= not_before_ && std::ranges::none_of(awaited, [&](Member who) {
+           return is_expected(view.state(who.rank), recent);
          });
 }
 

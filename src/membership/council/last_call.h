@@ -9,12 +9,13 @@ namespace holdfast::core {
 // Decides, on the council's first seat, whether the job may close. That is plain if every rank has
 // finished or is known to have exited. Any other is absent, and may yet be at work: paused, or
 // behind a cable or a firewall. So this seat calls the absent, and also the other seats, whose
-// answers show that an absent rank could have returned meanwhile.
+// answers show that an absent rank could have returned meanwhile. A rank whose restart has claimed
+// it, or that was drained before it had finished, is absent too, whatever became of its process.
 class LastCall {
  public:
   explicit LastCall(const Context& context) : context_(context) {}
 
-  // Ranks that were suspended in view `recent` or later are still expected back.
+  // Ranks that were suspended or awaited in view `recent` or later are still expected back.
   bool may_close(Epoch recent);
   void on_probe_answer(Member from, Time sent, bool finished);
 
@@ -22,7 +23,7 @@ class LastCall {
   [[nodiscard]] Time due() const { return due_; }
 
  private:
-  [[nodiscard]] std::vector<Member> absent() const;
+  [[nodiscard]] std::vector<Member> absent(Epoch recent) const;
   void judge_round();
   void begin_round(const std::vector<Member>& absent);
 

@@ -50,6 +50,15 @@ bool is_stale(const Accusation& accusation, const View& view) {
   return !up_since_before(accusation.suspect);
 }
 
+// A drain that was refused must not be granted after all, when a late copy of it finds that ranks
+// have come back. So it lapses with each change of standing, and is asked for anew if still wanted.
+bool is_stale(const Drain& drain, const View& view) {
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.state(rank).since > drain.epoch) return true;
+  }
+  return is_granted(drain, view) || !view.can_spare(drain.members);
+}
+
 // One about a queue is repeated for as long as the job cannot spare the node, which may be for
 // good.
 bool has_urgent_complaints(const Requests& requests) {
@@ -85,6 +94,11 @@ bool is_settled(const Join& join, const View& view) {
          (!join.confirmed && view.state(join.replaces.rank).claimant == join.nonce);
 }
 
+bool is_granted(const Drain& drain, const View& view) {
+  return std::ranges::all_of(
+      drain.members, [&](Member who) { return view.is_gone(who) || view.is_leaving(who.rank); });
+}
+
 bool is_empty(const Requests& requests) {
   return std::apply([](const auto&... lists) { return (lists.empty() && ...); }, requests.fields());
 }
@@ -103,6 +117,10 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.stops, from.stops, bound, exists);
   append(into.saves, from.saves, bound, [](const SaveReport&) { return true; });
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
+  append(into.drains, from.drains, bound,
+         [&](const Drain& each) { return std::ranges::all_of(each.members, exists); });
+  append(into.sightings, from.sightings, bound,
+         [&](const Sighting& each) { return exists(each.member); });
   append(into.loads, from.loads, bound,
          [&](const LoadReport& each) { return exists({each.share}); });
   append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
@@ -140,6 +158,13 @@ void prune(Requests& requests, const View& view) {
     if (each.step == Departure::kReleased)
       return !std::ranges::binary_search(released, each.member);
     return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
+  });
+  prune_list(requests.drains, &Drain::members,
+             [&](const Drain& each) { return is_stale(each, view); });
+  prune_list(requests.sightings, &Sighting::member, [&](const Sighting& each) {
+    const RankState& state = view.state(each.member.rank);
+    return view.is_gone(each.member) || view.is_up(each.member) || state.finished ||
+           std::max(state.since, state.awaited_in) > each.epoch;
   });
   // A confirmation goes before a rival's claim, or two processes could undo each other for ever.
   prune_list(
@@ -188,7 +213,7 @@ Duration view_spacing(const Requests& requests, const View& view) {
       !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
       !requests.finished.empty() || !requests.leaves.empty() || !requests.loads.empty() ||
       !requests.saves.empty() || !requests.stops.empty() || !requests.exited.empty() ||
-      std::ranges::any_of(requests.promotions, hands_over);
+      !requests.drains.empty() || std::ranges::any_of(requests.promotions, hands_over);
   return awaited ? longest / 4 : longest;
 }
 
@@ -223,6 +248,8 @@ Change change_for(const Requests& requests, const View& view) {
                 .exited = requests.exited,
                 .saves = requests.saves,
                 .servers_stop = !requests.stops.empty()};
+  change.drains = requests.drains;
+  for (const Sighting& sighting : requests.sightings) change.sighted.push_back(sighting.member);
   add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);
   const auto add_promotions = [&](bool urgent, size_t most) {

@@ -8,6 +8,7 @@ namespace holdfast::core {
 
 // Whether `view` has granted the join or rules it out.
 bool is_settled(const Join& join, const View& view);
+bool is_granted(const Drain& drain, const View& view);
 
 bool is_empty(const Requests& requests);
 // Adds what fits within a bound. Origins repeat whatever is dropped.

@@ -18,6 +18,18 @@ constexpr uint32_t kMaxFetches = 12;
 constexpr Duration kInformGap = milliseconds(20);
 constexpr size_t kMaxInformed = 1024;
 
+// The ranks whose standing or departure `change` may alter.
+void for_each_rank_moved(const Change& change, absl::FunctionRef<void(Rank)> visit) {
+  for (const auto* members : {&change.silent, &change.dead, &change.resumed, &change.exited}) {
+    std::ranges::for_each(*members, visit, &Member::rank);
+  }
+  for (const Join& join : change.joins) visit(join.replaces.rank);
+  for (const Leave& leave : change.leaves) visit(leave.member.rank);
+  for (const Drain& drain : change.drains)
+    std::ranges::for_each(drain.members, visit, &Member::rank);
+  for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, visit);
+}
+
 }  // namespace
 
 void ViewBroadcast::decide(const Change& change) {
@@ -102,12 +114,7 @@ void ViewBroadcast::advance(std::span<const Change> changes) {
     if (rank.value < context_.layout().size()) before.try_emplace(rank, context_.view->state(rank));
   };
   for (const Change& change : changes) {
-    for (const auto* members : {&change.silent, &change.dead, &change.resumed, &change.exited}) {
-      for (const Member who : *members) note(who.rank);
-    }
-    for (const Join& join : change.joins) note(join.replaces.rank);
-    for (const Leave& leave : change.leaves) note(leave.member.rank);
-    for (const Recovery& recovery : change.recoveries) std::ranges::for_each(recovery.dead, note);
+    for_each_rank_moved(change, note);
     reset = reset || std::ranges::any_of(change.recoveries, &Recovery::reset_lost);
     const bool own = change.author == context_.self;
     const Outage outage = own ? outage_of(*context_.view) : Outage{};

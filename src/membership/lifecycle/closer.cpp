@@ -41,14 +41,18 @@ void Closer::on_view() {
   const View& view = *context_.view;
   const Member self = context_.self;
   if (view.closing() && !std::exchange(saw_closing_, true)) log_absentees();
-  if (!leaving_ || view.is_sealed()) return;  // It may have to save the job, or a range of it.
+  if (view.is_sealed()) return;  // A leaver may have to save the job, or a range of it.
   const RankState& state = view.state(self.rank);
+  if (state.drained) asked_ = std::max(asked_, Departure::kAsked);
+  if (!leaving_ && !state.drained) return;
   if (state.departure == asked_ && asked_ < Departure::kConfirmed) {
     asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
     council_client_.request({.leaves = {{self, asked_}}});
   }
   left_ = false;
   if (!view.has_handed_over(self)) return;
+  // A drained process may run on, so it needs a view that puts it out for good.
+  if (state.drained) return council_client_.request({.leaves = {{self, Departure::kReleased}}});
   left_ = view.is_dead(self);
   if (!left_ && state.departure >= Departure::kConfirmed &&
       std::exchange(accused_since_, state.since) != state.since) {
@@ -68,12 +72,22 @@ void Closer::log_absentees() const {
 }
 
 void Closer::on_farewell(Member from, const Farewell& farewell) {
+  const Grounds& grounds = farewell.grounds;
+  if (!context_.job_ended()) {
+    if (grounds.kind == Grounds::Kind::kHearsay) return hearsay_.hear();
+    // A roll knows nothing of the ranks that have restarted since its view.
+    if (grounds.kind == Grounds::Kind::kRoll && grounds.epoch < context_.view->epoch()) {
+      return context_.count("stale_farewell_ignored");
+    }
+  }
+  note_end(grounds);
   farewells_.on_farewell(from, farewell);
-  note_end();
 }
 
-void Closer::note_end() {
-  if (!std::exchange(told_of_end_, true)) on_told_();
+void Closer::note_end(const Grounds& grounds) {
+  if (std::exchange(told_of_end_, true)) return;
+  farewells_.note_end(grounds);
+  on_told_();
 }
 
 void Closer::end_all(Status status) {
@@ -83,13 +97,15 @@ void Closer::end_all(Status status) {
 }
 
 Time Closer::look_for_end() {
-  const Time next = std::min(roll_call_.tick(), record_check_.tick());
+  Time next = std::min(roll_call_.tick(), record_check_.tick());
+  if (record_check_.says_ended()) hearsay_.hear();
+  next = std::min(next, hearsay_.tick());
   if (roll_call_.everyone_is_done()) {
     context_.count("closed_without_council");
-    note_end();
-  } else if (record_check_.job_has_ended()) {
+    note_end({Grounds::Kind::kRoll, context_.view->epoch()});
+  } else if (hearsay_.is_believed()) {
     context_.count("left_behind");
-    note_end();
+    note_end({Grounds::Kind::kHearsay});
   }
   return next;
 }

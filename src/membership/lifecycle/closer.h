@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "membership/lifecycle/farewells.h"
+#include "membership/lifecycle/hearsay.h"
 #include "membership/lifecycle/record_check.h"
 #include "membership/lifecycle/roll_call.h"
 
@@ -28,6 +29,9 @@ class Closer {
   void on_heard(Member from) { record_check_.on_heard(from); }
   void on_roll(Member from, Epoch epoch) { roll_call_.on_roll(from, epoch); }
   void on_farewell(Member from, const Farewell& farewell);
+  void on_probe_answer(Member from, Time sent, const ProbeAnswer& answer) {
+    hearsay_.on_probe_answer(from, sent, answer);
+  }
   void on_link_lost(Member peer) { farewells_.on_link_lost(peer); }
   void end_all(Status status);
   Time tick();
@@ -40,7 +44,7 @@ class Closer {
     Time deadline;
   };
 
-  void note_end();
+  void note_end(const Grounds& grounds);
   Time look_for_end();
   Time hurry_hand_over();
   Time expire_calls();
@@ -53,6 +57,7 @@ class Closer {
   Farewells farewells_{context_};
   RollCall roll_call_{context_};
   RecordCheck record_check_{context_};
+  Hearsay hearsay_{context_};
   std::vector<Pending> pending_;
   Time report_at_ = kNever;   // A hand-over that lasts this long says so.
   Time release_at_ = kNever;  // When a rank that has failed asks to go without one.

@@ -12,10 +12,14 @@ constexpr size_t kMaxKnowOfClose = 64;
 
 }  // namespace
 
+Grounds Farewells::grounds() const {
+  return context_.view->closing() ? Grounds{Grounds::Kind::kView} : grounds_;
+}
+
 void Farewells::on_farewell(Member from, const Farewell& farewell) {
   told_at_ = std::min(told_at_, context_.now);
   if (know_of_close_.size() < kMaxKnowOfClose) know_of_close_.push_back(from);
-  if (!farewell.is_answer) context_.send(from, Farewell{.is_answer = true});
+  if (!farewell.is_answer) context_.send(from, Farewell{grounds(), /*is_answer=*/true});
 }
 
 void Farewells::on_link_lost(Member peer) {
@@ -36,7 +40,7 @@ void Farewells::advance(Walk& walk, bool forward) {
     // Tell the nearest suspended ranks too. A paused one reads this when it wakes, even if all
     // others have exited by then.
     if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) {
-      context_.send(next, Farewell{});
+      context_.send(next, Farewell{grounds()});
     }
     if (!view.is_up(next)) continue;
     if (walk.tried++ > 0) context_.count("farewell_passed_on");

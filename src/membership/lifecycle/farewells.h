@@ -13,6 +13,9 @@ class Farewells {
  public:
   explicit Farewells(const Context& context) : context_(context) {}
 
+  // The job has ended, though this rank may lack the view that says so.
+  void note_end(const Grounds& grounds) { grounds_ = grounds; }
+  // Only once the job has ended.
   void on_farewell(Member from, const Farewell& farewell);
   void on_link_lost(Member peer);
   // Only once the job has ended. Returns kNever when the process may exit.
@@ -30,9 +33,11 @@ class Farewells {
     bool done = false;
   };
 
+  [[nodiscard]] Grounds grounds() const;
   void advance(Walk& walk, bool forward);
 
   const Context& context_;
+  Grounds grounds_;
   std::array<Walk, 2> walks_;
   std::vector<Member> know_of_close_;
   Time told_at_ = kNever;  // When the first Farewell arrived.

@@ -18,7 +18,6 @@ void Joins::on_call(CallId id, const Call& call) {
   if (!join || join->nonce == 0 || join->replaces.rank.value >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  join->epoch = context_.view->epoch();
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
   council_client_.request({.joins = {*join}});

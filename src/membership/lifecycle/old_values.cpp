@@ -57,6 +57,11 @@ bool dead_could_have_written(const Recovery& recovery, const View& view, bool re
            (restart.moved || !is_declared(restart.member.rank, recovery));
   };
   if (!restarts_on_record || std::ranges::any_of(recovery.restarts, adds_a_node)) return true;
+  // A thin list takes erases, however few it spans.
+  const auto may_be_granted = [&](const Thinning& each) {
+    return each.range.value < layout.size() && each.generation >= view.range(each.range).generation;
+  };
+  if (std::ranges::any_of(recovery.thinnings, may_be_granted)) return true;
   return dead_span_enough(recovery, view, view.floor().nodes,
                           [&](Rank rank) { return layout.node_of(rank); }) &&
          dead_span_enough(recovery, view, view.floor().domains,

@@ -16,7 +16,8 @@ class RecordCheck {
   void on_heard(Member from) { heard_ = heard_ || from == watched_; }
   Time tick();
 
-  [[nodiscard]] bool job_has_ended() const { return job_has_ended_; }
+  // True once for each check that has found the job ended.
+  bool says_ended() { return std::exchange(job_has_ended_, false); }
 
  private:
   void check();

@@ -1,5 +1,7 @@
 #include "membership/lifecycle/recoveries.h"
 
+#include <set>
+
 #include "flow/timing.h"
 #include "membership/lifecycle/old_values.h"
 #include "membership/lifecycle/strangers.h"
@@ -13,6 +15,9 @@ constexpr Duration kProbePause = milliseconds(50);
 constexpr size_t kProbeRounds = 10;
 // Rounds take the nodes in turn, so that a long list costs few descriptors at a time.
 constexpr size_t kProbesInRound = 64;
+// More dials to the silent would use up the budget that the dials to the voters need. The command
+// has dialed them all.
+constexpr size_t kMostNodesDialed = 8;
 
 bool includes(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
   const auto changes = view.last_changes(view.epoch().value - since.value);
@@ -60,11 +65,16 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
     return end(Status::kConflict, {context_.self.rank});
   }
   to_probe_.clear();
-  for (const Rank rank : attempt_->request.dead) to_probe_.push_back(view.member(rank));
-  // If the list is too long to probe whole, the ranks that are up come first. Any other that
-  // lives would have asked to come back.
-  std::stable_partition(to_probe_.begin(), to_probe_.end(),
-                        [&](Member who) { return view.is_up(who); });
+  std::vector<Rank> declared = attempt_->request.dead;
+  // The ranks that are up come first. Any other that lives would have asked to come back.
+  std::ranges::stable_partition(declared, [&](Rank rank) { return view.is_up(rank); });
+  std::set<NodeId> dialed;
+  for (const Rank rank : declared) {
+    if (context_.is_linked(rank) ||
+        (dialed.size() < kMostNodesDialed && dialed.insert(view.layout().node_of(rank)).second)) {
+      to_probe_.push_back(view.member(rank));
+    }
+  }
   std::ranges::copy(attempt_->known_dead, std::back_inserter(to_probe_));
   if (id) greet_voters();
 }
@@ -89,17 +99,18 @@ std::vector<Restart> Recoveries::unseen_restarts() const {
 }
 
 // A rank that this view calls dead may have been restarted since. Only the record can rule that
-// out, so without one the user has to name it.
+// out, so without one the user has to name it. One that was named to a recovery which this rank has
+// accepted, and which never finished, needs no naming again.
 void Recoveries::find_known_dead() {
-  if (!context_.settings.restarts_on_record) return;
   const View& view = *context_.view;
   const Recovery& request = attempt_->request;
-  std::vector<bool> restarted(view.layout().size());
+  std::vector<bool> restarted(view.layout().size(), !context_.settings.restarts_on_record);
   for (const Restart& restart : unseen_restarts()) restarted[restart.member.rank.value] = true;
-  for (const Rank rank : view.suspended()) {
-    if (view.is_dead(view.member(rank)) && rank != context_.self.rank && !restarted[rank.value] &&
-        !std::ranges::binary_search(request.dead, rank)) {
-      attempt_->known_dead.push_back(view.member(rank));
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const Member who = view.member(rank);
+    if (rank == context_.self.rank || std::ranges::binary_search(request.dead, rank)) continue;
+    if ((view.is_dead(who) && !restarted[rank.value]) || !acceptor_.listens_to(who, view)) {
+      attempt_->known_dead.push_back(who);
     }
   }
   // A council that still decides asks nobody else.

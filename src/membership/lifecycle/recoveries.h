@@ -7,9 +7,9 @@
 
 namespace holdfast::core {
 
-// Serves Op::kRecover. The ranks declared dead are probed first, and must not answer. Then this
-// rank proposes the recovery itself: to the council if a majority of it remains, and otherwise to
-// every survivor, all of whom must agree, as any of them may hold the council's last decision.
+// Serves Op::kRecover. Ranks that are declared dead are probed first, and must not answer. Then
+// this rank proposes the recovery itself: to the council if a majority of it remains, and otherwise
+// to every survivor, all of whom must agree, as any of them may hold the council's last decision.
 //
 // Ranks that the view lists as dead need not be declared again. They are probed too, and vote only
 // if they answer, or if a restart of theirs is on record.
@@ -21,7 +21,8 @@ namespace holdfast::core {
 // Rank); or kUnavailable while another is running.
 class Recoveries {
  public:
-  Recoveries(const Context& context, Proposer& proposer) : context_(context), proposer_(proposer) {}
+  Recoveries(const Context& context, const Acceptor& acceptor, Proposer& proposer)
+      : context_(context), acceptor_(acceptor), proposer_(proposer) {}
 
   void on_call(CallId id, const Call& call);
   // The same for a restart that would need the vote of the seat that it replaces. The old
@@ -65,6 +66,7 @@ class Recoveries {
   void end(Status status, const std::vector<Rank>& ranks = {});
 
   const Context& context_;
+  const Acceptor& acceptor_;
   Proposer& proposer_;
   std::optional<Attempt> attempt_;
   std::vector<Member> to_probe_;

@@ -1,6 +1,7 @@
 #include "membership/lifecycle/roll_call.h"
 
 #include "flow/timing.h"
+#include "membership/lifecycle/strangers.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Duration kFirstRoundAfter = milliseconds(500);
 constexpr Duration kRound = seconds(1);
+constexpr Duration kReadPoll = milliseconds(50);
+constexpr size_t kMostStrangersAsked = 16;
 
 }  // namespace
 
@@ -48,14 +51,37 @@ void RollCall::pass_on() {
       return context_.send(next, Roll{});
     }
   }
-  everyone_is_done_ = true;
+  if (complete_in_) return;
+  complete_in_ = context_.view->epoch();
+  context_.host.read_restarts();
+}
+
+void RollCall::check_restarts() {
+  const View& view = *context_.view;
+  std::optional<std::vector<Restart>> unknown = context_.host.restarts_read();
+  if (!unknown || std::exchange(complete_in_, std::nullopt) != view.epoch()) return;
+  std::erase_if(*unknown, [&](const Restart& each) {
+    const auto [rank, incarnation] = each.member;
+    return rank.value >= view.layout().size() || incarnation < view.next_incarnation(rank) ||
+           context_.host.has_exited(each.member, each.address);
+  });
+  everyone_is_done_ = unknown->empty();
+  if (!everyone_is_done_) context_.count("roll_stopped_by_restart");
+  std::ranges::shuffle(*unknown, context_.random);
+  unknown->resize(std::min(unknown->size(), kMostStrangersAsked));
+  for (const Restart& each : *unknown) {
+    if (each.address != Address{}) ask_stranger(context_, each.member, each.address);
+  }
 }
 
 // The roll is passed on again in every round, as the next rank may have exited with it.
 Time RollCall::tick() {
-  if (context_.now < due_) return due_;
-  if (council_is_gone() && (roll_of_ == context_.view->epoch() || is_first())) pass_on();
-  return due_ = context_.now + kRound;
+  if (context_.now >= due_) {
+    if (council_is_gone() && (roll_of_ == context_.view->epoch() || is_first())) pass_on();
+    due_ = context_.now + kRound;
+  }
+  if (complete_in_) check_restarts();
+  return complete_in_ ? context_.now + kReadPoll : due_;
 }
 
 }  // namespace holdfast::core

@@ -12,7 +12,8 @@ namespace holdfast::core {
 //
 // Neither silence nor a refusal lets it pass a rank. That rank may be at work behind a cut cable or
 // a firewall, and those that have finished may hold its last copies. And a roll counts only within
-// one view, since a rank that has exited in an older view may be at work again in a newer one.
+// one view, since a rank that has exited in an older view may be at work again in a newer one. All
+// who know that view may have exited too, so the last rank also reads which restarts are on record.
 class RollCall {
  public:
   explicit RollCall(const Context& context) : context_(context) {}
@@ -28,10 +29,13 @@ class RollCall {
   [[nodiscard]] bool can_skip(Rank rank) const;
   [[nodiscard]] bool is_first() const;
   void pass_on();
+  void check_restarts();
 
   const Context& context_;
   Time due_ = kNever;             // Until this rank has finished.
   std::optional<Epoch> roll_of_;  // The view of the last roll that came.
+  // The view in which the roll has got all the way, while the restarts are being read.
+  std::optional<Epoch> complete_in_;
   bool everyone_is_done_ = false;
 };
 

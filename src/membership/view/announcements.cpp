@@ -115,6 +115,16 @@ std::string describe_outage(const View& view, Outage outage) {
       outage.unavailable, ranges);
 }
 
+std::vector<Rank> drained_by(const Change& change, const View& view) {
+  std::vector<Rank> drained;
+  for (const Drain& drain : change.drains) {
+    for (const Member who : drain.members) {
+      if (view.is_current(who) && view.state(who.rank).drained) drained.push_back(who.rank);
+    }
+  }
+  return drained;
+}
+
 }  // namespace
 
 std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
@@ -204,7 +214,11 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   std::vector<Rank> leaving;
   for (const Leave& leave : change.leaves) {
     if (leave.step == Departure::kAsked) leaving.push_back(leave.member.rank);
+    if (view.is_current(leave.member) && view.state(leave.member.rank).is_drained_out()) {
+      left.push_back(leave.member);
+    }
   }
+  add("being drained", drained_by(change, view));
   add("now dead", with_earlier_part(dead, view));
   add("back up", ranks_in(change.resumed));
   add("restarted empty", restarted);

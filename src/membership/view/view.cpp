@@ -37,6 +37,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   }
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
+  if (restoring) view->version_offset_ = (plan.lineage.launch >> 1) % kVersionOffsets;
   if (budgets.size() == layout->size()) view->capacity_ = safe_capacity(*layout, budgets);
   if (kernels.size() == layout->size()) {
     for (size_t rank = 0; rank < kernels.size(); ++rank) view->ranks_[rank].kernel = kernels[rank];
@@ -76,6 +77,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->floor_ = image.floor;
   view->capacity_ = image.capacity;
   view->only_kernel_ = image.only_kernel;
+  view->version_offset_ = image.version_offset % kVersionOffsets;
   view->closing_ = image.closing;
   view->plan_ = std::make_shared<SavePlan>(std::move(image.plan));
   view->last_save_ = std::move(image.last_save);
@@ -105,7 +107,8 @@ ViewImage View::image() const {
           restore_,         layout_->moves(),
           era_ends_,        capacity_,
           only_kernel_,     *plan_,
-          last_save_,       servers_stop_};
+          last_save_,       servers_stop_,
+          version_offset_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {
@@ -157,9 +160,7 @@ Admission View::admission_of(const Join& join) const {
     return Admission::kOutdated;
   }
   if (is_gone(old) || join.exited) return Admission::kAllowed;
-  // A process that has come back since has outlived the word that its port refuses connections.
-  const bool is_refusing = join.refuses && !join.confirmed && state(old.rank).since <= join.epoch;
-  if (is_up(old) && !is_refusing) return Admission::kUp;
+  if (is_up(old)) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
 }
 

@@ -29,7 +29,8 @@ enum class Admission : uint8_t {
 // The agreed answer to "who is up, and who holds each range now?".
 class View {
  public:
-  // View 0. A job restored from a snapshot starts above the snapshot's highest generation.
+  // View 0. A job restored from a snapshot starts above the snapshot's highest generation, and
+  // takes versions of its own from its launch's ID.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
                         std::span<const uint64_t> budgets = {},
@@ -59,6 +60,11 @@ class View {
   [[nodiscard]] bool is_seated(Member who) const;
   [[nodiscard]] Floor floor() const { return floor_; }
   [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
+  // The version of the write at `sequence`. Each era and each restore has a random offset, as the
+  // history that it has given up may have used the same generations and sequences.
+  [[nodiscard]] Version version_at(Generation generation, Sequence sequence) const {
+    return make_version(generation, version_offset_ + sequence);
+  }
   [[nodiscard]] bool closing() const { return closing_; }
   [[nodiscard]] const SavePlan& plan() const { return *plan_; }
   [[nodiscard]] const LastSave& last_save() const { return last_save_; }
@@ -110,6 +116,10 @@ class View {
   // Where a range belongs now: place() among the `eligible`, but a rank of a depleted domain or
   // node takes only the ranges that it had at launch, unless the floor needs it.
   [[nodiscard]] Placement placement(RangeId id, absl::FunctionRef<bool(Rank)> eligible) const;
+  // The nodes that would take their full share of copies without `members`, and the domains left.
+  [[nodiscard]] Floor left_without(std::span<const Member> members) const;
+  // Whether every range could still have all its copies, in enough domains.
+  [[nodiscard]] bool can_spare(std::span<const Member> members) const;
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
   [[nodiscard]] std::optional<Member> primary(RangeId id) const;
@@ -133,6 +143,8 @@ class View {
   [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;
 
  private:
+  static constexpr Sequence kVersionOffsets = Sequence{1} << (kSequenceBits - 2);
+
   // What a rank is one of too few in.
   enum class Depleted : uint8_t { kNothing, kDomain, kNode };
 
@@ -140,7 +152,9 @@ class View {
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
   void apply_closing(const Change& change);
+  void begin_era(Epoch last_of_old);
   void apply_departures(const Change& change);
+  void apply_drain(const Drain& drain);
   void apply_joins(const Change& change, absl::FunctionRef<void(Member, bool is_gone)> set_dead);
   [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
   void admit(const Join& join, std::vector<Move>& moves);
@@ -172,6 +186,7 @@ class View {
   bool wants_full_floor_ = false;   // Even if that takes more copies on the depleted.
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
+  Sequence version_offset_ = 0;
   RestoreState restore_;
   std::shared_ptr<const SavePlan> plan_;
   LastSave last_save_;

@@ -29,7 +29,36 @@ bool can_stand_in(const Layout& layout, std::span<const Rank> spared, std::span<
   return lacking > 0 && 3 * worth >= 2 * kOneDomain * lacking;
 }
 
+bool is_depleted(const Layout& layout, NodeId node, uint32_t ranks) {
+  return 2 * ranks < layout.usual_ranks_in(node);
+}
+
 }  // namespace
+
+Floor View::left_without(std::span<const Member> members) const {
+  std::vector<bool> goes(ranks_.size());
+  for (const Member who : members) {
+    if (is_current(who)) goes[who.rank.value] = true;
+  }
+  std::vector<uint32_t> in_node(layout_->node_count());
+  std::vector<bool> has_domain(layout_->domain_count());
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (goes[rank.value] || !takes_roles(rank)) continue;
+    ++in_node[layout_->node_of(rank).value];
+    has_domain[layout_->domain_of(rank).value] = true;
+  }
+  Floor left{.domains =
+                 static_cast<uint32_t>(std::count(has_domain.begin(), has_domain.end(), true))};
+  for (NodeId node; node.value < in_node.size(); node = node.next()) {
+    if (in_node[node.value] > 0 && !is_depleted(*layout_, node, in_node[node.value])) ++left.nodes;
+  }
+  return left;
+}
+
+bool View::can_spare(std::span<const Member> members) const {
+  const Floor left = left_without(members);
+  return left.nodes >= layout_->copies() && left.domains >= floor_.domains;
+}
 
 // A domain is depleted below two thirds of its usual size, so its ranks carry at most 1.5 times
 // their share. Sparing a node can cost a range a copy, so that begins only below half.
@@ -48,7 +77,7 @@ void View::index_depleted() {
     if (!takes_roles(rank)) continue;
     const DomainId domain = layout_->domain_of(rank);
     const NodeId node = layout_->node_of(rank);
-    if (2 * in_node[node.value] < layout_->usual_ranks_in(node)) {
+    if (is_depleted(*layout_, node, in_node[node.value])) {
       depleted_.resize(ranks_.size());
       depleted_[rank.value] = Depleted::kNode;
     } else if (3 * in_domain[domain.value] < 2 * layout_->usual_ranks_in(domain)) {

@@ -7,11 +7,13 @@
 #include <ranges>
 #include <utility>
 
+#include "base/checksum.h"
 #include "kademlia/placement.h"
 #include "membership/view/release.h"
 #include "membership/view/reset.h"
 #include "membership/view/restoring.h"
 #include "membership/view/view.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -23,7 +25,7 @@ constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
          change.finished.size() + change.joins.size() + change.promotions.size() +
-         change.loads.size() + change.leaves.size() + change.exited.size();
+         change.loads.size() + change.leaves.size() + change.exited.size() + change.sighted.size();
 }
 
 // For a list that meets the floor.
@@ -36,7 +38,7 @@ void set_full_list(RangeState& range, Members holders) {
 
 void View::apply(const Change& change) {
   const Epoch before = std::exchange(epoch_, epoch_after(change));
-  if (before.era != epoch_.era) era_ends_.push_back(before);
+  if (before.era != epoch_.era) begin_era(before);
   apply_reports(restore_, change.loads);
   const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
   if (!change.council.empty() && std::ranges::all_of(change.council, exists)) {
@@ -45,26 +47,42 @@ void View::apply(const Change& change) {
 
   const std::vector<Member> moved = apply_standings(change);
   const bool recovering = !change.recoveries.empty();
+  const Floor old_floor = floor_;
   if (recovering) lower_floor();
-  if (!moved.empty() || recovering) {
+  // Restarts elsewhere may have left the job too few nodes or domains for any list to meet it.
+  floor_ = lower_of(floor_, full_floor(*layout_));
+  const bool rechecks_all = recovering || floor_ != old_floor;
+  if (!moved.empty() || rechecks_all) {
     std::vector<bool> rank_moved(ranks_.size());
     for (const Member who : moved) rank_moved[who.rank.value] = true;
     for (RangeState& range : ranges_) {
       const bool affected = std::ranges::any_of(range.holders, [&](Member who) {
         return rank_moved[who.rank.value] && std::ranges::binary_search(moved, who);
       });
-      const bool dropped = (affected || recovering) && drop_suspended(range);
+      const bool dropped = (affected || rechecks_all) && drop_suspended(range);
       if (affected || dropped) range.generation = range.generation.next();
     }
   }
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
   if (recovering) waive_floor();
-  if (!recovering && !change.promotions.empty()) raise_floor();
+  raise_floor();
   apply_closing(change);
   last_holders_.reset();
   has_urgent_copies_.reset();
   remember(change);
+}
+
+// The views that are given up may have given out versions that no survivor knows. A new offset
+// keeps those from recurring. The skip only keeps later versions above them, as far as a guess can.
+void View::begin_era(Epoch last_of_old) {
+  constexpr uint32_t kSkip = 1024;
+  constexpr uint32_t kSkipsBelow = uint32_t{1} << (62 - kSequenceBits);  // Half of all there are.
+  era_ends_.push_back(last_of_old);
+  version_offset_ = hash_of(encode(epoch_) + encode(version_offset_)) % kVersionOffsets;
+  for (RangeState& range : ranges_) {
+    range.generation.value += range.generation.value < kSkipsBelow ? kSkip : 1;
+  }
 }
 
 std::vector<Member> View::apply_standings(const Change& change) {
@@ -104,7 +122,11 @@ std::vector<Member> View::apply_standings(const Change& change) {
   }
   last_holders_.reset();
   apply_joins(change, set_dead);
-  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty()) index_suspended();
+  for (const Drain& drain : change.drains) apply_drain(drain);
+  if (!was_up.empty() || !change.joins.empty() || !change.leaves.empty() ||
+      !change.drains.empty()) {
+    index_suspended();
+  }
 
   std::erase_if(was_up, [&](const auto& entry) { return entry.second == is_up(entry.first); });
   const auto moved = std::views::keys(was_up);
@@ -115,11 +137,25 @@ void View::apply_departures(const Change& change) {
   for (const Member who : change.finished) {
     if (is_current(who)) ranks_[who.rank.value].finished = true;
   }
+  for (const Member who : change.sighted) {
+    if (is_current(who)) ranks_[who.rank.value].awaited_in = epoch_;
+  }
   for (const Leave& leave : change.leaves) {
     if (!is_current(leave.member) || leave.step == Departure::kReleased) continue;
     RankState& leaver = ranks_[leave.member.rank.value];
-    leaver.finished = true;
+    leaver.finished = leaver.finished || !leaver.drained;
     leaver.departure = std::max(leaver.departure, leave.step);
+  }
+}
+
+void View::apply_drain(const Drain& drain) {
+  if (!can_spare(drain.members)) return;
+  for (const Member who : drain.members) {
+    if (is_gone(who) || is_leaving(who.rank)) continue;
+    RankState& leaver = ranks_[who.rank.value];
+    leaver.departure = Departure::kAsked;
+    leaver.drained = true;
+    leaver.awaited_in = epoch_;
   }
 }
 
@@ -128,8 +164,9 @@ void View::apply_joins(const Change& change,
   std::vector<Move> moves = change.joins.empty() ? std::vector<Move>{} : layout_->moves();
   for (const Join& join : change.joins) {
     if (admission_of(join) != Admission::kAllowed) continue;
-    if (join.refuses || join.exited || join.confirmed) set_dead(join.replaces, join.exited);
+    if (join.exited || join.confirmed) set_dead(join.replaces, join.exited);
     ranks_[join.replaces.rank.value].claimant = join.nonce;
+    ranks_[join.replaces.rank.value].awaited_in = epoch_;
     if (join.confirmed) admit(join, moves);
   }
   if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
@@ -214,8 +251,12 @@ void View::waive_floor() {
 // The floor follows the weakest list back up, so no list is ever below it.
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
-  if (lower_of(floor_, weakest) == weakest) return;
+  if (floor_ == weakest) return;
+  weakest = lower_of(weakest, span_of_ranks([](const RankState& state) {
+                       return state.standing == Standing::kUp;
+                     }));
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    if (is_lost({index})) continue;  // Only a reset changes it, and that lists the best there are.
     weakest = lower_of(weakest, span_of(ranges_[index].holders));
     // A list that waits for repair may name dead ranks, and a higher floor could strand it.
     if (!serves({index}) && !has_only_dead_holders({index})) return;
@@ -236,7 +277,7 @@ void View::reset_lost() {
       holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
     }
     if (!meets_floor(holders)) continue;
-    const Generation generation{ranges_[index].generation.value + kGenerationsSkippedByReset};
+    const Generation generation = ranges_[index].generation.next();
     ranges_[index] = {.generation = generation,
                       .born = generation,
                       .holders = std::move(holders),

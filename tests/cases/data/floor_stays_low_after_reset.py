@@ -2,8 +2,6 @@
 nodes.
 """
 
-# Expected to fail: bug 40.
-
 import json
 import sys
 import time

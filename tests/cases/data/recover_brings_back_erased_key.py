@@ -1,7 +1,6 @@
 """`recover` brings an erased key back, and does not ask for --accept-old-values."""
 
 # Needs: root.
-# Expected to fail: bug 41.
 
 import os
 import subprocess

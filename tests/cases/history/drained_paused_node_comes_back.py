@@ -2,8 +2,6 @@
 copies back on waking.
 """
 
-# Expected to fail: bug 51.
-
 import json
 import os
 import shutil

@@ -2,8 +2,6 @@
 others take it for dead.
 """
 
-# Expected to fail: bug 52.
-
 import sys
 import time
 

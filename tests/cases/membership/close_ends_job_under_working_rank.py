@@ -1,7 +1,6 @@
 """The job closes under a rank that runs, answers, and is making successful calls."""
 
 # Needs: root.
-# Expected to fail: bug 27.
 
 import sys
 import time

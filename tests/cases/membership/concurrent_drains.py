@@ -2,8 +2,6 @@
 copies.
 """
 
-# Expected to fail: bug 31.
-
 import os
 import subprocess
 import sys

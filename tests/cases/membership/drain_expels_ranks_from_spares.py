@@ -1,7 +1,5 @@
 """`drain` throws restarted ranks off spares that it was never told to drain, again and again."""
 
-# Expected to fail: bug 50.
-
 import os
 import subprocess
 import sys

@@ -2,8 +2,6 @@
 made.
 """
 
-# Expected to fail: bug 48.
-
 import sys
 
 from common import run

@@ -3,7 +3,6 @@ to it.
 """
 
 # Needs: root.
-# Expected to fail: bug 35.
 
 import sys
 import time

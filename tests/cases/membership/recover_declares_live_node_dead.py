@@ -3,7 +3,6 @@ its keys.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 34.
 
 import os
 import subprocess

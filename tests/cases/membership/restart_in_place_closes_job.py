@@ -1,7 +1,6 @@
 """Restarting the last working rank on its own node closes the job, and the store is lost."""
 
 # Needs: root.
-# Expected to fail: bug 26.
 
 import sys
 import time

@@ -2,8 +2,6 @@
 for good.
 """
 
-# Expected to fail: bug 43.
-
 import sys
 import time
 

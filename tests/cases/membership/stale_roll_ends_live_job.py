@@ -1,7 +1,5 @@
 """A rank that wakes from a short pause ends a live job, and all its data is lost."""
 
-# Expected to fail in some runs: bug 28.
-
 import sys
 import time
 

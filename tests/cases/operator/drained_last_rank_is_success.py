@@ -3,7 +3,6 @@ undone.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 32.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "membership/view/view.h"
+#include "runtime/handshake.h"
+
+namespace holdfast::core {
+
+// Dials the process that `view` has for each of `ranks`, and returns those that answer, sorted. It
+// takes 1.5 s for every 512 that are silent.
+std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
+                                  std::span<const Rank> ranks);
+
+}  // namespace holdfast::core
