@@ -113,6 +113,9 @@ void draw_overload(Plan& plan, Dice dice, bool alone) {
   plan.troubles.clear();
 }
 
+// A request that strikes a minute late would take a rank out of the final checks.
+double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
+
 }  // namespace
 
 Plan draw_plan(uint64_t seed, bool overload_alone) {
@@ -179,8 +182,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice endings(seed ^ hash_of("endings"));
   plan.programs_fail = endings.chance(0.5);
   plan.job.model.one_machine = endings.chance(0.5);
-  // A request that strikes a minute late would take a rank out of the final checks.
-  plan.drains = endings.chance(0.4) && plan.job.model.late_chance == 0;
+  plan.drains = endings.chance(drain_chance(plan.job.model));
   overload_alone = overload_alone || seed % kOneSeedWithOverloadAloneIn == 7;
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   Dice retrying(seed ^ hash_of("retry_for"));

@@ -7,7 +7,7 @@ namespace {
 
 // The promise breaks if the task throws or is dropped.
 template <class Task>
-auto start_task(BackgroundTasks& background, Task task) {
+auto start_task(BackgroundTasks& background, const Task& task) {
   auto promise = std::make_shared<std::promise<decltype(task())>>();
   auto result = promise->get_future();
   background.post([promise, task] { promise->set_value(task()); });

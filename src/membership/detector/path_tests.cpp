@@ -24,6 +24,9 @@ constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
 constexpr Duration kRepeatAllowance = milliseconds(750);
 constexpr Duration kWithoutResend = milliseconds(150);  // TCP resends after 200 ms.
+// It resends sooner if the next probe shows the gap, so a loss may delay an answer by just that.
+constexpr Duration kDelayOfLoss = kPrompt * 4 / 5;
+constexpr uint32_t kAnswersPerDelay = 8;  // A busy machine delays a few too.
 // So many small probes in a row, with none lost, are no luck on a port that loses packets.
 constexpr uint32_t kAnswersToVouch = 5;
 constexpr uint32_t kAnswersToComplain = 10;
@@ -121,6 +124,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
       if (end->who != from || sent < test.opened) continue;
       ++end->answers;
       end->last_answer = context_.now;
+      end->delayed_answers += context_.now - sent - kDelayOfLoss > end->round_trip ? 1 : 0;
       if (context_.now - sent > kHoldUp / 2) end->last_queued = context_.now;
       end->slowest = std::max(end->slowest, context_.now - sent);
       end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
@@ -267,7 +271,7 @@ Time PathTests::verdict_at(const Test& test) const {
 }
 
 bool PathTests::lost_nothing_small(const End& end) const {
-  return end.slowest < kWithoutResend &&
+  return end.slowest < kWithoutResend && end.delayed_answers <= end.answers / kAnswersPerDelay &&
          end.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
 }
 

@@ -58,6 +58,7 @@ class PathTests {
     Time last_answer = Time::min();
     Time last_queued = Time::min();  // The last answer that met a long queue.
     uint32_t answers = 0;
+    uint32_t delayed_answers = 0;
     uint32_t prompt_answers = 0;  // To small probes, in a row.
     Time answered_full = kNever;  // In the current step.
 

@@ -24,8 +24,10 @@ void View::apply_closing(const Change& change) {
     return;
   }
   if (!change.closing && !is_sealed()) return;
-  const auto works = [](const RankState& rank) { return !rank.is_down() && !rank.finished; };
-  if (std::ranges::any_of(ranks_, works)) {
+  const auto works = [](const RankState& rank) {
+    return rank.standing == Standing::kUp && !rank.finished;
+  };
+  if (std::ranges::any_of(ranks_, works) || !change.sighted.empty()) {
     last_save_ = {};
   } else if (last_save_.stage == Stage::kOwed) {
     last_save_ = {Stage::kSealed, epoch_};
