@@ -9,6 +9,7 @@ snapshot had a generation that its format refuses.
 
 **Cause.** The margin stood in for knowledge that the survivors cannot have.
 
-**Fix.** Only a recovery that begins an era gives up views, so a reset now takes the next generation. An era has versions of its own: see
+**Fix.** Only a recovery that begins an era gives up views, so a reset now takes the next generation, or
+1,024 if that is more, by which the ensemble calls know that one has happened. An era has versions of its own: see
 [versions-of-an-era.md](../versions-of-an-era.md). The tests state what the old rule could not meet: 3,000 generations given up, and one
 generation for a reset.

@@ -21,7 +21,7 @@ Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size())
     births += born.value;
   }
   // A restored job begins above every generation of the one that saved it.
-  if (youngest.value >= kGenerationsSkippedByReset) losses_ = (uint64_t{job_.value} << 40) + births;
+  if (youngest.value >= kLeastGenerationOfReset) losses_ = (uint64_t{job_.value} << 40) + births;
 }
 
 uint64_t Crew::restarts() const {

@@ -160,7 +160,8 @@ TEST(View, ANewEraRepeatsNoVersionOfViewsThatWereGivenUp) {
 }
 
 TEST(View, AResetCostsOneGeneration) {
-  const ViewPtr view = launch(16, 1, 4);
+  const ViewPtr view =
+      View::launch(launch(16, 1, 4)->shared_layout(), std::vector<Address>(16), {5000});
   const Members holders = view->range({0}).holders;
   const ViewPtr lost = View::advance(view, {.exited = {holders.begin(), holders.end()}});
   const ViewPtr reset = View::advance(lost, {.recoveries = {{.reset_lost = true}}});

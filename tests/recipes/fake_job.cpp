@@ -22,7 +22,7 @@ void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
   std::erase_if(table, [&](const auto& entry) { return is_lost(entry.first); });
   ViewImage image = view_->image();
   RangeState& range = image.ranges[0];
-  range.born = range.generation = {range.generation.value + kGenerationsSkippedByReset};
+  range.born = range.generation = std::max(range.generation.next(), {kLeastGenerationOfReset});
   view_ = View::from_image(std::move(image));
   crew = std::make_shared<Crew>(*view_);
 }

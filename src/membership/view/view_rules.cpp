@@ -277,7 +277,8 @@ void View::reset_lost() {
       holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
     }
     if (!meets_floor(holders)) continue;
-    const Generation generation = ranges_[index].generation.next();
+    const Generation generation =
+        std::max(ranges_[index].generation.next(), {kLeastGenerationOfReset});
     ranges_[index] = {.generation = generation,
                       .born = generation,
                       .holders = std::move(holders),
