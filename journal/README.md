@@ -91,8 +91,9 @@ The last column names the entries that supersede a part of one. Read those first
 |---|---|---|
 | [bindings](bindings.md) | One API for four languages | [installing](installing.md): Fortran's arguments |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
-| [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks |
+| [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |
+| [checkpoint-lives](checkpoint-lives.md) | How checkpoints tell a restart, and what no rule can do | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |

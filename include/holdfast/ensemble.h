@@ -57,7 +57,7 @@ HOLDFAST_API holdfast_result holdfast_put_array(holdfast_store* store, const cha
  * NOT_FOUND. A `type` that is set must be the array's, and an `order` that is set is obeyed. With
  * `data` set, the shape must be that of the selection; otherwise `data` is allocated, for
  * holdfast_free_array. The fields that were unset are filled in. After an error or NOT_FOUND, the
- * caller's `data` may have been written to. */
+ * caller's `data` may have been written to. A chunk that is missing is LOST. */
 HOLDFAST_API holdfast_result holdfast_get_array(holdfast_store* store, const char* key,
                                                 size_t key_size, const holdfast_slice* slices,
                                                 size_t slice_count, holdfast_array* array);
@@ -74,20 +74,24 @@ HOLDFAST_API holdfast_result holdfast_erase_array(holdfast_store* store, const c
 
 typedef struct holdfast_checkpoints holdfast_checkpoints;
 
-/* Each step has 1 to 4,096 `parts`, and the newest `keep` whole steps are kept. Keep the handle for
- * as long as the model runs: a new one that writes a part counts as a restart of the model. */
+/* Each step has 1 to 4,096 `parts`, and the newest `keep` whole steps are kept. With `keep` 0 the
+ * handle only reads, and no writer notices it. The processes of each start of the model call
+ * holdfast_checkpoints_latest, get their parts, wait for each other, and then put through that
+ * handle for as long as the model runs. docs/ensembles.md says how restarts are told from that. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name,
                                                        size_t name_size, int64_t parts,
                                                        int64_t keep,
                                                        holdfast_checkpoints** checkpoints);
 /* Parts from before a restart never mix with those after it. So a handle from before gets CONFLICT,
- * until it has called holdfast_checkpoints_latest in order to resume too. */
+ * until it has called holdfast_checkpoints_latest in order to resume too. A step that is put again
+ * is replaced once it has all its parts again. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const holdfast_array* array);
 /* OK with the highest step that has all its parts as `number`, or NOT_FOUND. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints);
-/* Like holdfast_get_array. NOT_FOUND unless the step is whole and still kept. */
+/* Like holdfast_get_array. NOT_FOUND unless the step is whole and still kept. LOST if a
+ * reset has taken the part, until holdfast_checkpoints_latest has discarded the step. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const holdfast_slice* slices,
@@ -98,7 +102,8 @@ HOLDFAST_API void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints);
 
 /* Waits until every rank has arrived, is down or has called close. Writes up to `capacity` of those
  * that arrived, in rising order; `size` counts them all. Every rank gets the same list, also one
- * that comes late and is not in it. A name serves once. After TIMEOUT this rank has still arrived.
+ * that comes late and is not in it. A name serves once in each job. After TIMEOUT this rank has
+ * still arrived.
  */
 HOLDFAST_API holdfast_result holdfast_barrier(holdfast_store* store, const char* name,
                                               size_t name_size, double timeout, int* ranks,
@@ -114,7 +119,8 @@ typedef struct holdfast_claim {
 } holdfast_claim;
 
 /* Any process may open it, with the same `count`. Others take over this process's tasks when it is
- * down, restarted or closed, or has neither finished nor renewed one for `lease` seconds. */
+ * down, restarted or closed, and any task that it has neither finished nor renewed for `lease`
+ * seconds. */
 HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
                                                   size_t name_size, int64_t count, double lease,
                                                   holdfast_ledger** ledger);

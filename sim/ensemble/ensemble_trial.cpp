@@ -10,7 +10,8 @@
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger.h"
 #include "recipes/upload_notes.h"
-#include "sim/ensemble/program.h"
+#include "sim/ensemble/model_lives.h"
+#include "sim/ensemble/program_checks.h"
 #include "sim/faults/injector.h"
 
 namespace holdfast::sim {
@@ -18,41 +19,6 @@ namespace {
 
 constexpr int kCycles = 4;
 constexpr Span kFaultsEnd = 12s;
-
-// As an application would: every recipe may be repeated after an error.
-template <class Step>
-auto surely(const Step& step) {
-  while (true) {
-    try {
-      return step();
-    } catch (const CallFailed& failed) {
-      const Status status = failed.outcome.status;
-      if (status != Status::kUnavailable && status != Status::kUnknown) throw;
-    }
-  }
-}
-
-void require(bool holds, std::string_view property, const std::string& detail) {
-  if (!holds) throw Violation(property, detail);
-}
-
-// Every element of an array is its stamp, so a torn one shows.
-struct Stamped {
-  uint64_t stamp = 0;
-  Version version = 0;
-};
-
-Stamped read_stamped(absl::FunctionRef<Version(const ArrayRead&)> get) {
-  std::vector<uint64_t> elements;
-  const auto place = [&](const ArrayShape& shape) {
-    elements.assign(shape.extents.at(0), 0);
-    return reinterpret_cast<char*>(elements.data());
-  };
-  const Version version = surely([&] { return get({{}, {}, place}); });
-  if (version == 0) return {};
-  require(std::ranges::count(elements, elements[0]) == std::ssize(elements), "array", "it is torn");
-  return {elements[0], version};
-}
 
 class Ensemble : Observer {
  public:
@@ -345,6 +311,7 @@ class Ensemble : Observer {
 
 void try_ensemble(uint64_t seed, std::map<std::string_view, uint64_t>& counts) {
   Ensemble(seed, counts).run();
+  try_model_lives(seed, counts);
 }
 
 }  // namespace holdfast::sim

@@ -25,12 +25,15 @@ class Program final : public Client {
   [[nodiscard]] Process& process() const { return process_; }
   Dice& dice() { return dice_; }
   std::function<void(const Call&)> on_call;  // May be empty.
+  bool acts_as_guest = false;  // The recipes then cannot learn of its death from a view.
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
   CrewPtr crew() override;
-  [[nodiscard]] std::optional<Member> member() const override { return process_.member(); }
-  [[nodiscard]] bool is_guest() const override { return false; }
+  [[nodiscard]] std::optional<Member> member() const override {
+    return acts_as_guest ? std::nullopt : std::optional(process_.member());
+  }
+  [[nodiscard]] bool is_guest() const override { return acts_as_guest; }
   Time now() override;
   uint64_t random() override { return dice_.next() | 1; }
 

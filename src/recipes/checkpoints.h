@@ -56,7 +56,8 @@ class Checkpoints {
   // Writing.
   void save(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements, StepId& id);
   bool has_saved_before(int64_t step, uint32_t part, std::string_view elements);
-  std::pair<uint64_t, StepId> announce(Record& record, int64_t step, uint32_t part);
+  StepId announce(Record& record, int64_t step, uint32_t part);
+  void revoke_if_mixed(Record& record, int64_t step, uint32_t part);
   [[nodiscard]] bool writes(const CheckpointRecord& state, uint32_t part) const;
   [[nodiscard]] bool is_replaced(const CheckpointRecord& state) const;
   bool enter(CheckpointRecord& state, std::optional<PartWriter> newcomer, int64_t step,

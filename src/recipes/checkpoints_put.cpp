@@ -67,16 +67,18 @@ bool Checkpoints::has_saved_before(int64_t step, uint32_t part, std::string_view
 void Checkpoints::save(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements,
                        StepId& id) {
   while (true) {
-    Record record = read();
-    uint64_t handle = 0;
-    std::tie(handle, id) = announce(record, step, part);
+    std::unique_lock lock(mutex_);
+    Record record = read();  // Under the lock, or it could lack what another thread has just done.
+    id = announce(record, step, part);
+    const uint64_t handle = handle_;
+    lock.unlock();
     const std::string key = key_of(id, part);
     put_array(client_, key, shape, elements);
     const bool is_stored = note_stored(record, handle, id, part);
     // Whoever dropped the save may have erased its parts before this one was stored.
     if (!is_stored) erase_arrays(client_, {&key, 1});
     erase_dropped(record);
-    const std::scoped_lock lock(mutex_);
+    lock.lock();
     if (is_stored) return note_put(step, part);
     if (record->writers.find(handle) == nullptr) refuse(kReplaced);
   }
@@ -89,8 +91,7 @@ void Checkpoints::note_put(int64_t step, uint32_t part) {
 
 // Makes this handle the part's writer. Lists the save before any part of it is stored, so that it
 // can be erased whoever dies.
-std::pair<uint64_t, StepId> Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
-  const std::scoped_lock lock(mutex_);
+StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
   if (is_refused_) refuse(kReplaced);
   if (revisit_) judge_revisit(record, step, part);
   if (!losses_) losses_ = client_.crew()->losses();
@@ -98,13 +99,32 @@ std::pair<uint64_t, StepId> Checkpoints::announce(Record& record, int64_t step, 
     if (is_replaced(*record)) refuse(kReplaced);
     std::optional<PartWriter> newcomer;
     if (!writes(*record, part)) {
+      revoke_if_mixed(record, step, part);
       newcomer = as_newcomer(record);
       if (!clear_way(record, *newcomer, part)) continue;
     }
     record.update([&](CheckpointRecord& state) { return enter(state, newcomer, step, part); });
   }
   has_joined_ = true;
-  return {handle_, record->lacking(step, part)->id};
+  return record->lacking(step, part)->id;
+}
+
+// A restart in a model's first step can pass for a slow starter, if it begins with the parts that
+// the last life had left. It shows when it goes on to put one that the last life had put.
+void Checkpoints::revoke_if_mixed(Record& record, int64_t step, uint32_t part) {
+  record.update([&](CheckpointRecord& state) {
+    const PartWriter* rival = state.writers.writer_of(part);
+    const SavedStep* whole = state.whole(step);
+    if (whole == nullptr || rival == nullptr || rival->joined >= look_.at ||
+        state.writers.find(handle_) == nullptr || !state.writers.are_established() ||
+        std::ranges::count_if(state.steps, &SavedStep::is_whole) > 1 || look_.base != StepId{}) {
+      return false;
+    }
+    state.drop(whole->id);
+    state.replace(state.writers.all(), client_.random());
+    return true;
+  });
+  if (is_replaced(*record)) refuse(kReplaced);
 }
 
 bool Checkpoints::writes(const CheckpointRecord& state, uint32_t part) const {

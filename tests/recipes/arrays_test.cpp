@@ -40,7 +40,7 @@ class LargeArray : public testing::Test {
   FakeProcess other_{job_, Member{{0}}};
 };
 
-TEST_F(LargeArray, ACommitThatWasGivenUpIsNeitherReadNorBeatsALaterWriter) {
+TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
   FakeProcess third(job_);
   bool has_committed = false;
   writer_.before_call = [&, turn = 0](const Call& call) mutable {
@@ -60,6 +60,21 @@ TEST_F(LargeArray, ACommitThatWasGivenUpIsNeitherReadNorBeatsALaterWriter) {
   EXPECT_NE(get(), '-');
   erase(other_);
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray) {
+  Call late;
+  writer_.at([&](const Call& call) { return is_commit(late = call); },
+             [] { return Fault::kUnknownAndNotDone; });
+  put(writer_, 'a');
+  put(other_, 'b');
+  erase(other_);
+  other_.at(is_commit, [&] {
+    EXPECT_EQ(job_.apply(late).status, Status::kOk);
+    return Fault::kNone;
+  });
+  EXPECT_EQ(put(other_, 'c'), Status::kOk);
+  EXPECT_EQ(get(), 'c');
 }
 
 TEST_F(LargeArray, ItIsNotLostToAWriteThatWasConditionalOnTheOldVersion) {

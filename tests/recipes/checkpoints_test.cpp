@@ -81,6 +81,17 @@ TEST_F(SavedModel, AProcessThatHasReadAnothersPartSucceedsIt) {
   EXPECT_EQ(reader_.latest(), 1);
 }
 
+TEST_F(SavedModel, AFirstStepIsTakenBackOnceItsWriterShowsThatItWasARestart) {
+  ModelProcess killed(job_, 2);
+  killed.latest();
+  killed.put(1, 0, {1});
+  ModelProcess restarted(job_, 2);
+  restarted.latest();
+  restarted.put(1, 1, {2});
+  EXPECT_EQ(restarted.put(1, 0, {2}), Status::kConflict);
+  EXPECT_EQ(restarted.latest(), 0);
+}
+
 TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
   auto model = start();
   save(model, 1, 1);

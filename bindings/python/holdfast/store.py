@@ -171,12 +171,12 @@ class Store:
         return _native.erase_array(self._capsule, key)
 
     def checkpoints(self, name: Key, parts: int = 1, keep: int = 2) -> Checkpoints:
-        """The saved steps of one model, each of which is written in `parts` parts."""
+        """The saved steps of one model, each in `parts` parts. With keep=0 they are only read."""
         numbers = whole_number(parts, "parts"), whole_number(keep, "keep")
         return Checkpoints(_native.Checkpoints(self._capsule, name, *numbers))
 
     def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
-        """Waits until every rank has arrived or is down. All get one list of those that did."""
+        """Waits until every rank has arrived, is down or has closed. All get the same list."""
         return _native.barrier(self._capsule, name, timeout)
 
     def ledger(self, name: Key, count: int, lease: float | None = 60) -> Ledger:
