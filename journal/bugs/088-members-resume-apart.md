@@ -1,0 +1,16 @@
+# One restart's processes resumed from different steps, and `member.f90` ended with a wrong result
+
+Rank: 1. Status: fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `recipes.SavedModel.ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain`.
+
+**Found by** a model following up leads.
+
+**How it showed.** An old writer woke and completed a step between two new processes' calls of `latest`. They went on one cycle apart, and saved that.
+
+**Cause.** Nothing compared what the handles of one life had resumed from.
+
+**Fix.** Each writer records the save that it resumed from. If two differ, the life ends with `Conflict` before any step of it is whole. `member.f90`
+looks until its processes agree, and so gives a calm run's bits. The unit test fails on the old code.
+
+**Cost, limits and options.** The processes can still be *given* different steps: the first look cannot be told from a poller's, nor the second from a
+reader's ([why](../checkpoint-lives.md#what-no-rule-can-do)). The second case demanded that all their puts succeed. It now demands the `Conflict`, and
+progress after another resume.
