@@ -21,7 +21,7 @@ took 2,792 s, or about six minutes on 32 cores.
 | Check | Allowed | Now |
 |---|---|---|
 | A wait of over 2 s | 2 s beyond its timeout | 0.4 s: a guest's 0.3, and 0.1 to wake the caller |
-| Memory | 384 MiB beyond the budget | The manual's 200 MiB and a tenth of the budget, with the workload's own values counted in |
+| Memory | 384 MiB beyond the budget | The manual's 200 MiB and a tenth of the budget, with the workload's own values counted in. It is capped at the old figure, as a model that checked this change saw that it had become looser for large budgets |
 | Which keys a reset may lose | Those that the store called lost | Those whose holders, asked before the fault, were all killed |
 
 With these, e3f1ec6 kept 87 of the 88 scenarios (seed 1, on three cores). `starved_queues` had calls of 2.6 s, which is a known bug. So the slack had hidden nothing at that seed.

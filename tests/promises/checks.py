@@ -21,6 +21,7 @@ CLOSE_SECONDS = 45.0
 WAKING_SECONDS = 0.1
 # Beyond the budget, the manual allows this and a tenth of the data.
 MEMORY_SLACK = 200 << 20
+MOST_MEMORY_SLACK = 384 << 20  # No scenario stores as much as a large budget allows.
 UNTIMED: tuple[str, ...] = (
     "scan",
     "snapshot",
@@ -257,7 +258,7 @@ class Checks:
         budget = self.record.memory_budget
         for process in self.record.processes:
             grown = process.memory_peak - process.memory_at_open
-            if grown > budget + budget // 10 + MEMORY_SLACK:
+            if grown > budget + min(budget // 10 + MEMORY_SLACK, MOST_MEMORY_SLACK):
                 yield f"{process.name} grew by {grown >> 20} MiB on a budget of {budget >> 20} MiB"
 
     def progress(self) -> Breaches:
