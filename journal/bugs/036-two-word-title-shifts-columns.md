@@ -29,7 +29,7 @@ A header that has the domains' title twice, as merged cells give, is refused too
   stands exactly under `Chassis`. Dropped.
 - Reading such tables, by taking two blanks for the separator, guesses again: `sinfo` leaves one blank after a column's widest cell. They are refused.
 
-A table with single blanks only, a two-word title and a two-word cell in every row still cannot be told from a right one.
+A table with single blanks only, a two-word title and a two-word cell in every row has neither sign. See [224](224-single-blanks-shift-columns.md).
 
 **Tests.** The unit test has 15 tables. With it and the next bug's, 18 expectations failed before the fix. Of 146 generated variants of four sample
 tables none is misread, and the 21 that are refused name the cause.

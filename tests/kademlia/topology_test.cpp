@@ -147,16 +147,22 @@ TEST_F(TopologyFile, RefusesARowThatMayBeAColumnOff) {
            "Host  Chassis Slot  Rack\nn1    1             r1\n",
            "Host  Switch Port\nn1    17\n",
            "Host  Chassis  Slot\nn1             1\n",
-           "Node Name  Chassis  Slot  System\nn1         c1       1     Debian 12\n",
+           "Node Role  Chassis  Slot  System\nn1         c1       1     Debian 12\n",
            "Host  Chassis  Slot  System\nn1             1     Debian 12\n",
            "Host  Chassis Slot  Place\nn1    1             Row 2\n",
-           "Node Name  Chassis  Slot     System\n       n1       c1     1  Debian 12\n",
+           "Node Role  Chassis  Slot     System\n       n1       c1     1  Debian 12\n",
            "host\t\tchassis\tnote\nn1\t1\tc1\t\n",
            "host\t\tchassis\nn1\t1\t\n",
            "host\tip\tchassis\tslot\nn1\t10.0.0.1  c1\t1\n",
            "host,name,chassis,slot\nn1 c1 1\n",
        }) {
     EXPECT_THAT([&] { read(text); }, fails_with("line 2")) << text;
+  }
+  for (const char* text :
+       {"Node Name Chassis Slot OS\nn1 c1 1 Debian 12\n",
+        "Node Name  Chassis  Slot  System\nn1         c1       1     Debian 12\n",
+        "host IP Address rack slot OS\nn1 10.0.0.1 r1 1 Debian 12\n"}) {
+    EXPECT_THAT([&] { read(text); }, fails_with("as one title or as two")) << text;
   }
   EXPECT_THAT([&] { read("Node,Chassis,Chassis\nName,Slot,ID\nn1,1,c1\n"); }, fails_with("twice"));
 }

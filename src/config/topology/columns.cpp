@@ -15,6 +15,10 @@ constexpr auto kDomainTitles =
     std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
                                      "domain", "rack", "cabinet", "switch", "block"});
 
+// Words that end a title, as in "Node Name" and "IP Address".
+constexpr auto kSecondWords = std::to_array<std::string_view>(
+    {"name", "id", "address", "addr", "number", "no", "no.", "list", "type", "tag"});
+
 constexpr std::string_view kTooManyCells =
     "has more columns than expected; quote a name that has spaces, or name the columns in a "
     "header such as \"host,chassis,rack\"";
@@ -129,11 +133,27 @@ HostsAndDomain Header::between_blanks(const TopologyLine& row) const {
     row.refuse(fmt::format("has {} cells, but the header in line {} has {} titles; {}",
                            cells.size(), line_->number, filled_.titles.size(), kSeparateColumns));
   }
+  refuse_split_title();
   refuse_shifted_cells(row, cells);
   return filled_.pick(cells);
 }
 
-// The counts also agree if a later cell has two words. Then only the alignment shows the shift.
+// The counts also agree if a later cell has two words. Then the titles' own words may show the
+// shift.
+void Header::refuse_split_title() const {
+  for (size_t title = 1; title < std::max(filled_.hosts, filled_.domain); ++title) {
+    const std::string_view first = filled_.titles[title - 1];
+    const std::string_view second = filled_.titles[title];
+    const bool follows_one_blank =
+        edges_of(second, *line_).first == edges_of(first, *line_).second + 1;
+    if (follows_one_blank && is_among(lower_case(second), kSecondWords)) {
+      line_->refuse(fmt::format("may have {:?} and {:?} as one title or as two; {}", first, second,
+                                kSeparateColumns));
+    }
+  }
+}
+
+// Or else the alignment does.
 // The cell after the two that matter shows a title such as "Chassis Slot".
 void Header::refuse_shifted_cells(const TopologyLine& row, const Cells& cells) const {
   if (!is_padded(*line_) && !is_padded(row)) return;
