@@ -13,5 +13,7 @@ memory. Three places did not wait at all: the block pool's bookkeeping, and star
 **Test.** The case fails on e3f1ec6 and passes now. The unit test holds a step for good, and checks that callers get errors and that the machine carries on
 afterwards.
 
+With its calls timed, the case's slowest batch took 1.61 s in three runs, and ended `Unavailable`.
+
 **Cost.** With under a quarter of the reserve left, the process's own calls end `Unavailable`, erases too. A write that was under way when the rank stood still
 ends `Unknown` without a ticket.

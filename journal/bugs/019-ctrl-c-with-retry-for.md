@@ -7,6 +7,7 @@ Rank: 2. Status: fixed. Tests: `cases.clients.ctrl_c_with_retry_for`.
 **Cause.** A guest fetched the view with one call of up to `retry_for`, which never asked whether to stop. `Queue.submit` did not look for a pending exception
 after a success.
 
-**Fix.** The view is asked for in calls of the usual length, with a chance to interrupt between them. `submit` checks its result like every other call.
+**Fix.** The caller waits for the view in slices, as for other calls. Our first fix repeated calls of 2 s, which a large view
+on a slow link would never have finished. `submit` checks its result like every other call.
 
-**Test.** The case fails on e3f1ec6 and passes now. Ctrl-C takes up to 2 s there.
+**Test.** The case fails on e3f1ec6 and passes now.

@@ -1,6 +1,6 @@
 # A queue's result came up to 2.8 s after its submit
 
-Rank: 3. Status: fixed. Tests: `cases.stress.queue_result_late`.
+Rank: 3. Status: fixed. Tests: `cases.stress.queue_result_late`, `cases.promises.streaming_queues`.
 
 **Found** in the project's own fault runs (F27 in [promises.md](../promises.md)), and then allowed by the manual.
 
@@ -11,5 +11,7 @@ then collects. So while there is no error, a submit gets at least 0.1 s, and res
 exception is gone.
 
 **Test.** The case fails on e3f1ec6 and passes now.
+
+The scenario `streaming_queues`, which broke the bound only in some runs, kept it in 5 of 5. The run of a returning chassis on full links was not repeated.
 
 **Cost.** A large submit behind an uncollected result has less time to find room, so more of its calls can end `Unavailable`.

@@ -48,17 +48,18 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
       interrupted_(std::move(interrupted)),
       process_(getpid()) {}
 
-// It asks again and again, so that the user can interrupt in between.
 ViewImage Session::fetch_image() const {
-  Outcome outcome;
-  const Duration retry_for = call_options_.retry_for;
-  block(is_patient(retry_for) ? retry_for : 0s, [&](Duration slice) {
-    const auto next_try = Clock::now() + slice;
-    outcome = endpoint_->run({.op = Op::kView});
-    if (outcome.status != Status::kUnavailable) return true;
-    std::this_thread::sleep_until(next_try);
-    return false;
-  });
+  // Touched only under the endpoint's lock. The call may outlast an interruption.
+  const auto answer = std::make_shared<std::optional<Outcome>>();
+  endpoint_->start({.op = Op::kView, .retry_for = call_options_.retry_for},
+                   [answer](Outcome&& outcome) { *answer = std::move(outcome); });
+  Outcome outcome{Status::kUnavailable};
+  const auto has_come = [&] {
+    if (*answer) outcome = **answer;
+    return answer->has_value();
+  };
+  block(std::max(call_options_.retry_for, kLongestCall),
+        [&](Duration slice) { return endpoint_->drive(has_come, slice); });
   return image_in(outcome);
 }
 

@@ -6,7 +6,6 @@ import json
 import os
 import sys
 import threading
-import traceback
 from collections.abc import Iterable, Mapping
 from functools import partial
 from multiprocessing import parent_process
@@ -20,6 +19,7 @@ from .arrays import Array, dense, described, read_array, whole_number
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
 from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
+from .exiting import Closer, outlive_handled_signals, working_threads
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 
 Path = Union[str, bytes, "os.PathLike[str]"]
@@ -244,55 +244,27 @@ class Store:
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
         error = sys.exc_info()[1] or getattr(sys, "last_value", None)
-        if error is None and parent_process() is not None and _working_threads():
+        if error is None and parent_process() is not None and working_threads():
             # multiprocessing runs this before it waits for the threads, which may still make calls.
-            _Closer(self).start()
+            Closer(self.close).start()
             return
         # Only an interpreter that is shutting down goes on to C's exit, which knows the status of a
         # sys.exit. Whoever else runs this, as multiprocessing does, may call os._exit next.
         reaches_exit = parent_process() is None and not threading.main_thread().is_alive()
         # mpi4py's MPI_Finalize comes before that, and waits for ranks that may wait for this one.
         has_mpi = "mpi4py.MPI" in sys.modules
-        if error is not None or not reaches_exit or not self._store.close_at_exit(has_mpi):
-            try:
-                self.__exit__(None, error, None)
-            except Error:
-                # multiprocessing only prints a finalizer's error. This one runs after all others.
-                Finalize(None, sys.exit, (1,), exitpriority=-sys.maxsize)
-                raise
+        if error is None and reaches_exit and self._store.close_at_exit(has_mpi):
+            outlive_handled_signals()
+            return
+        try:
+            self.__exit__(None, error, None)
+        except Error:
+            # multiprocessing only prints a finalizer's error. This one runs after all others.
+            Finalize(None, sys.exit, (1,), exitpriority=-sys.maxsize)
+            raise
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"
-
-
-class _Closer(threading.Thread):
-    """Closes a store once the process's other threads have ended."""
-
-    def __init__(self, store: Store) -> None:
-        super().__init__(name="holdfast-close", daemon=False)
-        self._store = store
-
-    def run(self) -> None:
-        threading.main_thread().join()
-        while threads := _working_threads():
-            threads[0].join()
-        try:
-            self._store.close()
-        except Error:
-            traceback.print_exc()
-            sys.stdout.flush()
-            sys.stderr.flush()
-            os._exit(1)  # The process would do so next, with 0.
-
-
-def _working_threads() -> list[threading.Thread]:
-    """Those that Python waits for before it exits."""
-    return [
-        thread
-        for thread in threading.enumerate()
-        if thread.is_alive()
-        and not (thread.daemon or thread is threading.main_thread() or isinstance(thread, _Closer))
-    ]
 
 
 def encoded(text: Path) -> bytes:
