@@ -70,5 +70,5 @@ Two kinds are open, and neither loses anything. Each came once more in 204,800 s
 | Seeds | What happens |
 |---|---|
 | 130059103, 140171677 | `recover` is still unavailable after 30 s. Survivors had accepted an earlier recovery, which declared a rank dead and never finished. That rank's restart has a later view. A second `recover`, which does not name it, waits for that view (`Recoveries::on_later_view`), which the accepted recovery forbids it to adopt (`Membership`'s `trusts`). By reading, naming the rank again is the way out, and the fix is to wait only for views of trusted senders |
-| 140110538 | One get of the audit is refused. Its large answer was sent directly and never arrived; the primary said so after 0.8 s. The origin did not send again, and had just been asked to rest from that range for 1.5 s |
+| 140110538 | Since fixed, with the next ([bug 111](bugs/111-large-get-refused-at-rest.md)). One get of the audit is refused. Its large answer was sent directly and never arrived; the primary said so after 0.8 s. The origin did not send again, and had just been asked to rest from that range for 1.5 s |
 | 130121138 | The same, but the answer was offered as a block. Its reader never began to pull it; we did not find what held its window |

@@ -8,7 +8,7 @@ A model testing stress started 50,000 waits on each of 20 ranks, on links of 10 
 
 **Fix.** A held wait is only ever sent in reply to a "not yet" that came through the gate. Whenever it is in doubt it is checked by an ordinary read (`peer/wait_checks.h`). So the bytes outside the windows are at most as many as those inside.
 The primary no longer answers when a hold ends, and keeps the wait for twice as long, so there is no gap during a check. A hold is 1 s, and doubles up to 16 s as a rank's waits exceed a few hundred.
-Checks queue for admission a few at a time and behind other calls. A hop that loses its next hop refuses held waits instead of sending them on again.
+Checks queue for admission a few at a time. Bugs 202, 203 and 206 were regressions of this fix. A hop that loses its next hop refuses held waits instead of sending them on again.
 
 | Option | Why not |
 |---|---|
@@ -19,4 +19,4 @@ Checks queue for admission a few at a time and behind other calls. A hop that lo
 
 The simulated test fails on the old code.
 
-**Cost.** A rank with few waits sends three messages a second for each instead of two, and causes two rounds instead of one. With many it sends far fewer. A wake-up that is lost with no broken link and no view is made good after the hold, so after up to 16 s instead of 3.
+**Cost.** A rank with few waits sends three messages a second for each instead of two, and causes two rounds instead of one. With many it sends far fewer. A wake-up that is lost although no link breaks and no view comes is made good after the hold, so after up to 16 s instead of 3.

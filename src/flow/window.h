@@ -64,6 +64,8 @@ class Window {
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   // The silence that shrank it was a cut, and that has ended.
   void start_afresh();
+  // It takes over some of the other's traffic, and must not begin by sending more.
+  void start_like(const Window& other) { resize(std::min(size_, other.size_)); }
 
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }

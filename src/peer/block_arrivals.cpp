@@ -3,6 +3,8 @@
 namespace holdfast::core {
 namespace {
 
+constexpr uint64_t kMostCarriedBytes = uint64_t{32} << 20;
+
 BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
   using enum BlockReceiver::Priority;
   if (const auto* page = std::get_if<CopyPage>(&carrier)) return page->is_urgent ? kUrgent : kCopy;
@@ -48,22 +50,39 @@ void BlockArrivals::pull_answer(Reply&& reply) {
 // Once the reader has the offer, the sender of blocks tells it of any loss.
 void BlockArrivals::pull_for_reader(Reply&& reply) {
   const BlockHandle block = *std::exchange(reply.block, {});
-  const auto on_arrival = [this, reply = std::move(reply), is_passed_on = std::make_shared<bool>()](
-                              const Value& value, Arrival how) {
+  const auto is_passed_on = std::make_shared<bool>(false);
+  // Two hops could each be full of blocks for the other, so none waits for room for good.
+  const auto is_wanted = [=, this, until = context_.now + kPromisedBound] {
+    return *is_passed_on ? sender_.is_awaited(block.block) : context_.now < until;
+  };
+  const auto on_arrival = [this, reply = std::move(reply), block, is_passed_on](const Value& value,
+                                                                                Arrival how) {
     if (std::exchange(*is_passed_on, true)) return;
     Reply onward = reply;
     if (how == Arrival::kBegun) {
       replier_.offer_back(onward, value);
+      carried_[block.block] = block.size;
     } else {
       onward = {reply.path, Verdict::kRefused};
     }
     on_reply_(std::move(onward));
   };
-  receiver_.fetch(block, {.is_wanted = [] { return true; }, .on_arrival = on_arrival});
+  receiver_.fetch(block, {.is_wanted = is_wanted,
+                          .has_room = [=, this] { return may_carry(block); },
+                          .on_arrival = on_arrival});
+}
+
+// A block stays here until its reader, which may be slow, has all of it. Any size fits alone.
+bool BlockArrivals::may_carry(const BlockHandle& block) {
+  absl::erase_if(carried_, [&](const auto& each) { return !sender_.is_awaited(each.first); });
+  uint64_t bytes = block.size;
+  for (const auto& [id, size] : carried_) bytes += id == block.block ? 0 : size;
+  return bytes == block.size || bytes <= kMostCarriedBytes;
 }
 
 void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
+  if (!context_.view->is_current(from)) return;  // Nothing is sent to a replaced process.
   const Time deadline = offer.time_left.from(context_.now);
   std::function<bool()> has_room = ask_for_room(offer);
   const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));

@@ -15,10 +15,12 @@ class BlockArrivals {
   using Dispatch = std::function<void(Member from, Envelope&&)>;
   using OnReply = std::function<void(Reply&&)>;
 
-  BlockArrivals(const Context& context, BlockReceiver& receiver, Ranges& ranges, Replier& replier,
-                Origin& origin, Dispatch dispatch, OnReply on_reply)
+  BlockArrivals(const Context& context, BlockReceiver& receiver, const BlockSender& sender,
+                Ranges& ranges, Replier& replier, Origin& origin, Dispatch dispatch,
+                OnReply on_reply)
       : context_(context),
         receiver_(receiver),
+        sender_(sender),
         ranges_(ranges),
         replier_(replier),
         origin_(origin),
@@ -36,15 +38,18 @@ class BlockArrivals {
   using Arrival = BlockReceiver::Arrival;
 
   std::function<bool()> ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
+  bool may_carry(const BlockHandle& block);
   void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival);
 
   const Context& context_;
   BlockReceiver& receiver_;
+  const BlockSender& sender_;
   Ranges& ranges_;
   Replier& replier_;
   Origin& origin_;
   Dispatch dispatch_;
   OnReply on_reply_;
+  absl::btree_map<BlockId, uint32_t> carried_;  // For readers, with their sizes.
 };
 
 }  // namespace holdfast::core

@@ -84,9 +84,11 @@ bool CallGate::is_scout(const Demand& demand) {
 bool CallGate::is_held(const Demand& demand) {
   if (!context_.view->serves(demand.range)) return true;
   if (is_scout(demand)) return false;
+  // A read that is sent again has waited at its hop already, and a rest could outlast it.
+  const bool rests = demand.is_write || !demand.was_refused;
   return window_.is_stuck(destination_of(demand)) ||
          window_.has_its_share(destination_of(demand)) ||
-         !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now)) ||
+         (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
          (kind_of(demand) != kBlock &&
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }

@@ -35,6 +35,7 @@ class CallGate {
     bool is_light_read = false;      // As far as was known when it was made.
     bool goes_ahead = false;         // Such calls take turns with all the others together.
     bool must_try = false;           // However little time is left.
+    bool was_refused = false;        // Its first attempt was, and this is its second.
   };
 
   // An attempt's share of the network, from when it is sent until it is given back.

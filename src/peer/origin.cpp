@@ -268,6 +268,10 @@ void Origin::hand_on(Request&& request, Pending& pending) {
   pending.first_hop = is_own || (pending.is_block() && pending.detours == 0)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
+  // That is the very link in doubt.
+  if (request.path.by_hops && !is_own && pending.first_hop == pending.target) {
+    pending.first_hop = router_.first_hop(pending.target, ++pending.detours);
+  }
   if (is_own) {
     if (pending.is_block()) *pending.has_left = true;
     own.push_back(std::move(request));
@@ -277,6 +281,7 @@ void Origin::hand_on(Request&& request, Pending& pending) {
                  pending.permit.credit, expires);
     if (pending.is_block()) blocks_.watch(pending.call.value, pending.has_left);
   } else {
+    wait_links_.on_sent(pending.first_hop, request);
     context_.send(pending.first_hop, std::move(request));
   }
 }

@@ -12,6 +12,7 @@
 #include "peer/rest_checks.h"
 #include "peer/tickets.h"
 #include "peer/wait_checks.h"
+#include "peer/wait_links.h"
 #include "transfer/block_sender.h"
 
 namespace holdfast::core {
@@ -48,6 +49,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] bool has_open_writes() const { return !open_writes_.empty(); }
   [[nodiscard]] Intake intake() const { return gate_.intake(); }
 
+  [[nodiscard]] WaitLinks& wait_links() { return wait_links_; }
   [[nodiscard]] NodeWindows& node_windows() { return gate_.node_windows(); }
 
   // A number that no call of this process has.
@@ -96,8 +98,7 @@ class Origin : private CallGate::Caller {
     Rank first_hop;
 
     [[nodiscard]] Time seniority() const {
-      // Other calls pass the checks on waits, unless those have stood for a whole deadline.
-      return (is_lasting_wait() ? check_began + kCallDeadline : began - waited_before) -
+      return (is_lasting_wait() ? check_began : began - waited_before) -
              (goes_ahead ? kCallDeadline : Duration{});
     }
     [[nodiscard]] bool is_block() const { return has_left != nullptr; }
@@ -166,6 +167,7 @@ class Origin : private CallGate::Caller {
   Refusals refusals_;
   RepeatBudget repeats_;
   WaitChecks checks_;
+  WaitLinks wait_links_{context_};
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.
   Duration margin_ = -kWriteGrace;
   Time margin_reviewed_;

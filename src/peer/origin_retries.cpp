@@ -76,6 +76,7 @@ void Origin::enqueue_again(uint64_t number, Pending& pending) {
   pending.retry_at = kNever;
   CallGate::Demand demand = demand_of(number, pending);
   demand.must_try = true;  // A write that is left alone ends as unknown.
+  demand.was_refused = pending.had_setback && pending.detours == 1;
   gate_.enqueue(demand);
 }
 
@@ -164,6 +165,7 @@ void Origin::on_view(const ViewNews& news) {
 }
 
 void Origin::on_link_lost(Member peer) {
+  wait_links_.on_link_lost(peer.rank);
   std::vector<uint64_t> lost;
   for (const auto& [number, pending] : sent_) {
     if (pending.retry_at == kNever) continue;
@@ -195,7 +197,8 @@ Time Origin::tick() {
   const Time admit_at = gate_.tick(margin, *this);
   rest_checks_.send(own);
   shrink_if_sparse(unsent_);
-  return std::min({due_at_, admit_at, tickets_.tick(std::max(margin, Duration{}))});
+  return std::min(
+      {due_at_, admit_at, wait_links_.tick(), tickets_.tick(std::max(margin, Duration{}))});
 }
 
 // One tick ends all that is overdue, however much: a caller at kLongestCall takes only one more

@@ -18,7 +18,7 @@ void Origin::on_not_yet(uint64_t number, Pending& pending) {
   pending.deadline = deadline;
   due_at_ = std::min(due_at_, deadline);
   pending.heard_not_yet = context_.now;
-  pending.hold = checks_.hold(deadline - context_.now);
+  pending.hold = checks_.hold(context_.now - pending.began, deadline - context_.now);
   pending.watch = Watch::kHeld;
   pending.permit = {.credit = checks_.credit()};
   send(number, pending);
@@ -41,6 +41,7 @@ void Origin::begin_checks(RangeId range) {
     }
     found->second.watch = Watch::kAtGate;
     found->second.check_began = context_.now;
+    found->second.goes_ahead = true;  // So checks and a flood of calls take turns.
     enqueue_again(*number, found->second);
   }
 }

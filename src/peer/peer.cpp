@@ -314,6 +314,7 @@ class Peer::Parts final : private RouterHost {
   BlockArrivals arrivals_{
       context,
       receiver,
+      sender,
       ranges,
       replier,
       origin_,

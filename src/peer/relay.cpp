@@ -46,6 +46,7 @@ Rank Relay::send_on(Request request) {
     const auto [credit, expires] = std::pair(request.path.credit, request.expires);
     blocks_.send(context_.view->member(next), std::move(request), credit, expires);
   } else {
+    origin_.wait_links().on_sent(next, request);
     context_.send(next, std::move(request));
   }
   return next;

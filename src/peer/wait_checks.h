@@ -36,8 +36,9 @@ class WaitChecks {
   }
 
   // As in Request. It is a power of two, as hops merge only waits with the same.
-  [[nodiscard]] uint8_t hold(Duration time_left) const {
-    const auto most = std::min<uint64_t>(time_left / kWaitHold, kLongestHold);
+  // It grows with a wait's age, as a wait that is cancelled stays at its primary until it is over.
+  [[nodiscard]] uint8_t hold(Duration age, Duration time_left) const {
+    const auto most = std::min<uint64_t>(std::min(age, time_left) / kWaitHold, kLongestHold);
     return static_cast<uint8_t>(std::bit_ceil(std::min(bytes_ / kBytesPerHold, most)));
   }
 

@@ -3,47 +3,83 @@
 #include <algorithm>
 
 namespace holdfast::core {
+namespace {
+
+// A block that keeps its place for this long is slow. Writers aim for half of it.
+constexpr Duration kSlowBlock = kAmpleTime;
+
+// The bytes of some blocks, without the largest.
+class BesideLargest {
+ public:
+  void add(uint64_t bytes) {
+    sum_ += bytes;
+    largest_ = std::max(largest_, bytes);
+  }
+  [[nodiscard]] uint64_t bytes() const { return sum_ - largest_; }
+
+ private:
+  uint64_t sum_ = 0;
+  uint64_t largest_ = 0;
+};
+
+constexpr auto kHasEnded = [](const auto& each) { return each.second.place.expired(); };
+
+}  // namespace
 
 BlockRoom::Ticket BlockRoom::ask(const Request& request, uint64_t bytes, uint64_t limit) {
   const WriteId id = request.write_id();
-  for (const Places* places : {&granted_, &waiting_}) {
-    const auto found = places->find(id);
-    if (found != places->end() && !found->second.expired()) return found->second.lock();
+  for (const Entries* entries : {&granted_, &waiting_}) {
+    const auto found = entries->find(id);
+    if (found != entries->end() && !kHasEnded(*found)) return found->second.place.lock();
   }
-  const auto place = std::make_shared<Place>(Place{request.path.origin, bytes, request.began});
+  const NodeId node = context_.layout().node_of(request.path.origin.rank);
+  const auto place = std::make_shared<Place>(Place{node, bytes, request.began});
   // Room that has just come free is for those that waited, at the next review.
-  const bool is_settled =
-      std::ranges::none_of(granted_, &std::weak_ptr<Place>::expired, &Places::value_type::second);
-  place->is_granted = is_settled && fits(*place, limit);
-  (place->is_granted ? granted_ : waiting_)[id] = place;
+  place->is_granted = std::ranges::none_of(granted_, kHasEnded) && fits(*place, limit);
+  (place->is_granted ? granted_ : waiting_)[id] = {place, node, context_.now};
   return place;
 }
 
 bool BlockRoom::fits(const Place& place, uint64_t limit) const {
-  uint64_t sum = place.bytes;
-  uint64_t largest = place.bytes;
-  bool has_another = false;
-  for (const auto& [id, granted] : granted_) {
-    const Ticket other = granted.lock();
-    sum += other->bytes;
-    largest = std::max(largest, other->bytes);
-    has_another = has_another || other->origin == place.origin;
+  BesideLargest all;
+  all.add(place.bytes);
+  BesideLargest alike = all;
+  const bool is_slow = slow_until_.contains(place.node);
+  for (const auto& [id, entry] : granted_) {
+    const uint64_t bytes = entry.place.lock()->bytes;
+    all.add(bytes);
+    if (entry.node == place.node || (is_slow && slow_until_.contains(entry.node))) alike.add(bytes);
   }
-  return sum - largest <= (has_another ? limit / 2 : limit);
+  return all.bytes() <= limit && alike.bytes() <= limit / 2;
+}
+
+// Returns whether any room has come free.
+bool BlockRoom::forget_ended() {
+  const Time now = context_.now;
+  const auto has_ended = [&](const auto& each) {
+    if (!kHasEnded(each)) return false;
+    const Entry& entry = each.second;
+    slow_until_[entry.node] = now >= entry.granted_at + kSlowBlock ? now + kExpectedBack : now;
+    return true;
+  };
+  if (std::erase_if(granted_, has_ended) == 0) return false;
+  std::erase_if(waiting_, kHasEnded);
+  std::erase_if(slow_until_, [&](const auto& each) { return now >= each.second; });
+  return true;
 }
 
 bool BlockRoom::review(uint64_t limit) {
-  const auto has_ended = [](const auto& each) { return each.second.expired(); };
-  if (std::erase_if(granted_, has_ended) == 0) return false;
-  std::erase_if(waiting_, has_ended);
+  if (!forget_ended()) return false;
   std::vector<std::pair<Time, WriteId>> line;
   line.reserve(waiting_.size());
-  for (const auto& [id, place] : waiting_) line.emplace_back(place.lock()->began, id);
+  for (const auto& [id, entry] : waiting_) line.emplace_back(entry.place.lock()->began, id);
   std::ranges::sort(line);
   const size_t before = granted_.size();
   for (const auto& [began, id] : line) {
-    const std::shared_ptr<Place> place = waiting_.at(id).lock();
+    Entry& entry = waiting_.at(id);
+    const std::shared_ptr<Place> place = entry.place.lock();
     place->is_granted = fits(*place, limit);
+    entry.granted_at = context_.now;
     if (place->is_granted) granted_.insert(waiting_.extract(id));
   }
   return granted_.size() > before;

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "wire/request_messages.h"
+#include "membership/context.h"
 
 namespace holdfast::core {
 
@@ -14,12 +14,13 @@ namespace holdfast::core {
 // wait for another.
 //
 // The largest block is not counted, so any size fits, and a huge one that arrives slowly leaves the
-// whole limit to the others. An origin with a block under way gets more only within half the limit.
-// Of the blocks that fit, the oldest goes first. See journal/room-for-blocks.md.
+// whole limit to the others. One node's blocks may take half of the limit, and so may those of all
+// the nodes whose last block was slow. Of the blocks that fit, the oldest goes first.
+// See journal/room-for-blocks.md.
 class BlockRoom {
  public:
   struct Place {
-    Member origin;
+    NodeId node;  // The origin's.
     uint64_t bytes = 0;
     Time began;
     bool is_granted = false;
@@ -27,19 +28,29 @@ class BlockRoom {
   // The place, or the wait for it, ends with the last copy of its ticket.
   using Ticket = std::shared_ptr<const Place>;
 
-  // All attempts at one write get the same ticket.
+  explicit BlockRoom(const Context& context) : context_(context) {}
+
+  // All attempts at one write get the same ticket. Its origin must be a rank of the job.
   Ticket ask(const Request& request, uint64_t bytes, uint64_t limit);
   // Gives the room that has come free to those that wait. Returns whether any got some.
   bool review(uint64_t limit);
   [[nodiscard]] bool is_idle() const { return granted_.empty() && waiting_.empty(); }
 
  private:
-  using Places = std::map<WriteId, std::weak_ptr<Place>>;
+  struct Entry {
+    std::weak_ptr<Place> place;
+    NodeId node;
+    Time granted_at;
+  };
+  using Entries = std::map<WriteId, Entry>;
 
   [[nodiscard]] bool fits(const Place& place, uint64_t limit) const;
+  bool forget_ended();
 
-  Places granted_;
-  Places waiting_;
+  const Context& context_;
+  Entries granted_;
+  Entries waiting_;
+  std::map<NodeId, Time> slow_until_;
 };
 
 }  // namespace holdfast::core

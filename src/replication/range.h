@@ -49,8 +49,8 @@ class Range {
   Replica replica_;
   RangeState state_;
   RanksUntil awaited_;
-  uint32_t newest_copy_ = 0;  // In this generation.
-  BlockRoom block_room_;      // Blocks that are arriving outlive a generation.
+  uint32_t newest_copy_ = 0;                 // In this generation.
+  BlockRoom block_room_{services_.context};  // Blocks that are arriving outlive a generation.
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
   Time leases_end_ = Time::min();   // Of all that this rank had granted by the last flush.

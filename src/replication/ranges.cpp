@@ -94,6 +94,7 @@ bool Ranges::wants(const Carrier& carrier) const {
 }
 
 BlockRoom::Ticket Ranges::ask_for_room(const Request& request, uint64_t bytes) {
+  if (request.path.origin.rank.value >= services_.context.layout().size()) return nullptr;
   Range* range = request.target == services_.context.self.rank ? find(request.range) : nullptr;
   return range != nullptr ? range->ask_for_room(request, bytes) : nullptr;
 }
@@ -105,6 +106,7 @@ void Ranges::on_filling(Carrier& carrier) {
   const Range* range = request != nullptr ? find(request->range) : nullptr;
   Primary* primary = range != nullptr ? range->primary() : nullptr;
   if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank &&
+      request->path.origin.rank.value < services_.context.layout().size() &&
       !services_.context.view->is_sealed()) {
     primary->on_filling(std::move(*request));
   }

@@ -19,6 +19,10 @@ class RankTransferHost final : public TransferHost {
   [[nodiscard]] BaseDelays::Path path_to(Member sender) const override {
     return sender.rank.value < context_.layout().size() ? context_.path_to(sender.rank) : 0;
   }
+  [[nodiscard]] NodeId node_of(Member sender) const override {
+    return sender.rank.value < context_.layout().size() ? context_.layout().node_of(sender.rank)
+                                                        : NodeId{};
+  }
   [[nodiscard]] Time last_heard(Member sender) const override {
     return context_.host.last_heard(sender);
   }

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kPageRows = 4096;
 constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr size_t kMaxWaiters = size_t{1} << 20;
+// For the old values that readers are still pulling.
+constexpr uint64_t kRoomPerReplacedByte = 4;
+constexpr uint64_t kLeastReplacedBytes = uint64_t{8} << 20;
 constexpr Duration kSweepInterval = kWaitHold;
 
 }  // namespace
@@ -84,10 +87,23 @@ Outcome Reads::page(const Request& request) {
   return outcome;
 }
 
+void Reads::note_replaced(const Entry& entry) {
+  const uint64_t limit = services_.room().now / kRoomPerReplacedByte;
+  for_each_key(entry, [&](const std::string& key) {
+    const std::optional<Row> row = replica_.table.find(key);
+    if (row && row->value_size() >= kLargeValueBytes) {
+      services_.blocks.on_replaced(row->value(), std::max(limit, kLeastReplacedBytes));
+    }
+  });
+}
+
 // A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
 // this value was the newest at some later moment of it.
 void Reads::on_commit(const Entry& entry) {
   replica_.cuts.before_commit(entry, replica_.table);
+  if (entry.replaced_bytes >= kLargeValueBytes && !services_.blocks.is_idle()) {
+    note_replaced(entry);
+  }
   if (waiters_.empty() || !stores(entry.effect)) return;
   const auto found = waiters_.find(entry.key);
   if (found == waiters_.end()) return;

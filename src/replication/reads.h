@@ -32,6 +32,7 @@ class Reads {
   using Waiters = absl::btree_map<std::pair<Member, uint64_t>, Waiter>;
 
   [[nodiscard]] Outcome page(const Request& request);
+  void note_replaced(const Entry& entry);
   Time expire_waiters();
 
   const Services& services_;

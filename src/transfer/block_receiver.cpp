@@ -26,6 +26,11 @@ bool is_any_wanted(const std::vector<BlockReceiver::Claim>& claims) {
   return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });
 }
 
+// Pulls that a rank's earlier process never answers say nothing of its next one.
+Window::Destination destination_of(Member source) {
+  return uint64_t{source.incarnation.value} << 32 | source.rank.value;
+}
+
 bool is_granted(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
 
 bool matches(const BlockHandle& handle, uint64_t hash) {
@@ -103,6 +108,7 @@ void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
                Release{handle.block, block.handle.series, std::exchange(block.offers, 0)});
     block.handle.source = handle.source;
     block.handle.ready = 0;
+    block.pulled_since = kNever;
     rewind(block);
   }
   if (std::exchange(block.handle.series, handle.series) != handle.series) block.offers = 0;
@@ -129,6 +135,7 @@ void BlockReceiver::on(Member from, const Ready& ready) {
     rewind(block);
   }
   block.heard = host_.now();
+  block.pulled_since = block.pulls.empty() ? kNever : block.heard;
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
 
@@ -168,6 +175,7 @@ void BlockReceiver::on(Member from, const Piece& piece) {
     block.pulls.front().window->window.on_answer(block.pulls.front().ticket, block.heard);
     early_bytes_ -= block.pulls.front().early_bytes;
   }
+  block.pulled_since = block.pulls.empty() ? kNever : block.heard;
   const bool is_whole = received == block.handle.size;
   if (is_whole && block.handle.kept > 0 && !matches(block.handle, hash->result())) {
     received = 0;
@@ -259,7 +267,7 @@ BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
     const BlockHandle& handle = block.handle;
     if (windows_.of(handle.source)->is_full) continue;
     if (block.asked >= handle.ready && !may_pull_early(block)) continue;
-    if (window_for(block).is_stuck(handle.source.rank.value)) continue;
+    if (window_for(block).is_stuck(destination_of(handle.source))) continue;
     if (block.has_begun || has_room(block)) return &block;
   }
   return nullptr;
@@ -320,13 +328,13 @@ bool BlockReceiver::may_pull_early(const Block& block) const {
 void BlockReceiver::pull(Block& block, uint32_t bytes) {
   const BlockHandle& handle = block.handle;
   const Time now = host_.now();
-  if (block.pulls.empty()) block.pulled_since = now;
+  block.pulled_since = std::min(block.pulled_since, now);
   Pulled& pulled =
       block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source)});
   if (pulled.end > handle.ready) {
     early_bytes_ += pulled.early_bytes = bytes;
   } else {
-    pulled.ticket = window_for(block).take({.bulk = bytes}, handle.source.rank.value, now,
+    pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
                                            host_.path_to(handle.source));
   }
   host_.send(handle.source, Pull{handle.block, block.asked, bytes});
@@ -443,7 +451,7 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
 // ask again, for the value to come by another way.
 bool BlockReceiver::is_cut_off(const Block& block) const {
   const Time heard = std::max(host_.last_heard(block.handle.source), block.pulled_since);
-  return !block.pulls.empty() && std::ranges::all_of(block.claims, &Claim::may_resume) &&
+  return std::ranges::all_of(block.claims, &Claim::may_resume) &&
          heard < host_.now() - host_.backstop() * 3 / 4;
 }
 
@@ -486,7 +494,9 @@ void BlockReceiver::test_holder_of_window() {
     for (const auto& [turn, lot, id] : each) {
       const Block& block = blocks_.at(id);
       const Member source = block.handle.source;
-      if (source == suspect || !block.pulls.empty() || !windows_.is_shared(source)) continue;
+      if (host_.node_of(source) == host_.node_of(suspect) || !block.pulls.empty() ||
+          !windows_.is_shared(source))
+        continue;
       host_.send(source, Pull{id});
       return windows_.on_test_sent(id, suspect);
     }

@@ -92,7 +92,7 @@ class BlockReceiver {
     Time probed = Time::min();
     Progress progress;
     uint32_t asked = 0;
-    Time pulled_since;  // Some pull has been out without a break.
+    Time pulled_since = kNever;  // With no word from the source, even if the link has broken.
     absl::InlinedVector<Pulled, 4> pulls;
     bool has_begun = false;
     Time began;

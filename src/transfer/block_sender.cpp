@@ -42,6 +42,7 @@ BlockHandle BlockSender::offer(Member to, const Value& value) {
 
 BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& value) {
   const auto block = block_for(value);
+  block->second.is_shared = true;
   const std::optional<Member> source = block->second.readers.add(reader);
   if (!source) return offer(reader.member, value);
   host_.count("reader_referred");
@@ -86,6 +87,23 @@ void BlockSender::watch(const Value& value, std::shared_ptr<bool> has_left) {
   if (std::ranges::count(block.watchers, has_left) == 0) {
     block.watchers.push_back(std::move(has_left));
   }
+}
+
+// The older values stay, so that slow readers of a key that keeps changing still get through.
+void BlockSender::on_replaced(const Value& value, uint64_t limit) {
+  const auto id = ids_.find(value.bytes().data());
+  if (id == ids_.end() || !blocks_.at(id->second).is_shared) return;
+  blocks_.at(id->second).is_replaced = true;
+  uint64_t sum = 0;
+  uint64_t largest = 0;
+  for (const auto& [name, block] : blocks_) {
+    if (!block.is_replaced) continue;
+    sum += block.value.size();
+    largest = std::max<uint64_t>(largest, block.value.size());
+  }
+  if (sum - largest <= limit) return;
+  host_.count("replaced_value_withdrawn");
+  withdraw(value);
 }
 
 void BlockSender::withdraw(const Value& value) {

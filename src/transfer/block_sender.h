@@ -29,6 +29,9 @@ class BlockSender {
   [[nodiscard]] bool has_left(BlockId id) const;
   // Sets the flag once the last byte of an offered value has been sent to anybody.
   void watch(const Value& value, std::shared_ptr<bool> has_left);
+  // The table has let go of a value. It stays on offer to its readers only if all such values but
+  // the largest fit `limit`. Otherwise they ask again, and get the new one.
+  void on_replaced(const Value& value, uint64_t limit);
   // Takes back all offers of the value.
   void withdraw(const Value& value);
 
@@ -40,6 +43,7 @@ class BlockSender {
 
   // The block, if all of it is on offer here; else no bytes.
   [[nodiscard]] Value find_whole(BlockId id) const;
+  [[nodiscard]] bool is_idle() const { return blocks_.empty(); }
   [[nodiscard]] bool is_awaited(BlockId id) const;
 
   void on(Member from, const Pull& pull);
@@ -66,6 +70,8 @@ class BlockSender {
     uint32_t ready = 0;
     uint32_t sent = 0;  // To the receiver that is furthest.
     uint32_t holds = 0;
+    bool is_shared = false;    // With readers.
+    bool is_replaced = false;  // Only they keep it in memory.
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
     std::vector<std::shared_ptr<bool>> watchers;

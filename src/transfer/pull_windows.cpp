@@ -20,11 +20,11 @@ PullWindows::Ptr PullWindows::make() const {
 void PullWindows::for_each(const auto& visit) {
   visit(*far_);
   visit(*near_);
-  for (const auto& [source, entry] : slow_) visit(*entry);
+  for (const auto& [node, entry] : slow_) visit(*entry);
 }
 
 const PullWindows::Ptr& PullWindows::of(Member source) const {
-  if (const auto slow = slow_.find(source); slow != slow_.end()) return slow->second;
+  if (const auto slow = slow_.find(host_.node_of(source)); slow != slow_.end()) return slow->second;
   return host_.path_to(source) == 0 ? near_ : far_;
 }
 
@@ -57,12 +57,12 @@ void PullWindows::on_empty_piece(BlockId block) {
   const bool is_slow = kSlowerBy * (host_.now() - test.sent) < far_->window.delay();
   if (!is_slow || slow_.size() >= kMostSlowSenders) return;
   host_.count("slow_sender_set_apart");
-  slow_.emplace(test.suspect, make());
+  slow_.emplace(host_.node_of(test.suspect), make()).first->second->window.start_like(far_->window);
   on_still_slow(test.suspect);
 }
 
 void PullWindows::on_still_slow(Member source) {
-  const auto slow = slow_.find(source);
+  const auto slow = slow_.find(host_.node_of(source));
   if (slow != slow_.end()) slow->second->needed_until = host_.now() + kPromisedBound;
 }
 

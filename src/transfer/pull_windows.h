@@ -15,8 +15,8 @@ namespace holdfast::core {
 //
 // A sender that is slow by itself would keep the shared window full, and the port idle. So while
 // one block holds that window for long, the sender of a waiting one is asked for an empty piece. If
-// that comes much sooner than the pieces do, their queue is not at this port, and their sender gets
-// a window of its own. See journal/bugs/112-slow-writer-holds-the-window.md.
+// that comes much sooner than the pieces do, their queue is not at this port, and their sender's
+// node gets a window of its own. See journal/bugs/112-slow-writer-holds-the-window.md.
 class PullWindows {
  public:
   struct Entry {
@@ -56,7 +56,7 @@ class PullWindows {
   std::shared_ptr<BaseDelays> bases_ = host_.make_bases();
   Ptr far_ = make();
   Ptr near_ = make();
-  std::map<Member, Ptr> slow_;
+  std::map<NodeId, Ptr> slow_;
   std::optional<Test> test_;
 };
 

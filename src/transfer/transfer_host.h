@@ -21,6 +21,7 @@ class TransferHost {
     return std::make_shared<BaseDelays>();
   }
   [[nodiscard]] virtual BaseDelays::Path path_to(Member /*sender*/) const { return 0; }
+  [[nodiscard]] virtual NodeId node_of(Member /*sender*/) const { return {}; }
   // When a byte from the sender last came. kNever where there is no other way to it in any case.
   [[nodiscard]] virtual Time last_heard(Member /*sender*/) const { return kNever; }
   virtual void send(Member to, Message&& message) = 0;

@@ -415,5 +415,19 @@ TEST_F(Unanswered, AWriteWhoseTimeIsUpIsRefusedAndNotSent) {
   EXPECT_EQ(take_sent().size(), 0);
 }
 
+TEST_F(Unanswered, AReadThatAHopGaveBackIsSentAgainThoughAnotherWasToldToRest) {
+  const Value heavy = Value::hollow("", 16'000);
+  submit({Op::kGet, remote_key()});
+  submit({Op::kGet, remote_key()});
+  const std::vector<Request> requests = take_sent();
+  ASSERT_EQ(requests.size(), 2);
+  refuse(requests[1]);
+  Reply served{.path = requests[0].path, .outcome = {.value = heavy}};
+  served.path.ask_for_rest(2s);
+  reply(served);
+  pass(200ms);
+  EXPECT_EQ(std::ranges::count(take_sent(), remote_key(), &Request::key), 1);
+}
+
 }  // namespace
 }  // namespace holdfast::core

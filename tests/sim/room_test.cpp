@@ -81,6 +81,40 @@ TEST(Room, RoomThatAnAcknowledgedWriteHasFreedIsNotCalledFull) {
   }
 }
 
+// The blocks that a rank has offered, less those that it has taken back or been let off.
+struct OfferedBlocks : Observer {
+  void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+    const auto* reply = std::get_if<Reply>(&envelope.message);
+    if (reply != nullptr && reply->block) open.insert(reply->block->block);
+    const auto* transfer = std::get_if<TransferMessage>(&envelope.message);
+    const auto* release = transfer != nullptr ? std::get_if<Release>(transfer) : nullptr;
+    if (release != nullptr) open.erase(release->block);
+  }
+  std::set<BlockId> open;
+};
+
+TEST(Room, SlowReadersDoNotEachKeepAnotherOldValueInMemory) {
+  OfferedBlocks offered;
+  Job shape = job_with(16, 64 * kMiB);
+  shape.model.node_bytes_per_second = 10e9 / 8;
+  Script job(shape);
+  job.cluster.watch(offered);
+  const std::string key = key_of(job, job.primary(), "state");
+  size_t served = 0;
+  for (size_t place = 0; place < 12; ++place) {
+    ASSERT_EQ(job.finish(start_put(job, job.primary(), key, 8 * kMiB)).status, Status::kOk);
+    job.pass(100ms);
+    EXPECT_LE(offered.open.size(), 4) << place;
+    const Rank reader = job.outsider(place);
+    job.cluster.network().set_slowdown(job.cluster.layout().node_of(reader), 300);
+    job.cluster.process(reader).call(
+        {.op = Op::kGet, .key = key, .retry_for = 50s},
+        [&](std::optional<Outcome> end) { served += end && end->status == Status::kOk ? 1 : 0; });
+    job.pass(10ms);
+  }
+  job.until([&] { return served == 12; });
+}
+
 TEST(Room, SlowWritersLeaveRoomForOtherBlocks) {
   Job shape = job_with(9, 1024 * kMiB);
   shape.model.node_bytes_per_second = 1e9 / 8;

@@ -6,7 +6,7 @@
 namespace holdfast::sim {
 namespace {
 
-Script::Pending start(Script& job, Rank rank, Call call) {
+Script::Pending start_call(Script& job, Rank rank, Call call) {
   auto pending = std::make_shared<std::optional<Outcome>>();
   job.cluster.process(rank).call(
       std::move(call), [pending](std::optional<Outcome> end) { *pending = std::move(end); });
@@ -14,7 +14,7 @@ Script::Pending start(Script& job, Rank rank, Call call) {
 }
 
 Script::Pending start_wait(Script& job, Rank rank, std::string key, Duration timeout) {
-  return start(job, rank, {.op = Op::kWait, .key = std::move(key), .timeout = timeout});
+  return start_call(job, rank, {.op = Op::kWait, .key = std::move(key), .timeout = timeout});
 }
 
 Job job_with_three_hops() {
@@ -46,7 +46,7 @@ TEST(Waits, ManyIdleOnesLeaveSlowLinksToOtherCallsThroughAFailover) {
   }
   for (size_t number = 0; number < waits.size(); number += 100) {
     const std::string key = std::to_string(number * 8 + job.client().value) + padding;
-    ASSERT_EQ(job.finish(start(job, job.client(), {Op::kPut, key})).status, Status::kOk);
+    ASSERT_EQ(job.finish(start_call(job, job.client(), {Op::kPut, key})).status, Status::kOk);
     EXPECT_EQ(job.finish(waits[number]).status, Status::kOk);
   }
 }
@@ -70,7 +70,7 @@ TEST(Waits, ThroughAnyNumberOfHopsTheyWakeAtOnceWheneverTheKeyIsWritten) {
       job.pass(15ms);
     }
     job.pass(after);
-    ASSERT_EQ(job.finish(start(job, job.client(), {Op::kPut, "go"})).status, Status::kOk);
+    ASSERT_EQ(job.finish(start_call(job, job.client(), {Op::kPut, "go"})).status, Status::kOk);
     job.pass(20ms);
     for (const Script::Pending& wait : waits) EXPECT_TRUE(*wait) << after.count();
   }
@@ -82,7 +82,7 @@ TEST(Waits, OneWhoseBlockArrivesAtItsTimeoutTimesOut) {
   for (Duration timeout = 100ms; timeout < 400ms; timeout += 50ms) {
     Script job(shape);
     const Script::Pending wait = start_wait(job, job.client(), "block", timeout);
-    start(job, job.outsider(), {Op::kPut, "block", Value::hollow("x", size_t{16} << 20)});
+    start_call(job, job.outsider(), {Op::kPut, "block", Value::hollow("x", size_t{16} << 20)});
     EXPECT_NE(job.finish(wait).status, Status::kUnavailable) << timeout.count();
   }
 }
@@ -94,9 +94,26 @@ TEST(Waits, OneWriteWakesThousandsOfThemWithAllTheirValues) {
   std::vector<Script::Pending> waits(4000);
   for (Script::Pending& wait : waits) wait = start_wait(job, job.client(), "go", 1min);
   job.pass(1500ms);
-  start(job, job.outsider(), {Op::kPut, "go", Value::hollow("x", 30'000)});
+  start_call(job, job.outsider(), {Op::kPut, "go", Value::hollow("x", 30'000)});
   job.pass(2s);  // The values need one.
   EXPECT_EQ(std::ranges::count_if(waits, [](const auto& wait) { return !*wait; }), 0);
+}
+
+TEST(Waits, OneAmongManyOldOnesHearsOfAWriteBeyondACutLink) {
+  Job shape = Script::job(9, 4);
+  shape.model.stall_limit = 2s;  // As real sockets are set.
+  Script job(shape);
+  for (int wait = 0; wait < 5000; ++wait)
+    start_wait(job, job.client(), std::to_string(wait), 10min);
+  std::string key = "flag";
+  while (job.view().primary(job.cluster.layout().range_of(key))->rank != job.primary()) key += 'x';
+  const Script::Pending wait = start_wait(job, job.client(), key, 10min);
+  job.pass(35s);
+  job.faults.obstruct({job.client()}, {job.primary()}, {}, kForGood);
+  job.faults.obstruct({job.primary()}, {job.client()}, {}, kForGood);
+  ASSERT_EQ(job.finish(start_call(job, job.primary(), {Op::kPut, key})).status, Status::kOk);
+  job.pass(5s);
+  EXPECT_TRUE(*wait);
 }
 
 }  // namespace

@@ -10,9 +10,9 @@ class BlockEnds : public testing::Test, TransferHost {
  protected:
   using Priority = BlockReceiver::Priority;
 
-  void offer(uint64_t number, Priority priority, Duration time_left) {
+  void offer(uint64_t number, Priority priority, Duration time_left, Member from = kSource) {
     constexpr uint32_t kSize = 8 << 20;
-    receiver_.fetch({.block = {kSource, number}, .size = kSize, .source = kSource, .ready = kSize},
+    receiver_.fetch({.block = {from, number}, .size = kSize, .source = from, .ready = kSize},
                     {.priority = priority,
                      .deadline = now_ + time_left,
                      .is_wanted = [] { return true; },
@@ -22,6 +22,12 @@ class BlockEnds : public testing::Test, TransferHost {
   uint64_t first_pulled() {
     receiver_.tick();
     return pulled_.at(0);
+  }
+
+  uint64_t last_pulled_after(Duration span) {
+    now_ += span;
+    receiver_.tick();
+    return pulled_.back();
   }
 
   BlockSender& sender() { return sender_; }
@@ -79,6 +85,13 @@ TEST_F(BlockEnds, TheReleaseOfAForgottenOfferDoesNotEndALaterOne) {
   EXPECT_TRUE(sender().is_awaited(id));
   sender().on(next, Release{id, second.series, 1});
   EXPECT_FALSE(sender().is_awaited(id));
+}
+
+TEST_F(BlockEnds, ARanksSilentProcessDoesNotHoldUpTheBlocksOfItsNextOne) {
+  offer(1, Priority::kNew, seconds(10));
+  ASSERT_EQ(first_pulled(), 1);
+  offer(2, Priority::kNew, seconds(1), {kSource.rank, kSource.incarnation.next()});
+  EXPECT_EQ(last_pulled_after(milliseconds(700)), 2);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 """Calls take over 2 s on a crowded core."""
 
-# Expected to fail: bug 115.
+# Expected to fail in some runs: bug 115.
 
 import os
 import threading

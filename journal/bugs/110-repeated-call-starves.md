@@ -1,0 +1,18 @@
+# A repeated call starves for over 30 s beside nodes that cannot carry their share
+
+Rank: 2. Status: open. Tests: `cases.stress.repeated_call_starves`.
+
+It was a known limit ([starved-calls.md](../starved-calls.md)), and a model testing stress wrote the script. Three of a range's four nodes have 2 Mbit/s and lose 30% of their packets. Nobody is suspended, and every round of those ranges waits for TCP.
+
+**Tried.** The first guess was TCP's doubling pauses. These are the longest waits of three ranks, in one run each on a busy machine, with the setting changed in the job's own namespaces.
+
+| Setting | Seconds |
+|---|---|
+| None | 30 to 46 |
+| `tcp_thin_linear_timeouts` | 22 to 36 |
+| `tcp_rto_max_ms` of 1 s | 35 to 45 |
+
+So no socket option mends it, and the ranges have to leave those nodes.
+
+**Why that is not a small change.** A primary that passes a slow holder over forgets that with its generation, so copies would go back and forth; the council has to decide. It wants complaints from two nodes, and only one sound node shares these ranges.
+It also never suspends a slow node if a range would stop serving, which the second of the three would cause. A fix needs a test of loss by an outside control, and then a handover like a drain's, one node at a time.

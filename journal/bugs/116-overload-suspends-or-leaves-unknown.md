@@ -1,0 +1,15 @@
+# Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
+
+Rank: 3. Status: partly fixed. Tests: `cases.stress.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
+
+The seed search found it. All figures are simulated, for `holdfast sim --overload-alone --seeds 500001..503000`.
+
+| Code | Suspensions | Too many `Unknown` |
+|---|---|---|
+| Before this round | 1 | 7 |
+| With a window of their own for slow senders (bug 112) | 4 | 9 |
+| That window begins no larger than the shared one | 1 | 7 |
+
+**One cause is fixed.** Seed 15 began to fail when other fixes moved its schedule. A path test grew its probes to 2 × 1.2 MB on the word of a control that had answered 200 ms earlier. The tester's own port had filled since, and the probes silenced it. The test now asks the control again if its answer is old.
+
+**What is left.** In seed 500975 all links fall to a quarter of their speed, and a primary then sends one logged value of 100 KB to four followers at once, ahead of its heartbeats. The seeds with `Unknown` writes were not traced.
