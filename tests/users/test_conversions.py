@@ -1,6 +1,7 @@
 """Each language stores exactly the caller's elements, or refuses."""
 
 import collections
+import ctypes
 import random
 
 import numpy
@@ -73,7 +74,15 @@ class Python(JobTest):
             def __array__(self, *_args, **_options):
                 return masked
 
+        class Members:  # A sequence with no base class.
+            def __len__(self):
+                return 2
+
+            def __getitem__(self, index):
+                return [masked, masked][index]
+
         for values in (
+            Members(),
             masked,
             [masked, masked],
             ([[1.0, 2.0]], [masked]),
@@ -87,6 +96,12 @@ class Python(JobTest):
         self.assertEqual(store.get_array("a").tolist(), [[1.0, 2.0], [3.0, 4.0]])
         with self.assertRaisesRegex(holdfast.InvalidArgument, "mask"):
             store.get_array("a", 0, out=masked)
+
+    def test_other_buffers_keep_their_type(self):
+        store = self.open(retry_for=60)
+        for values in (bytearray(3), (ctypes.c_float * 2 * 3)(), [memoryview(bytes(4)).cast("h")]):
+            store.put_array("a", values)
+            self.assert_same(store.get_array("a"), numpy.asarray(values))
 
     def test_what_is_no_array_is_refused(self):
         store, endless = self.open(), []

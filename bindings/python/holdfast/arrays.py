@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import operator
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any
 
@@ -20,6 +20,8 @@ RANGE, INDEX, ELLIPSIS = range(3)
 LARGEST = 2**63 - 1
 MOST_AXES = 32
 LONGEST_TYPE = 15
+SEQUENCE_METHODS = "__len__", "__getitem__"
+MEMORY_ATTRIBUTES = "__array_interface__", "__array_struct__"
 
 
 def dense(values: Array) -> Array:
@@ -86,12 +88,26 @@ def _unmasked(values: Any, depth: int = 0) -> Any:
         values = numpy.asanyarray(values)  # A netCDF variable, for one, gives a masked array.
         if isinstance(values, numpy.ma.MaskedArray) and numpy.count_nonzero(values.mask):
             raise InvalidArgument("the array has masked elements; use its filled() and mask apart")
-    elif isinstance(values, Sequence) and not isinstance(values, (*scalars, memoryview)):
+    elif not isinstance(values, scalars) and _is_read_by_item(values):
         if depth == MOST_AXES:
             raise InvalidArgument(f"an array has at most {MOST_AXES} axes")
+        values = list(values)
         if not all(issubclass(kind, scalars) for kind in set(map(type, values))):
             return [_unmasked(part, depth + 1) for part in values]
     return values
+
+
+def _is_read_by_item(values: Any) -> bool:
+    """Whether NumPy takes it for a sequence, which needs no base class, and not for memory."""
+    if isinstance(values, (list, tuple)):
+        return True
+    if isinstance(values, Mapping) or not all(hasattr(values, name) for name in SEQUENCE_METHODS):
+        return False
+    try:
+        memoryview(values).release()
+    except TypeError:
+        return not any(hasattr(values, name) for name in MEMORY_ATTRIBUTES)
+    return False
 
 
 def _type_of(dtype: Any) -> str:
