@@ -1,6 +1,6 @@
 # Fortran refused an empty array such as `z(5:2)`
 
-Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `users.calls`.
+Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_assumed_size_passes_for_empty`, `users.calls`.
 
 **Found** by a model following up leads.
 

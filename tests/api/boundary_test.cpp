@@ -116,15 +116,25 @@ TEST(ErasePrefix, OutlastsFailuresForAsLongAsItsScanAdvances) {
 
 // The record's reads and writes queue behind the log's, as they would on a frozen file system.
 TEST(Close, KeepsToItsTimeoutWhileTheDirectoryHangs) {
-  const TestJob job(1);
+  const TestJob job(5);
   std::promise<void> thaw;
-  Ranks ranks = job.open([thawed = thaw.get_future().share()](RankConfig& config) {
-    config.log = [thawed](std::string_view /*line*/) { thawed.wait(); };
+  const auto hangs = std::make_shared<std::atomic<bool>>(false);
+  Ranks ranks = job.open([hangs, thawed = thaw.get_future().share()](RankConfig& config) {
+    config.log = [hangs, thawed](std::string_view /*line*/) {
+      *hangs = true;
+      thawed.wait();
+    };
   });
-  Session session(std::move(ranks[0]), nullptr, nullptr);
+  ranks.pop_back();  // Something to log.
+  EXPECT_TRUE(eventually([&] { return hangs->load(); }));
   const auto began = Clock::now();
-  session.close(2s);
-  EXPECT_LT(Clock::now() - began, 10s);
+  std::vector<std::future<void>> closing;
+  for (auto& rank : ranks) {
+    closing.push_back(std::async(
+        std::launch::async, [&rank] { Session(std::move(rank), nullptr, nullptr).close(8s); }));
+  }
+  for (auto& closed : closing) EXPECT_NO_THROW(closed.get());
+  EXPECT_LT(Clock::now() - began, 18s);
   thaw.set_value();
   EXPECT_TRUE(eventually([&] { return Directory(job.dir()).read_job()->finished; }));
 }
