@@ -23,12 +23,13 @@ struct Arguments {
   double timeout = 3600;
 };
 
-std::set<core::Rank> ranks_on(const std::vector<std::string>& lists, const core::Layout& layout) {
-  std::set<core::Rank> ranks;
+std::set<std::string> nodes_named(const std::vector<std::string>& lists,
+                                  const core::Layout& layout) {
+  std::set<std::string> nodes;
   const auto add = [&](const std::string& name) {
     for (core::NodeId node; node.value < layout.node_count(); node = node.next()) {
       if (layout.name_of(node) != name) continue;
-      ranks.insert(layout.ranks_of(node).begin(), layout.ranks_of(node).end());
+      nodes.insert(name);
       return true;
     }
     return false;
@@ -44,14 +45,23 @@ std::set<core::Rank> ranks_on(const std::vector<std::string>& lists, const core:
                                               tools::shown(layout.name_of(core::NodeId{}))));
     }
   }
-  return ranks;
+  return nodes;
 }
 
-// The processes, and not their ranks, which may be restarted on other nodes at any time.
-core::Drain drain_of(const std::set<core::Rank>& ranks, const core::View& view) {
-  core::Drain drain;
-  for (const core::Rank rank : ranks) drain.members.push_back(view.member(rank));
-  return drain;
+// Adds the processes that run on the nodes now. A rank may be restarted at any time: on a spare,
+// where it is to stay, or on one of these nodes, where it is not. Returns the ranks that it added.
+std::vector<core::Rank> add_processes(core::Drain& drain, const std::set<std::string>& nodes,
+                                      const core::View& view) {
+  const core::Layout& layout = view.layout();
+  std::vector<core::Rank> added;
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const auto place = std::ranges::lower_bound(drain.members, view.member(rank));
+    if (place != drain.members.end() && *place == view.member(rank)) continue;
+    if (!nodes.contains(layout.name_of(layout.node_of(rank)))) continue;
+    drain.members.insert(place, view.member(rank));
+    added.push_back(rank);
+  }
+  return added;
 }
 
 [[noreturn]] void refuse(const core::Drain& drain, const core::View& view) {
@@ -122,8 +132,9 @@ int drain(const Arguments& arguments) {
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
   const auto job = core::attach(arguments.guest.dir);
   core::ViewPtr view = fetch_view(*job);
-  const std::set<core::Rank> ranks = ranks_on(arguments.nodes, view->layout());
-  const core::Drain drain = drain_of(ranks, *view);
+  const std::set<std::string> nodes = nodes_named(arguments.nodes, view->layout());
+  core::Drain drain;
+  const std::vector<core::Rank> ranks = add_processes(drain, nodes, *view);
   if (!view->can_spare(drain.members)) refuse(drain, *view);
   // A launcher must find these by the time that a rank exits.
   const tools::JobNotes notes(arguments.guest.dir);
@@ -135,6 +146,8 @@ int drain(const Arguments& arguments) {
       job->run({.op = core::Op::kDrain, .value = core::encode_value(drain)});
     }
     view = next_view(*job, view);
+    for (const core::Rank rank : add_processes(drain, nodes, *view))
+      notes.note_draining(rank.value);
     if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_spare(drain.members)) {
       break;
     }

@@ -68,6 +68,16 @@ bool others_are_closing(Store& store) {
   return are_closing;
 }
 
+bool awaits_drained_rank(Store& store) {
+  bool awaits = false;
+  rank_of(store).inspect([&](const core::Peer& peer) {
+    const core::View& view = peer.view();
+    const auto is_drained = [&](core::Rank rank) { return view.state(rank).drained; };
+    awaits = !view.servers_stop() && std::ranges::any_of(view.suspended(), is_drained);
+  });
+  return awaits;
+}
+
 bool is_told_to_stop(Store& store) {
   bool stops = false;
   rank_of(store).inspect([&](const core::Peer& peer) { stops = peer.view().servers_stop(); });
@@ -135,7 +145,11 @@ int serve(const Arguments& arguments) {
     }
   }
   gives_up = [&, deadline = Clock::now() + kTimeToAgree] {
-    return interrupts.take() != 0 || (Clock::now() > deadline && !others_are_closing(store));
+    const bool all_close = others_are_closing(store);
+    // A kill may follow the signal, so the last snapshot must not wait for a drained rank's
+    // restart.
+    if (all_close && awaits_drained_rank(store)) rank_of(store).run({.op = core::Op::kStop});
+    return interrupts.take() != 0 || (Clock::now() > deadline && !all_close);
   };
   const Result closed = store.close();
   if (closed.status() != Status::kInterrupted) closed.check();

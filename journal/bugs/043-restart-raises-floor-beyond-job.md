@@ -14,3 +14,6 @@ survivors never saw. The case failed before and passes now.
 
 **What was tried.** Keeping the floor that a leave had lowered, the finder's idea, would not cover a rank that crashed. It is also unsafe:
 after a restart in place that the survivors never saw, two nodes could have taken writes that `recover` rules out.
+
+**Cost.** If a later restart gives the job that hardware back, a write needs it again only once every list has been widened, as after `recover`. `status` says `DEGRADED` until then.
+The simulator found that in seed 503497, and its check of lists now allows it in a job that has been short.

@@ -88,6 +88,11 @@ void ListRules::on_view(const Process& /*process*/) {
   // Generations go back to those of the view that a new era follows.
   if (view.has_abandoned(last_->epoch())) return on_views_lost();
   const Layout& layout = view.layout();
+  // Restarts that leave the job too little hardware lower the floor, as a recovery does.
+  Members all;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) all.push_back(view.member(rank));
+  const Floor at_launch = full_floor(cluster_.layout());
+  recovered_ = recovered_ || lower_of(spanned_by(all, view), at_launch) != at_launch;
   const Floor floor = lower_of(floor_in(view), floor_in(*last_));
   const Floor risen{view.floor().nodes > last_->floor().nodes ? view.floor().nodes : 0,
                     view.floor().domains > last_->floor().domains ? view.floor().domains : 0};

@@ -37,10 +37,15 @@ std::string seal(const Record& record) {
   return std::string(kFormat) + encode(encode_value(record));
 }
 
+// Nothing unless the checksum is right.
+std::optional<Value> contents_of(std::string_view bytes) {
+  if (!bytes.starts_with(kFormat)) return std::nullopt;
+  return decode<Value>(bytes.substr(kFormat.size()));
+}
+
 template <class Record>
 std::optional<Record> unseal(std::string_view bytes) {
-  if (!bytes.starts_with(kFormat)) return std::nullopt;
-  const auto value = decode<Value>(bytes.substr(kFormat.size()));
+  const std::optional<Value> value = contents_of(bytes);
   return value ? decode_value<Record>(*value) : std::nullopt;
 }
 
@@ -135,7 +140,13 @@ std::optional<Meeting> Directory::read_meeting(Names names) const {
   return unseal<Meeting>(read_file(kMeetingFile, names));
 }
 std::optional<JobRecord> Directory::read_job() const {
-  return unseal<JobRecord>(read_file(kJobFile, Names::kRefresh));
+  const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
+  std::optional<JobRecord> job = sealed ? decode_value<JobRecord>(*sealed) : std::nullopt;
+  if (job || !sealed) return job;
+  throw StartError(
+      fmt::format("{:?} is of another version of Holdfast, whose job may still be running; if it "
+                  "has ended, remove that file, and otherwise choose another HOLDFAST_DIR",
+                  job_path()));
 }
 void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
 void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }

@@ -60,7 +60,8 @@ struct JobRecord {
 JobRecord record_of(const Secret& secret, const View& view);
 
 // A file that is missing, cut short or not in our format reads as nothing. A directory that cannot
-// be used, or a file of another user, throws StartError. An empty path keeps no files.
+// be used, a file of another user, or a whole record of another version, throws StartError. An
+// empty path keeps no files.
 class Directory {
  public:
   explicit Directory(std::string path) : path_(std::move(path)) {}

@@ -287,6 +287,10 @@ Time Repair::drop_if_slow(const Copy& copy) {
   }
   if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");
+  // Only this rank can make the copy that the range waits for, and its own links may be at fault.
+  if (context.now >= stuck_at && !context.view->serves(term_.range)) {
+    services_.membership.complain(learner);
+  }
   if (context.now >= stuck_at || ++tries_[learner.rank] >= kLearnerTries) {
     slow_[learner.rank] = context.now + kSkipRank;
   }

@@ -359,5 +359,14 @@ TEST(OneJob, TheRecordListsEveryDomainHoweverSmall) {
   EXPECT_THAT(listed, testing::SizeIs(6));
 }
 
+TEST(OneJob, NoJobStartsOverAWholeRecordOfAnotherVersion) {
+  const TestJob job(1);
+  std::filesystem::create_directory(job.dir());
+  const std::string other_fields = "a secret, a host and contacts, laid out otherwise";
+  std::ofstream(Directory(job.dir()).job_path()) << "holdfast 2\n"
+                                                 << encode(encode_value(other_fields));
+  EXPECT_THAT(error_of(job.start(0)), HasSubstr("another version"));
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -50,5 +50,11 @@ TEST_F(CutPaths, CostAWholeChassisOnlyIfTheyTouchHalfOfIt) {
   EXPECT_EQ(suspended().size(), 16U);
 }
 
+TEST_F(CutPaths, ThoseThatComeOneAtATimeCostTheNodeThatTheyShare) {
+  view = View::advance(view, {.silent = {{{20}}}, .bad_paths = {{{{20}}, {{1}, PathFault::kCut}}}});
+  cut(1, 40);
+  EXPECT_THAT(suspended(), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -36,6 +36,11 @@ class Disputes {
     for (const auto* members : {&change.silent, &change.dead}) {
       for (const Member who : *members) up_[who.rank.value] = false;
     }
+    for (const Rank rank : view.suspended()) {
+      const std::optional<BadPath>& path = view.state(rank).bad_path;
+      if (!path || path->fault != PathFault::kCut || path->peer.value >= layout_.size()) continue;
+      out_because_of_[layout_.node_of(path->peer)].insert(layout_.node_of(rank));
+    }
     for (RangeId range; range.value < layout_.size(); range = range.next()) {
       for (const Member holder : view.range(range).holders)
         ranges_on_[node_of(holder)].push_back(range);
@@ -65,7 +70,14 @@ class Disputes {
            std::ranges::count_if(change_.silent, is_in, &Member::rank);
   }
 
-  [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays) const {
+  // The nodes that are suspended for a cut to `node`, and so would return if that went.
+  [[nodiscard]] Nodes out_because_of(NodeId node) const {
+    const auto found = out_because_of_.find(node);
+    return found == out_because_of_.end() ? Nodes{} : found->second;
+  }
+
+  [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays,
+                             const Nodes& returning) const {
     Members left;
     for (const Member holder : view_.range(range).holders) {
       if (view_.is_current(holder) && stays(holder.rank)) left.push_back(holder);
@@ -73,7 +85,11 @@ class Disputes {
     if (left.empty()) return Harm::kOutage;
     if (view_.meets_floor(left)) return Harm::kNone;
     Members next;
-    for (const Rank rank : view_.placement(range, stays)) next.push_back(view_.member(rank));
+    const auto will_be_up = [&](Rank rank) {
+      return stays(rank) ||
+             (view_.state(rank).bad_path && returning.contains(layout_.node_of(rank)));
+    };
+    for (const Rank rank : view_.placement(range, will_be_up)) next.push_back(view_.member(rank));
     return view_.meets_floor(next) ? Harm::kStall : Harm::kOutage;
   }
 
@@ -81,11 +97,16 @@ class Disputes {
     const auto stays = [&](Rank rank) {
       return up_[rank.value] && !nodes.contains(layout_.node_of(rank));
     };
+    Nodes returning;
+    for (const NodeId node : nodes) returning.merge(out_because_of(node));
+    std::erase_if(returning, [&](NodeId node) { return nodes.contains(node); });
     Harm harm = Harm::kNone;
     for (const NodeId node : nodes) {
       const auto ranges = ranges_on_.find(node);
       if (ranges == ranges_on_.end()) continue;
-      for (const RangeId range : ranges->second) harm = std::max(harm, harm_to(range, stays));
+      for (const RangeId range : ranges->second) {
+        harm = std::max(harm, harm_to(range, stays, returning));
+      }
     }
     return harm;
   }
@@ -107,8 +128,8 @@ class Disputes {
   // A sound node is spared if its one cut can be ended at a troubled one.
   [[nodiscard]] bool is_spared(NodeId node, const std::map<NodeId, Rank>& peers) const {
     const NodeId peer = peers.begin()->first;
-    return peers.size() == 1 && !is_troubled(node) && is_troubled(peer) &&
-           harm_of({peer}) != Harm::kOutage;
+    return peers.size() == 1 && out_because_of(node).empty() && !is_troubled(node) &&
+           is_troubled(peer) && harm_of({peer}) != Harm::kOutage;
   }
 
   void suspend(NodeId node, BadPath path) {
@@ -201,7 +222,8 @@ class Disputes {
     drop_settled();
   }
 
-  // Takes the node that ends the most cuts, where a stall counts as one and a half against it. In a
+  // Takes the node that ends the most cuts, where a stall counts as one and a half against it.
+  // Complaints may come one at a time, so the cuts that keep others out count too. In a
   // tie it keeps to a domain that has lost ranks already, and then believes the accuser.
   bool settle_a_cut_node() {
     std::optional<std::tuple<int64_t, size_t, bool, NodeId, Rank>> best;
@@ -210,7 +232,8 @@ class Disputes {
       if (harm == Harm::kOutage || is_spared(node, peers)) continue;
       const bool is_suspect = std::ranges::any_of(
           open_, [&, node = node](const Complaint& each) { return node_of(each.suspect) == node; });
-      const std::tuple choice(2 * std::ssize(peers) - (harm == Harm::kStall ? 3 : 0),
+      const std::tuple choice(2 * (std::ssize(peers) + std::ssize(out_because_of(node))) -
+                                  (harm == Harm::kStall ? 3 : 0),
                               ranks_down_in(domain_of(node)), is_suspect, node,
                               peers.begin()->second);
       if (!best || choice > *best) best = choice;
@@ -228,6 +251,7 @@ class Disputes {
   std::vector<Complaint> borne_;
   std::vector<bool> up_;  // By rank, once `change_` is applied.
   std::map<NodeId, std::vector<RangeId>> ranges_on_;
+  std::map<NodeId, Nodes> out_because_of_;
 };
 
 }  // namespace

@@ -22,7 +22,9 @@ std::vector<Member> LastCall::absent(Epoch recent) const {
   for (const Rank rank : view.suspended()) {
     const Member who = view.member(rank);
     const RankState& state = view.state(rank);
-    const bool may_restart = state.claimant != 0 || (state.drained && !state.finished);
+    // An operator who stops the job wants no drained rank back.
+    const bool may_restart =
+        state.claimant != 0 || (state.drained && !state.finished && !view.servers_stop());
     if ((may_restart && is_expected(state, recent)) ||
         !(state.finished || view.is_gone(who) || context_.has_exited(who))) {
       absent.push_back(who);

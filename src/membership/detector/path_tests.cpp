@@ -165,7 +165,9 @@ void PathTests::report(Test& test, bool works) {
 
 void PathTests::on_vouched(Member witness, Member suspect) {
   if (!context_.view->is_current(suspect) || node_of(witness) == node_of(suspect)) return;
-  for (Test& test : tests_) test.vouched = test.vouched || test.suspect.who == suspect;
+  for (Test& test : tests_) {
+    if (test.suspect.who == suspect && !test.voucher) test.voucher = witness;
+  }
 }
 
 // A connection that the other end gave up long ago breaks at its first use, and loses the probe.
@@ -185,7 +187,7 @@ void PathTests::on_broken(Member peer) {
 Time PathTests::advance(Test& test) {
   const Time now = context_.now;
   if (test.bytes == 0) {
-    if (!test.vouched && !test.suspect.answered_small()) {
+    if (!test.voucher && !test.suspect.answered_small()) {
       const Time end = test.opened + kFailureHolds;
       return now < end ? end : kNever;
     }
@@ -193,7 +195,10 @@ Time PathTests::advance(Test& test) {
       if (test.suspect.answered_small()) return kNever;
       test.purpose = Purpose::kFirstOpinion;
     }
-    const std::optional<Member> control = control_for(test.suspect.who);
+    // Any other node may be cut from one of the two ends as well.
+    const bool has_voucher = test.voucher && node_of(*test.voucher) != node_of(context_.self);
+    const std::optional<Member> control =
+        has_voucher ? test.voucher : control_for(test.suspect.who);
     if (!control) return kNever;
     test.control = {*control};
     context_.count("path_tested");

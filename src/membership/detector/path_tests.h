@@ -72,7 +72,7 @@ class PathTests {
     Epoch epoch;
     bool of_rate = false;
     bool was_idle = false;
-    bool vouched = false;
+    std::optional<Member> voucher;  // A witness that has reached the suspect.
     uint32_t breaks = 0;
     size_t bytes = 0;  // In the current step. None until the suspect is known to run.
     Time step_began;

@@ -72,6 +72,11 @@ void Proof::on_probe_answer(Member from, Time sent) {
 void Proof::on_testimony(const Testimony& testimony) {
   Partner* partner = find(testimony.suspect);
   if (partner == nullptr || partner->reach == Reach::kAnswered) return;
+  // The other end of a cut may be cut from this witness too. It is excused only once no witness has
+  // reached it for many rounds.
+  if (testimony.finding == Finding::kSilent && bad_path_ && bad_path_->peer == partner->who.rank) {
+    return;
+  }
   rounds_unwitnessed_ = 0;
   partner->reach = testimony.finding == Finding::kAnswers ? Reach::kOthersOnly : Reach::kExcused;
 }
