@@ -28,13 +28,13 @@ With the calls as they were, these pairs of histories are the same:
 
 | One history | The same calls | Decided |
 |---|---|---|
-| `a0`, `a1` look, and are replaced. `b0`, `b1` look. `a1` and `b0` put | `a1` and `b0` are one life, and the others poll once each | As a restart. Readers open with `keep=0`. A process that looks three times counts as one |
+| `a0`, `a1` look, and are replaced. `b0`, `b1` look. `a1` and `b0` put | `a1` and `b0` are one life, and the others poll once each | As a restart. Readers open with `keep=0`. A guest that closes its store withdraws its ticket |
 | `b0` looks. An old writer completes a step. `b1` looks | `b0` polls, and `b1` reads the final result | `b1` gets the new step, since the old one would be a wrong answer to a reader. If both then put, they get `Conflict` |
 | `a` puts part 0 of two and dies. `b` looks, and puts part 1 first | `b` is a slow starter in a program with no barrier | As a slow starter, which programs rely on, unless `b` has read part 0. So lives must put their parts in the same order. In a model's first step there is nothing to read, and the step is mixed until `b` puts part 0 |
-| `r0` puts. Both look again. `r1` puts | Writers that poll `latest` | As polling. To go back with no process replaced, all open new handles |
+| `r0` puts. Both look again. `r1` puts | Writers that poll `latest` | As polling. To go back with no process replaced, all open new handles, or pass the store's barrier, which the marks on their parts name |
 
-Two assumptions are not about order. Ranks that look and never put are not doubted while the view has not changed, as in `survive.f90`
-with more ranks than parts. And a life that is replaced before its first whole step is taken to own as many silent tickets as it lacked parts. That is exact
+Two assumptions are not about order. Ranks that look and never put are not doubted while the view has not changed, if all looked before the first put.
+So ranks that take over from a stuck life in its first cycle, with no rank failing, can still mix with it. And a life that is replaced before its first whole step is taken to own as many silent tickets as it lacked parts. That is exact
 with one part for each process. Otherwise it could hide a ticket of a third life that overlaps both.
 
 ## Options
@@ -63,8 +63,10 @@ in the rule as first written, of which five were mixed steps:
 - A new life was refused because an abandoned one had resumed from an older step.
 - Lives that split the parts differently mix. That is the third row above, and stays.
 
+A model that then tried to break it on real processes found ten more faults: bugs 189 to 198. The check's programs had followed the recipe too closely.
+
 ## Cost
 
-Opening reads two keys instead of one. `latest` adds to a counter, and a guest's fetches the view, at most once a second. A writer's `latest` between
+Opening reads two keys instead of one. A guest fetches the view when it completes a step of several parts. `latest` adds to a counter, and a guest's fetches the view, at most once a second. A writer's `latest` between
 its put and the step's end writes the record. A program that opens a handle for each put, as Tidewater does, makes each a restart: about six more small
 calls by the code, and a `Conflict` if two race. None of this was timed.

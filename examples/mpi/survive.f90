@@ -22,6 +22,7 @@ program survive
 
   call holdfast_check(store%checkpoints("blocks", blocks, saved))
   latest = saved%latest()
+  call holdfast_check(store%barrier("resumed", survivors))
   if (latest%status == HOLDFAST_NOT_FOUND) then
     do part = rank, blocks - 1, ranks
       block = part

@@ -11,4 +11,4 @@ Rank: 1. Status: fixed. Tests: `recipes.SavedModel.ASuspendedWriterAndASlowStart
 **Fix.** Only a writer whose process died or was replaced counts. The manual again promises that a suspension is no restart. The unit test fails on
 the old code.
 
-**Cost, limits and options.** The scenario shows the fault only in some runs, so the unit test is the evidence.
+**Cost, limits and options.** The scenario shows the fault only in some runs, so the unit test is the evidence. With the new rule it still failed in 1 of 8 runs: two processes had resumed from different steps, and the later one replaced the earlier in silence. It now gets `Conflict` (`recipes.SavedModel.ASlowStarterThatResumedFromALaterStepIsTold`).

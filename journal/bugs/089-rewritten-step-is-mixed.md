@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.calls.rewritten_step_is_mixed`, `recipes.S
 
 **Cause.** A part's key had only the run, the step and the part, so a second put overwrote it in place.
 
-**Fix.** Each save has a random name, and replaces the last when it is whole. A writer's n-th put of a step goes to the n-th save. The repeat of a
+**Fix.** Each save has a random name, and replaces the last when it is whole. The repeat of a
 failed put is known by a hash of its elements. The unit test fails on the old code.
 
 **Cost, limits and options.** Putting only some parts of a whole step again no longer changes it.

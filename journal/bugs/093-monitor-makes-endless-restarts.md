@@ -8,8 +8,8 @@ Rank: 2. Status: fixed. Tests: `cases.ensemble.monitor_makes_endless_restarts`.
 
 **Cause.** Each of the monitor's handles took a ticket, and many tickets meant a restart.
 
-**Fix.** A process holds at most one ticket for a name, through any number of handles, and none from its third look without a put. `keep=0` takes
+**Fix.** A process holds at most one ticket for a name, through any number of handles, and takes no new one from its third look without a put. `keep=0` takes
 none. The case failed on the old code.
 
-**Cost, limits and options.** A process that polls once and exits still leaves a silent ticket: see [the
+**Cost, limits and options.** A process that polls once and exits without closing its store still leaves a silent ticket: see [the
 rule](../checkpoint-lives.md#what-no-rule-can-do).

@@ -9,6 +9,7 @@
 #include "api/translate.h"
 #include "config/options.h"
 #include "holdfast/binding.h"
+#include "recipes/checkpoints.h"
 #include "snapshot/saved_store.h"
 
 using namespace holdfast::core;
@@ -80,7 +81,19 @@ holdfast_result(holdfast_attach)(const holdfast_options* options, holdfast_store
 }
 
 holdfast_result holdfast_close(holdfast_store* store, double timeout) {
-  return guarded([&] { session_of(store)->close(checked_timeout(timeout)); });
+  return guarded([&] {
+    Session& session = *session_of(store);
+    const Duration limit = checked_timeout(timeout);
+    if (session.client().is_guest()) {
+      // A failure only leaves a ticket silent, which is safe.
+      guarded([&] {
+        session.check_not_forked();
+        SessionClient once(session, SessionClient::Caller::kLibrary);
+        withdraw_idle_looks(once, session.client().idle_looks());
+      });
+    }
+    session.close(limit);
+  });
 }
 
 void holdfast_close_implicitly(holdfast_store* store) {

@@ -45,7 +45,7 @@ void drop_steps(CheckpointRecord& record, absl::FunctionRef<bool(const SavedStep
 // A put that is under way may still write any key of a save. So a save that loses a part, or a
 // part's writer, is dropped, and the parts that stay move to a new one.
 void drop_parts(CheckpointRecord& record, uint64_t random,
-                absl::FunctionRef<bool(const SavedStep::Part&)> goes) {
+                absl::FunctionRef<bool(int64_t number, const SavedStep::Part&)> goes) {
   std::vector<SavedStep> steps;
   for (SavedStep& old : std::exchange(record.steps, {})) {
     if (old.is_whole) {
@@ -54,8 +54,8 @@ void drop_parts(CheckpointRecord& record, uint64_t random,
     }
     SavedStep kept{.id = {old.id.number, old.id.save + random}, .losses = old.losses};
     for (SavedStep::Part& part : old.parts) {
-      if (goes(part)) continue;
-      kept.parts.push_back({part.index, old.save_of(part.index), part.is_stale});
+      if (goes(old.id.number, part)) continue;
+      kept.parts.push_back({part.index, old.save_of(part.index), part.stale_mark});
       part.save = CheckpointRecord::kMoved;
     }
     if (!kept.parts.empty()) steps.push_back(std::move(kept));
@@ -139,7 +139,9 @@ bool CheckpointRecord::admits(const PartWriter& newcomer, uint32_t part) const {
 
 bool CheckpointRecord::has_stale_parts() const {
   return std::ranges::any_of(steps, [](const SavedStep& step) {
-    return !step.is_whole && std::ranges::any_of(step.parts, &SavedStep::Part::is_stale);
+    return !step.is_whole && std::ranges::any_of(step.parts, [](const SavedStep::Part& part) {
+      return part.stale_mark != 0;
+    });
   });
 }
 
@@ -150,22 +152,41 @@ void CheckpointRecord::drop(StepId id) {
 void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t random) {
   const std::vector<uint32_t> theirs = writers.parts_of(handles);
   writers.remove(handles, parts);
-  drop_parts(*this, random, [&](const SavedStep::Part& part) {
+  drop_parts(*this, random, [&](int64_t, const SavedStep::Part& part) {
     return std::ranges::binary_search(theirs, part.index);
   });
 }
 
 void CheckpointRecord::drop_stale_parts(uint64_t random) {
-  drop_parts(*this, random, &SavedStep::Part::is_stale);
+  drop_parts(*this, random,
+             [](int64_t, const SavedStep::Part& part) { return part.stale_mark != 0; });
 }
 
-bool CheckpointRecord::mark_stale(uint64_t handle) {
+bool CheckpointRecord::drop_unfinished_part(int64_t number, uint32_t part, uint64_t random) {
+  const bool is_stored = std::ranges::any_of(steps, [&](const SavedStep& step) {
+    return !step.is_whole && step.id.number == number && step.find(part) != nullptr;
+  });
+  if (!is_stored) return false;
+  drop_parts(*this, random, [&](int64_t of_step, const SavedStep::Part& each) {
+    return of_step == number && each.index == part;
+  });
+  return true;
+}
+
+bool CheckpointRecord::has_stale_part(int64_t number, uint64_t mark) const {
+  return std::ranges::any_of(steps, [&](const SavedStep& step) {
+    return !step.is_whole && step.id.number == number &&
+           std::ranges::count(step.parts, mark, &SavedStep::Part::stale_mark) > 0;
+  });
+}
+
+bool CheckpointRecord::mark_stale(uint64_t handle, uint64_t mark) {
   const std::vector<uint32_t> own = writers.parts_of({handle});
   bool has_changed = false;
   for (SavedStep& step : steps) {
     for (SavedStep::Part& part : step.parts) {
       if (step.is_whole || !std::ranges::binary_search(own, part.index)) continue;
-      has_changed |= !std::exchange(part.is_stale, true);
+      has_changed |= std::exchange(part.stale_mark, mark) != mark;
     }
   }
   return has_changed;

@@ -10,9 +10,11 @@ namespace holdfast::core {
 struct SavedStep {
   struct Part {
     uint32_t index = 0;
-    uint64_t save = 0;      // Names its key, if that is not the step's own save.
-    bool is_stale = false;  // Its writer has called `latest` since, and may have gone back.
-    HOLDFAST_FIELDS(index, save, is_stale)
+    uint64_t save = 0;  // Names its key, if that is not the step's own save.
+    // Not 0 if its writer has called `latest` since, and may have gone back. It then names the last
+    // barrier that the writer had passed.
+    uint64_t stale_mark = 0;
+    HOLDFAST_FIELDS(index, save, stale_mark)
   };
 
   StepId id;
@@ -50,15 +52,17 @@ struct CheckpointRecord {
   // The save that has the part which was stored for `id`.
   [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
   [[nodiscard]] bool has_stale_parts() const;
+  [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
   // Whether the newcomer may write the part, with nothing to remove first.
   [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
 
   void drop(StepId id);
-  // These two rename the saves that keep other parts, by adding `random` to their names.
+  // These three rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
   void drop_stale_parts(uint64_t random);
+  bool drop_unfinished_part(int64_t number, uint32_t part, uint64_t random);
   // Returns whether that changed anything.
-  bool mark_stale(uint64_t handle);
+  bool mark_stale(uint64_t handle, uint64_t mark);
   void make_whole(StepId id, uint32_t keep);
 
   HOLDFAST_FIELDS(format, parts, writers, steps, dropped)

@@ -51,9 +51,11 @@ const PartWriter* PartWriters::writer_of(uint32_t part) const {
   return found != writers_.end() ? &*found : nullptr;
 }
 
-PartWriters::Handles PartWriters::all() const {
+PartWriters::Handles PartWriters::joined_before(Moment moment) const {
   Handles handles;
-  for (const PartWriter& writer : writers_) handles.push_back(writer.handle);
+  for (const PartWriter& writer : writers_) {
+    if (writer.joined < moment) handles.push_back(writer.handle);
+  }
   std::ranges::sort(handles);
   return handles;
 }
@@ -92,8 +94,7 @@ bool PartWriters::resumed_apart_from(const ResumeLook& look) const {
 
 // A life has one writer for each part. So of two handles that put the same part, the one that
 // looked earlier is of an earlier life, and so is any that had put before the other looked. A
-// newcomer also succeeds such a writer if it has read that one's part, or resumed from another
-// step.
+// newcomer also succeeds such a writer if it has read that one's part.
 std::optional<PartWriters::Handles> PartWriters::in_the_way(const PartWriter& newcomer,
                                                             uint32_t part) const {
   const bool is_writer = find(newcomer.handle) != nullptr;
@@ -107,8 +108,7 @@ std::optional<PartWriters::Handles> PartWriters::in_the_way(const PartWriter& ne
   const auto is_overtaken = [&](const PartWriter& each) { return each.joined < newcomer.look.at; };
   const auto is_succeeded = [&](const PartWriter& each) {
     return is_overtaken(each) &&
-           (differ(each.look, newcomer.look) ||
-            std::ranges::any_of(each.parts, [&](uint32_t own) { return newcomer.has_read(own); }));
+           std::ranges::any_of(each.parts, [&](uint32_t own) { return newcomer.has_read(own); });
   };
   if (rival == nullptr && std::ranges::none_of(writers_, is_succeeded)) return Handles{};
   Handles earlier;
@@ -125,8 +125,8 @@ Moment PartWriters::life_begins_after(const PartWriter& writer) const {
   return writer.look.at > ended_puts_ ? std::max(settled_, ended_looks_) : settled_;
 }
 
-// Ranks that look and never put are common. They are not taken for another life while no rank has
-// failed, as nothing has then given cause for one.
+// Ranks that look and never put are common. If all looked before the first put, they are not taken
+// for another life while no rank has failed.
 bool PartWriters::are_calm_ranks(const Crew& crew) const {
   return std::ranges::all_of(
       writers_, [&](const PartWriter& writer) { return writer.look.view == crew.epoch(); });
@@ -139,7 +139,7 @@ PartWriters::Handles PartWriters::overtaken(const Crew& crew) const {
   const PartWriter& newest = writers_.back();
   const bool is_restarted =
       newest.owner.is_rank && newest.owner.member.incarnation != Incarnation{};
-  bool is_restart = has_silent_look(tickets_) && !are_calm_ranks(crew);
+  bool is_restart = has_silent_look(tickets_);
   Handles earlier;
   for (const PartWriter& writer : writers_) {
     const bool is_of_ended_life = writer.look.at <= ended_looks_ && newest.look.at > ended_puts_;

@@ -67,7 +67,8 @@ class PartWriters {
 
   [[nodiscard]] const PartWriter* find(uint64_t handle) const;
   [[nodiscard]] const PartWriter* writer_of(uint32_t part) const;
-  [[nodiscard]] Handles all() const;
+  [[nodiscard]] Handles all() const { return joined_before({UINT64_MAX}); }
+  [[nodiscard]] Handles joined_before(Moment moment) const;
   [[nodiscard]] std::vector<uint32_t> parts_of(const Handles& handles) const;  // Sorted.
   // Whether the present writers have made a step whole.
   [[nodiscard]] bool are_established() const { return are_established_; }

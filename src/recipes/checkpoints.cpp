@@ -11,7 +11,7 @@
 namespace holdfast::core {
 namespace {
 
-// A process that looks more often than this without a put is taken for a reader.
+// A process that looks more often than this without a put takes no more tickets.
 constexpr uint32_t kMostLooksWithTicket = 2;
 
 uint32_t in_range(int64_t number, uint32_t least, uint32_t most, std::string_view what) {
@@ -30,7 +30,19 @@ bool unless_full(absl::FunctionRef<void()> write) {
   }
 }
 
+void withdraw_ticket(Client& client, const std::string& name, uint64_t ticket) {
+  SharedRecord<CheckpointRecord> record(client, hidden_key(name, "steps"));
+  record.read();
+  unless_full([&] {
+    record.update([&](CheckpointRecord& state) { return state.writers.withdraw(ticket); });
+  });
+}
+
 }  // namespace
+
+void withdraw_idle_looks(Client& client, IdleLooks& looks) {
+  for (const auto& [name, ticket] : looks.take_held()) withdraw_ticket(client, name, ticket);
+}
 
 Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep)
     : client_(client),
@@ -123,8 +135,13 @@ bool Checkpoints::has_all_parts(const SavedStep& step) {
 
 void Checkpoints::look(Record& record, StepId base) {
   if (has_joined_ && !is_refused_) {
-    record.update([&](CheckpointRecord& state) { return state.mark_stale(handle_); });
-    revisit_ = {{record->writers.after(read_tickets()), true, base}};
+    give_back_ticket();
+    const uint64_t mark = client_.last_barrier();
+    const auto write_marks = [&](uint64_t with) {
+      record.update([&](CheckpointRecord& state) { return state.mark_stale(handle_, with); });
+    };
+    if (!unless_full([&] { write_marks(mark); })) write_marks(1);  // That takes no room.
+    revisit_ = {{record->writers.after(read_tickets()), true, base}, mark};
     read_parts_.clear();
     return;
   }
@@ -134,13 +151,12 @@ void Checkpoints::look(Record& record, StepId base) {
   if (idle_.count >= kMostLooksWithTicket || !unless_full([&] { look.at = take_ticket(record); })) {
     look.at = record->writers.after(read_tickets());
   }
-  // The new ticket comes first, so that this process is never without one.
-  if (idle_.ticket != 0) {
-    unless_full([&] {
-      record.update([&](CheckpointRecord& state) { return state.writers.withdraw(idle_.ticket); });
-    });
+  // Without a new ticket this process keeps its last, as it may yet turn out to be a successor.
+  if (look.at.has_ticket()) {
+    client_.idle_looks().hold(name_, look.at.tickets());
+    if (idle_.ticket != 0) withdraw_ticket(client_, name_, idle_.ticket);
+    idle_.ticket = look.at.tickets();
   }
-  idle_.ticket = look.at.has_ticket() ? look.at.tickets() : 0;
   if (is_first && client_.member()) look.view = client_.crew()->epoch();
   idle_.count = std::min(idle_.count + 1, kMostLooksWithTicket);
   resume_as(look);
@@ -154,6 +170,13 @@ Moment Checkpoints::take_ticket(const Record& record) {
     if (ticket > taken) return Moment::of_ticket(ticket);
     amount = taken + 1 - ticket;  // A reset has emptied the counter.
   }
+}
+
+// For a writer's look that has turned out not to be a plain resume.
+void Checkpoints::give_back_ticket() {
+  if (!revisit_ || !revisit_->look.at.has_ticket()) return;
+  withdraw_ticket(client_, name_, revisit_->look.at.tickets());
+  ++revisit_->look.at.half_tickets;
 }
 
 void Checkpoints::resume_as(const ResumeLook& look) {
@@ -180,7 +203,7 @@ Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
       const Version version =
           get_array(client_, key_of({step, found->save_of(index)}, index), array);
       if (version == 0) continue;
-      note_read(*found, index);
+      note_read(record, *found, index);
       return version;
     } catch (const CallFailed& failed) {
       if (!failed.outcome.is_lost || read()->find(tried) != nullptr) throw;
@@ -189,12 +212,19 @@ Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
 }
 
 // What a handle has read is what it resumes from.
-void Checkpoints::note_read(const SavedStep& step, uint32_t part) {
+void Checkpoints::note_read(const Record& record, const SavedStep& step, uint32_t part) {
   const std::scoped_lock lock(mutex_);
   std::optional<StepId>& base = revisit_ ? revisit_->look.base : look_.base;
   if (revisit_) {
     (highest_put_.contains(part) ? revisit_->has_read_own_part : revisit_->has_read_other_part) =
         true;
+  }
+  // A survivor that resumes beside a newcomer takes a ticket, in case it dies before its put.
+  if (revisit_ && revisit_->has_read_other_part) {
+    give_back_ticket();
+  } else if (revisit_ && !revisit_->look.at.has_ticket() && record->writers.are_established() &&
+             record->writers.has_silent_look(read_tickets())) {
+    unless_full([&] { revisit_->look.at = take_ticket(record); });
   }
   if (!base || base->save == 0 || base->number != step.id.number) return;
   // Parts of two saves agree with no other handle.

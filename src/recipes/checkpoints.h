@@ -30,6 +30,7 @@ class Checkpoints {
   // A writer's call of `latest`. What the writer does next shows whether it polled or resumed.
   struct Revisit {
     ResumeLook look;
+    uint64_t last_barrier = 0;
     bool has_read_own_part = false;
     bool has_read_other_part = false;
   };
@@ -51,7 +52,8 @@ class Checkpoints {
   bool has_all_parts(const SavedStep& step);
   void look(Record& record, StepId base);
   Moment take_ticket(const Record& record);
-  void note_read(const SavedStep& step, uint32_t part);
+  void note_read(const Record& record, const SavedStep& step, uint32_t part);
+  void give_back_ticket();
 
   // Writing.
   void save(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements, StepId& id);
@@ -67,6 +69,7 @@ class Checkpoints {
   bool clear_way(Record& record, const PartWriter& newcomer, uint32_t part);
   bool note_stored(Record& record, uint64_t handle, StepId id, uint32_t part);
   PartWriters::Handles doubted_in(const CheckpointRecord& state);
+  bool survived_resets(SavedStep& step);
   void note_put(int64_t step, uint32_t part);
   bool make_room();
   void resume_as(const ResumeLook& look);
@@ -90,5 +93,8 @@ class Checkpoints {
   std::map<uint32_t, int64_t> highest_put_;                        // By part.
   std::map<std::pair<int64_t, uint32_t>, FailedPut> failed_puts_;  // By step and part.
 };
+
+// For a process that ends with no error: its looks that no put followed were a reader's.
+void withdraw_idle_looks(Client& client, IdleLooks& looks);
 
 }  // namespace holdfast::core

@@ -95,6 +95,11 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
   if (is_refused_) refuse(kReplaced);
   if (revisit_) judge_revisit(record, step, part);
   if (!losses_) losses_ = client_.crew()->losses();
+  client_.idle_looks().hold(name_, 0);
+  // A part that is put again before its step is whole takes the place of the first.
+  record.update([&](CheckpointRecord& state) {
+    return writes(state, part) && state.drop_unfinished_part(step, part, client_.random());
+  });
   while (!writes(*record, part) || record->lacking(step, part) == nullptr) {
     if (is_replaced(*record)) refuse(kReplaced);
     std::optional<PartWriter> newcomer;
@@ -120,11 +125,14 @@ void Checkpoints::revoke_if_mixed(Record& record, int64_t step, uint32_t part) {
         std::ranges::count_if(state.steps, &SavedStep::is_whole) > 1 || look_.base != StepId{}) {
       return false;
     }
-    state.drop(whole->id);
-    state.replace(state.writers.all(), client_.random());
+    SavedStep& mixed = *state.find(whole->id);
+    mixed.is_whole = false;
+    for (uint32_t index = 0; index < parts_; ++index) {
+      if (mixed.find(index) == nullptr) mixed.parts.push_back({index});
+    }
+    state.replace(state.writers.joined_before(look_.at), client_.random());
     return true;
   });
-  if (is_replaced(*record)) refuse(kReplaced);
 }
 
 bool Checkpoints::writes(const CheckpointRecord& state, uint32_t part) const {
@@ -144,6 +152,7 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
     if (!newcomer || is_replaced(state) || !state.admits(*newcomer, part)) return false;
     newcomer->joined = state.writers.after(newcomer->joined.tickets());
     state.writers.add(*newcomer, part);
+    if (!look_.at.has_ticket() && idle_.ticket != 0) state.writers.withdraw(idle_.ticket);
     state.parts = parts_;
   }
   if (state.lacking(step, part) != nullptr) return joins;
@@ -151,16 +160,27 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
   return true;
 }
 
-// A writer may poll `latest`, or call it to resume as a survivor of a restart. It has resumed if it
-// puts a step again that was not whole, or if it read its own parts and no others while there is a
-// sign of a restart. If it read others too, it may have done either, and the life ends.
+// A writer may poll `latest`, or call it to resume as a survivor of a restart. It has polled if it
+// goes on beyond a step that was not whole, and has resumed if it puts such a step again. So it has
+// if another put this step before a barrier that both have passed since their looks, or if it read
+// its own parts and no others while there is a sign of a restart. If it read others too, it may
+// have done either, and the life ends.
 void Checkpoints::judge_revisit(Record& record, int64_t step, uint32_t part) {
   const Revisit revisit = *revisit_;
   const StepId base = revisit.look.base.value();
   const auto highest = highest_put_.find(part);
-  const bool went_back = highest != highest_put_.end() && step <= highest->second &&
-                         (base.save == 0 || step > base.number);
-  if (went_back) return resume_as(revisit.look);
+  if (highest != highest_put_.end() && (base.save == 0 || highest->second > base.number)) {
+    if (step > highest->second) {
+      give_back_ticket();
+      return revisit_.reset();
+    }
+    if (base.save == 0 || step > base.number) return resume_as(revisit.look);
+  }
+  const bool has_met = client_.last_barrier() != revisit.last_barrier;
+  if (has_met && (record->has_stale_part(step, revisit.last_barrier) ||
+                  (revisit.has_read_own_part && is_replaced(*record)))) {
+    return resume_as(revisit.look);
+  }
   if (revisit.has_read_own_part) {
     const PartWriters& writers = record->writers;
     const bool has_rival =
@@ -227,6 +247,10 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
     step->parts.push_back({part});
     is_stored = true;
     if (step->parts.size() < parts_) return true;
+    if (!survived_resets(*step)) {
+      state.drop(id);  // Made whole, it would push out a step that can be read.
+      return true;
+    }
     const PartWriters::Handles doubted = doubted_in(state);
     if (doubted.empty()) {
       state.make_whole(id, keep_);
@@ -237,6 +261,17 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
     return true;
   });
   return is_stored;
+}
+
+bool Checkpoints::survived_resets(SavedStep& step) {
+  if (parts_ == 1) return true;
+  const uint64_t losses = client_.crew()->losses();
+  if (std::exchange(step.losses, losses) == losses) return true;
+  {
+    const std::scoped_lock lock(mutex_);
+    losses_ = losses;
+  }
+  return has_all_parts(step);
 }
 
 // Established writers are doubted only if one is dead and its successor may have resumed already.

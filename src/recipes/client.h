@@ -3,12 +3,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "recipes/crew.h"
 #include "recipes/idle_looks.h"
 #include "recipes/unsettled_writes.h"
@@ -95,6 +97,9 @@ class Client {
   std::mutex& mutex_for(const std::string& key) {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
+  // Names the barrier that this process passed last. It is never 0.
+  [[nodiscard]] uint64_t last_barrier() const { return last_barrier_; }
+  void note_barrier(std::string_view name) { last_barrier_ = hash_of(name) | 2; }
   IdleLooks& idle_looks() { return idle_looks_; }
 
  private:
@@ -109,6 +114,7 @@ class Client {
 
   UnsettledWrites unsettled_;
   IdleLooks idle_looks_;
+  std::atomic<uint64_t> last_barrier_ = 1;
   std::array<std::mutex, 16> key_mutexes_;
 };
 

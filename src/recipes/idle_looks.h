@@ -32,11 +32,24 @@ class IdleLooks {
     if (entry != by_name_.end() && look.count > entry->second.count) entry->second = look;
   }
 
+  // The last ticket for each name on which this process has not gone on to put. 0 forgets it.
+  void hold(const std::string& name, uint64_t ticket) {
+    const std::scoped_lock lock(mutex_);
+    held_.erase(name);
+    if (ticket != 0 && by_name_.contains(name)) held_[name] = ticket;
+  }
+
+  std::map<std::string, uint64_t> take_held() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(held_, {});
+  }
+
  private:
   static constexpr size_t kMostNames = 65536;
 
   std::mutex mutex_;
   std::map<std::string, IdleLook> by_name_;
+  std::map<std::string, uint64_t> held_;
 };
 
 }  // namespace holdfast::core

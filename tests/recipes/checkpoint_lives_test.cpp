@@ -85,6 +85,14 @@ class Play {
 
   // New processes that follow the manual get on, whatever has happened.
   void check_progress() {
+    // A life whose processes resumed from an older step may cost the next one a refusal.
+    if (std::ranges::any_of(roles_, [&](const Role& role) {
+          return role.puts > 0 && role.base < latest_ && role.life > newest_saver_;
+        })) {
+      ModelProcess first(job_, parts_);
+      const int64_t from = first.latest();
+      for (uint32_t part = parts_; part-- > 0;) first.put(from + 1, part, {98, from});
+    }
     std::deque<ModelProcess> fresh;
     int64_t base = 0;
     for (uint32_t part = 0; part < parts_; ++part) base = fresh.emplace_back(job_, parts_).latest();

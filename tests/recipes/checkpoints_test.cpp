@@ -88,8 +88,20 @@ TEST_F(SavedModel, AFirstStepIsTakenBackOnceItsWriterShowsThatItWasARestart) {
   ModelProcess restarted(job_, 2);
   restarted.latest();
   restarted.put(1, 1, {2});
-  EXPECT_EQ(restarted.put(1, 0, {2}), Status::kConflict);
-  EXPECT_EQ(restarted.latest(), 0);
+  EXPECT_EQ(restarted.put(1, 0, {2}), Status::kOk);
+  EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 2));
+}
+
+TEST_F(SavedModel, ASlowStarterThatResumedFromALaterStepIsTold) {
+  auto old = start();
+  save(old, 1, 1);
+  ModelProcess early(job_, 2);
+  early.latest();
+  save(old, 2, 1);
+  EXPECT_EQ(early.put(3, 0, {2}), Status::kOk);
+  ModelProcess late(job_, 2);
+  late.latest();
+  EXPECT_EQ(late.put(3, 1, {2}), Status::kConflict);
 }
 
 TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
