@@ -8,7 +8,8 @@ Rank: 1. Status: fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `case
 
 **Cause.** Nothing compared what the handles of one life had resumed from.
 
-**Fix.** Each writer records the save that it resumed from. If two differ, the life ends with `Conflict` before any step of it is whole. `member.f90`
+**Fix.** Each writer records the save that it resumed from. If two differ, all get `Conflict` before any step is whole. They stay listed as writers: when the life was
+ended instead, its slow starters joined an empty record, and the next life filled their gaps. `checkpoints_under_fire` showed that mix in 2 of 6 runs. `member.f90`
 looks until its processes agree, and so gives a calm run's bits. The unit test fails on the old code.
 
 **Cost, limits and options.** The processes can still be *given* different steps: the first look cannot be told from a poller's, nor the second from a

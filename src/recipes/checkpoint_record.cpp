@@ -133,8 +133,7 @@ const SavedStep* CheckpointRecord::holder_of(StepId id, uint32_t part) const {
 bool CheckpointRecord::admits(const PartWriter& newcomer, uint32_t part) const {
   if (writers.in_the_way(newcomer, part) != PartWriters::Handles{}) return false;
   if (writers.find(newcomer.handle) != nullptr) return true;
-  return !writers.resumed_apart_from(newcomer.look) &&
-         !(newcomer.look.follows_another && has_stale_parts());
+  return !newcomer.look.follows_another || !has_stale_parts();
 }
 
 bool CheckpointRecord::has_stale_parts() const {

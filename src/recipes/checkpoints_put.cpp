@@ -111,6 +111,9 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
     record.update([&](CheckpointRecord& state) { return enter(state, newcomer, step, part); });
   }
   has_joined_ = true;
+  // They stay the writers of their parts. Otherwise the next life could fill the gaps of this one.
+  if (record->writers.resumed_apart_from(record->writers.find(handle_)->look))
+    refuse(kResumedApart);
   return record->lacking(step, part)->id;
 }
 
@@ -208,27 +211,23 @@ PartWriter Checkpoints::as_newcomer(const Record& record) {
 // Removes what keeps the newcomer from joining, and erases it. That is a write of its own, as it
 // needs no room and makes some. Returns whether there was nothing to remove.
 bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t part) {
-  std::string_view refusal;
+  bool is_refused = false;
   const bool has_removed = record.update([&](CheckpointRecord& state) {
-    refusal = {};
+    is_refused = false;
     if (state.admits(newcomer, part)) return false;
     const std::optional<PartWriters::Handles> earlier = state.writers.in_the_way(newcomer, part);
     if (!earlier) {
-      refusal = kReplaced;
+      is_refused = true;
       return false;
     }
     if (!earlier->empty()) {
       state.replace(*earlier, client_.random());
-    } else if (state.writers.resumed_apart_from(newcomer.look)) {
-      refusal = kResumedApart;
-      state.replace(state.writers.all(), client_.random());
-      state.writers.outdate(newcomer.look.at);
     } else {
       state.drop_stale_parts(client_.random());
     }
     return true;
   });
-  if (!refusal.empty()) refuse(refusal);
+  if (is_refused) refuse(kReplaced);
   erase_dropped(record);
   return !has_removed;
 }

@@ -104,6 +104,24 @@ TEST_F(SavedModel, ASlowStarterThatResumedFromALaterStepIsTold) {
   EXPECT_EQ(late.put(3, 1, {2}), Status::kConflict);
 }
 
+TEST_F(SavedModel, ALifeWithNoBarrierDoesNotFillTheGapsOfOneThatResumedApart) {
+  ModelProcess reader(job_, 3, {}, 0);
+  ModelProcess old(job_, 3);
+  ModelProcess early(job_, 3);
+  old.latest();
+  early.latest();
+  for (uint32_t part = 0; part < 3; ++part) old.put(1, part, {1});
+  early.put(1, 0, {2});
+  const auto start_and_put = [&](uint32_t part, int64_t life) {
+    ModelProcess process(job_, 3);
+    return process.put(process.latest() + 1, part, {life});
+  };
+  EXPECT_EQ(start_and_put(1, 2), Status::kConflict);
+  EXPECT_EQ(start_and_put(2, 2), Status::kConflict);
+  for (uint32_t part = 0; part < 3; ++part) EXPECT_EQ(start_and_put(part, 3), Status::kOk);
+  EXPECT_THAT(reader.lives_in(2), ElementsAre(3, 3, 3));
+}
+
 TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
   auto model = start();
   save(model, 1, 1);
