@@ -15,3 +15,5 @@ handed out. The unit tests fail on the old code.
 **Cost, limits and options.** A mark in the ledger's header was the first idea, but the header can be lost too. The check reads whole steps, in each
 process that finds them unchecked, and on a snapshot always. A guest's view can be a second old. Not handled: a lost header in a job of another size
 than the one that opened the ledger, which would derive another page size.
+
+A tester also saw, and nobody has followed up: a retired ledger whose header was reset gives a progress of 0, and hands its tasks out again if its seals went too.
