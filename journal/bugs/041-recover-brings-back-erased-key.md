@@ -18,4 +18,4 @@ for its flag if the survivors' view does not show how that request ended. The ca
 were unavailable. Asking for the flag whenever the dead held a copy would ask after every loss of the larger of two domains, and users would
 learn to give it.
 
-**Cost.** A list goes thin 0.1 s later, and not while the directory cannot be written.
+**Cost.** A list goes thin 0.1 s later, and not while the directory cannot be written, unless its holders are [known to be gone](170-full-directory-keeps-range-down.md).

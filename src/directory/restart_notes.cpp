@@ -89,6 +89,12 @@ void note_thinning(const std::string& directory, const Secret& job, const Thinni
              "");
 }
 
+void note_lost_notes(const std::string& directory, const Secret& job) {
+  std::error_code ignored;  // Writing the note gives the reason.
+  fs::create_directories(directory, ignored);
+  note_thinning(directory, job, {RangeId{}, Generation{UINT32_MAX}});
+}
+
 std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job) {
   std::vector<Thinning> thinnings;
   for (const Note& note : notes_in(folder_of(directory, job))) {

@@ -21,4 +21,8 @@ std::vector<Restart> processes_on_record(const std::string& directory, const Sec
 void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning);
 std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job);
 
+// Notes that others may have been deleted. It reads as a thinning that no view ever settles, so
+// `recover` no longer takes the lack of a note for proof.
+void note_lost_notes(const std::string& directory, const Secret& job);
+
 }  // namespace holdfast::core

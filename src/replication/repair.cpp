@@ -229,7 +229,10 @@ void Repair::thin_if_no_room() {
     // The dead may be behind a firewall, and outlive this rank. `recover` must then know that they
     // could have missed erases.
     constexpr Duration kRecordPoll = milliseconds(100);
-    if (!context.host.put_on_record({term_.range, term_.generation})) {
+    const bool may_return = std::ranges::any_of(view.range(term_.range).holders, [&](Member who) {
+      return !view.is_up(who) && !view.is_gone(who) && !context.has_exited(who);
+    });
+    if (may_return && !context.host.put_on_record({term_.range, term_.generation})) {
       plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
       return;
     }

@@ -30,7 +30,9 @@ bool RollCall::council_is_gone() const {
 
 bool RollCall::can_skip(Rank rank) const {
   const View& view = *context_.view;
-  return (view.state(rank).finished && !view.is_up(rank)) || context_.has_exited(view.member(rank));
+  const RankState& state = view.state(rank);
+  return (state.finished && !view.is_up(rank)) || state.is_drained_out() ||
+         context_.has_exited(view.member(rank));
 }
 
 bool RollCall::is_first() const {
