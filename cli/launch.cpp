@@ -2,6 +2,7 @@
 #include "tools/batch/script.h"
 #include "tools/batch/task.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/say.h"
 
 namespace holdfast::cli {
 namespace {
@@ -20,6 +21,7 @@ core::Duration from_seconds(double seconds) {
 
 int launch(const Arguments& arguments) {
   tools::block_warning_signals();
+  tools::outlive_failed_output();
   if (arguments.member) return tools::run_member(arguments.board, *arguments.member);
   if (!arguments.board.empty()) return tools::run_task(arguments.board);
   tools::Orders orders = arguments.orders;

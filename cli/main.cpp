@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "holdfast/holdfast.h"
 #include "tools/system/files.h"
+#include "tools/system/say.h"
 
 namespace {
 
@@ -87,6 +88,6 @@ int main(int argc, char** argv) try {
   holdfast::tools::checked(std::fflush(stdout), "cannot write the output");
   return code;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "holdfast: {}\n", error.what());
+  holdfast::tools::say("holdfast: {}\n", error.what());
   return 1;
 }

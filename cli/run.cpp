@@ -7,6 +7,7 @@
 #include "tools/launcher/respawn.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/say.h"
 
 namespace holdfast::cli {
 namespace {
@@ -49,7 +50,7 @@ class Respawner {
     if (exit.ok() || !notes_.may_restart(exit.rank.value) || !budgets_[exit.rank].spend(code)) {
       return false;
     }
-    fmt::print(stderr, "holdfast: {}; restarting it\n", to_text(exit));
+    tools::say("holdfast: {}; restarting it\n", to_text(exit));
     notes_.note_restarting(exit.rank.value);
     restarted_for_.insert_or_assign(exit.rank, exit);
     job_.restart(exit.rank);
@@ -74,8 +75,7 @@ class Respawner {
   [[nodiscard]] tools::Exit what_counts(const tools::Exit& exit) const {
     const auto found = latecomers_.find(exit.rank);
     if (found == latecomers_.end() || exit.ok()) return exit;
-    fmt::print(stderr, "holdfast: the job closed before rank {} could rejoin it\n",
-               exit.rank.value);
+    tools::say("holdfast: the job closed before rank {} could rejoin it\n", exit.rank.value);
     return found->second;
   }
 
@@ -104,11 +104,12 @@ struct Arguments {
 
 int run(const Arguments& arguments) {
   const auto& [options, quiet, respawns] = arguments;
+  tools::outlive_failed_output();
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::Job job(options);
   if (!quiet) {
-    fmt::print(stderr, "holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
+    tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());
   }
   ExitCode code;
@@ -119,7 +120,7 @@ int run(const Arguments& arguments) {
     for (tools::Exit exit : job.reap(50ms)) {
       if (respawner && respawner->restarts(exit)) continue;
       if (respawner) exit = respawner->what_counts(exit);
-      if (!exit.ok()) fmt::print(stderr, "holdfast: {}\n", to_text(exit));
+      if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
       code.note(exit);
       start.note(exit);
     }

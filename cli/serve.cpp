@@ -10,6 +10,7 @@
 #include "peer/peer.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/say.h"
 #include "wire/codec.h"
 
 namespace holdfast::cli {
@@ -126,7 +127,7 @@ int serve(const Arguments& arguments) {
   const std::filesystem::path note = tools::JobNotes(arguments.dir).stop_note();
   for (Clock::time_point next_look; interrupts.take() == 0; std::this_thread::sleep_for(100ms)) {
     if (const std::optional<int> code = exit_code_if_out(store)) {
-      if (code != 0) fmt::print(stderr, "holdfast: the job has replaced rank {}\n", store.rank());
+      if (code != 0) tools::say("holdfast: the job has replaced rank {}\n", store.rank());
       leave_in_good_order(store);
       return *code;
     }

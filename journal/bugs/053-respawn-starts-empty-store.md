@@ -16,3 +16,8 @@ Under `--members` every member then starts again, also one that had finished, si
 which `open` already does.
 
 **Cost.** A job whose ranks all die goes back to its last snapshot. One with no snapshot now fails, where it used to go on with nothing.
+
+**What a later tester found in the fix.** Three gaps, each now closed and with a case in `cases.snapshots`.
+A job that died before its first save failed, though the snapshot that it started from was whole (`respawn_ignores_restore`).
+Ranks that all ended with an error had finished their job, so a launcher of the user's own restarted them into an empty store (`restart_after_errors_starts_empty`). A finished job now counts too, unless this life of rank 0 was in it.
+And with the record lost, nothing showed that there had been a store. Restarts then take their batch job's newest snapshot, and outside a batch job they refuse to guess.

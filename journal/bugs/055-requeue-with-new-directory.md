@@ -12,3 +12,5 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_with_new_dir_starts_empt
 in each run too. A requeued job that finds nothing says so. Its snapshot also overrides a `restore` option, which used to win over the variable. The old mark is still read, for a job that is requeued across an upgrade.
 
 **Cost.** `launch` makes `holdfast-JOBID` in the directory of submission even if `HOLDFAST_DIR` is set.
+
+**What a later tester found in the fix.** Bugs 158 and 159.

@@ -11,3 +11,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.old_run_overwrites_snapshots`, `s
 **Fix.** A requeued run [claims the series](../series.md) before it chooses its snapshot. An earlier run that sees the claim, or a later run's snapshot, neither saves nor removes. A save of its own that ends just too late is passed over.
 
 **Cost.** The old ranks run on, and log a failed save in each period.
+
+**What a later tester found in the fix.** An operator's copy of an earlier run's snapshot was passed over in silence, though it had been given the highest number
+(`cases.snapshots.newest_snapshot_is_skipped_after_requeue`). Only a snapshot that still has its own number is passed over now, and that is logged. See also bug 157.

@@ -22,3 +22,5 @@ given (`config/spelling`). It covers the seven settings whose absence can cost d
 **Test.** The case failed before the fix, and its control passed.
 
 **Cost.** A script's own variable, such as `HOLDFAST_RESTORE_FROM`, now fails `open` in runs that leave `HOLDFAST_RESTORE` unset.
+
+`holdfast launch` makes the check too, since the default series that it gives its ranks hid a misspelt one from them (`cases.snapshots.launch_hides_misspelt_series`).

@@ -62,6 +62,18 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
+void tell_launcher(const RankOptions& options, const LocalRank& rank, const SavePlan& plan) {
+  const RankConfig& config = options.config;
+  if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0) {
+    const LauncherMarks marks(config.dir);
+    marks.mark_opened({config.rank});
+    if (config.rank == 0) marks.mark_lived(plan.lineage.launch, restarts);
+  }
+  if (config.rank == 0 && !rank.rejoined() && !options.launch_notes.empty()) {
+    note_series(options.launch_notes, plan.lineage.launch, plan.series.directory);
+  }
+}
+
 std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChooser& outset) {
   try {
     return open_rank(config);
@@ -94,12 +106,12 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   SavePlan plan;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);
-    if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank});
     bool is_restoring = false;
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();
       is_restoring = peer.view().restoring();
     });
+    tell_launcher(options, *started, plan);
     if (is_restoring) {
       outset.find(plan.source)
           .run(*started, *started->layout(),

@@ -21,8 +21,8 @@ OutsetChooser::OutsetChooser(const RankOptions& options) : options_(options) {
   if (options.series.saves_itself()) fs::create_directories(options.series.directory, ignored);
   if (options.restore.empty()) return;
   const fs::path named = options.restore;
-  names_series_ = fs::absolute(named) == options.series.directory ||
-                  (is_directory(named, ignored) && !exists(named / kManifestName, ignored));
+  names_series_ = !exists(named / kManifestName, ignored) &&
+                  (fs::absolute(named) == options.series.directory || is_directory(named, ignored));
   if (!names_series_) named_.emplace(options.restore);
 }
 
@@ -55,11 +55,13 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     claim_series(series.directory, options_.system_job);
   }
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
-  if (const std::string path = dead ? newest_of(*dead) : as_told(); !path.empty()) {
-    const Restore restore = named_ && !dead ? *named_ : Restore(path);
+  const std::string resumed = dead ? to_resume(*dead) : "";
+  if (const std::string path = resumed.empty() ? as_told() : resumed; !path.empty()) {
+    const Restore restore =
+        named_ && resumed.empty() && path == options_.restore ? *named_ : Restore(path);
     if (!restore.problem().empty()) throw SnapshotError(restore.problem());
     outset.first_generation = restore.first_generation();
-    outset.plan.source = {restore.snapshot_id(), fs::absolute(path), dead.has_value()};
+    outset.plan.source = {restore.snapshot_id(), fs::absolute(path), !resumed.empty()};
   }
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
@@ -69,16 +71,41 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
 
 // Empty if the job is to start empty.
 std::string OutsetChooser::as_told() const {
-  if (!names_series_) return options_.restore;
+  std::error_code ignored;
+  if (!fs::is_directory(options_.restore, ignored)) return options_.restore;
+  // A series may have begun as a copy of one snapshot, which those in it then outdate.
   if (const auto newest = newest_in_series(options_.restore, {.log = options_.config.log})) {
     return *newest;
   }
-  std::error_code ignored;
+  if (!names_series_) return options_.restore;
   return fs::equivalent(options_.restore, options_.series.directory, ignored) ? ""
                                                                               : options_.restore;
 }
 
-std::string OutsetChooser::newest_of(const DeadJob& dead) const {
+// The ranks may all have failed before their first open, or the record may be lost.
+std::string OutsetChooser::to_resume_without_record() const {
+  const std::string& directory = options_.series.directory;
+  std::error_code ignored;
+  if (directory.empty() || fs::equivalent(options_.restore, directory, ignored)) return {};
+  const BatchJob& job = options_.system_job;
+  const auto may_be_its_own = [&](const SeriesEntry& entry) {
+    return entry.origin && entry.origin->lineage.batch_job == job;
+  };
+  const auto newest = newest_in_series(directory, {may_be_its_own, options_.config.log});
+  if (!newest || !job.id.empty()) return newest.value_or("");
+  throw SnapshotError(fmt::format(
+      "all ranks are restarts (HOLDFAST_RESTARTS), but no job is on record in {}, so {} may or may "
+      "not be theirs; start the job anew, with HOLDFAST_RESTORE to resume from it",
+      quoted_path(options_.config.dir), quoted_path(*newest)));
+}
+
+// Empty if these ranks are not there to take a store's place after all.
+std::string OutsetChooser::to_resume(const DeadJob& dead) const {
+  if (dead.launch == 0) return to_resume_without_record();
+  const LauncherMarks marks(options_.config.dir);
+  if (dead.has_finished && marks.has_lived(dead.launch, options_.config.restarts.value_or(0))) {
+    return {};
+  }
   const auto is_its_own = [&](const SeriesEntry& entry) {
     return (entry.origin && entry.origin->lineage.launch == dead.launch) ||
            (dead.snapshot_id != 0 && Restore(entry.path).snapshot_id() == dead.snapshot_id);
@@ -88,7 +115,11 @@ std::string OutsetChooser::newest_of(const DeadJob& dead) const {
     if (auto newest = newest_in_series(directory, {is_its_own, options_.config.log}))
       return *newest;
   }
-  LauncherMarks(options_.config.dir).mark_lost(dead.launch);
+  if (dead.snapshot_id != 0) {
+    std::string told = as_told();
+    if (Restore(told).snapshot_id() == dead.snapshot_id) return told;
+  }
+  marks.mark_lost(dead.launch);
   throw SnapshotError(
       "all ranks of the job have died with their data, and it has saved no snapshot to resume "
       "from. A restarted rank (HOLDFAST_RESTARTS) starts no empty store: start the job anew, with "
@@ -96,10 +127,10 @@ std::string OutsetChooser::newest_of(const DeadJob& dead) const {
 }
 
 Restore OutsetChooser::find(const RestoreSource& source) const {
-  Restore restore = source.is_resumed || options_.restore.empty() ? Restore(source.path)
-                    : named_
-                        ? *named_
-                        : Restore(fs::path(options_.restore) / fs::path(source.path).filename());
+  if (named_ && named_->snapshot_id() == source.id) return *named_;
+  Restore restore(source.is_resumed || options_.restore.empty()
+                      ? fs::path(source.path)
+                      : options_.restore / fs::path(source.path).filename());
   restore.expect(source.id);
   return restore;
 }
@@ -111,7 +142,7 @@ std::string OutsetChooser::describe(const RestoreSource& source) const {
         "lost",
         quoted_path(source.path));
   }
-  if (!names_series_) return {};
+  if (options_.restore.empty() || (named_ && named_->snapshot_id() == source.id)) return {};
   if (source.id != 0) return "the job resumes from " + quoted_path(source.path);
   return quoted_path(options_.restore) + " has no snapshot yet, so the job starts empty";
 }

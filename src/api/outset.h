@@ -23,7 +23,8 @@ class OutsetChooser {
 
  private:
   [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead) const;
-  [[nodiscard]] std::string newest_of(const DeadJob& dead) const;
+  [[nodiscard]] std::string to_resume(const DeadJob& dead) const;
+  [[nodiscard]] std::string to_resume_without_record() const;
   [[nodiscard]] std::string as_told() const;
 
   const RankOptions& options_;

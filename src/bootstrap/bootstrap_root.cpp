@@ -234,10 +234,10 @@ std::optional<DeadJob> BootstrapRoot::dead_job() const {
     return std::nullopt;
   }
   const std::optional<JobRecord> job = start_.directory.read_job();
-  if (!job || job->finished) return std::nullopt;
+  if (!job) return DeadJob{};
   const JobIdentity identity = job->identity.value_or(JobIdentity{meeting_.batch_job});
   if (identity.batch_job != meeting_.batch_job) return std::nullopt;
-  return DeadJob{job->launch().value, identity.snapshot_id};
+  return DeadJob{job->launch().value, identity.snapshot_id, job->finished};
 }
 
 Outset BootstrapRoot::choose_outset() {

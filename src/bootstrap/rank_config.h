@@ -17,10 +17,11 @@ class Peer;
 // It may throw.
 using AllGather = std::function<void(const void* mine, void* all, size_t bytes)>;
 
-// The store that a launcher's restarts were meant to rejoin, all of whose ranks have died.
+// The store that a launcher's restarts were meant to rejoin, none of whose ranks is left.
 struct DeadJob {
-  uint64_t launch = 0;
+  uint64_t launch = 0;       // 0 if there is no record, and so perhaps was no such store.
   uint64_t snapshot_id = 0;  // That it was launched from.
+  bool has_finished = false;
 };
 
 struct RankConfig {

@@ -153,6 +153,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   if ((series.given() || resume.given()) && is_launchers_store(read.config.dir, sources)) {
     if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
     if (resume.given()) read.restore = resume.text;
+    read.launch_notes = sources.variable(kLaunchNotesVariable).text;
   }
   return read;
 }

@@ -17,10 +17,13 @@ struct RankOptions {
   bool log = true;
   SeriesOptions series;
   BatchJob system_job;  // Whatever HOLDFAST_JOB says.
+  std::string launch_notes;
 };
 
-// What `holdfast launch` tells its ranks: where it saves a job that does not save itself, and the
-// snapshot from which a requeued job resumes, whatever else names one.
+// What `holdfast launch` tells its ranks: where it saves a job that does not save itself; the file
+// in which to note where the job saves; and the snapshot from which a requeued job resumes,
+// whatever else names one.
+inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 

@@ -10,6 +10,9 @@ namespace {
 constexpr const char* kMarksFolder = "holdfast.marks";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
+std::string lived_mark(uint64_t launch, uint32_t restarts) {
+  return fmt::format("lived.{:016x}.{}", launch, restarts);
+}
 std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", launch); }
 
 }  // namespace
@@ -35,7 +38,28 @@ void LauncherMarks::forget_opened(Rank rank) const {
   remove(directory_ / kMarksFolder / opened_mark(rank), ignored);
 }
 
+void LauncherMarks::mark_lived(uint64_t launch, uint32_t restarts) const {
+  mark(lived_mark(launch, restarts));
+}
+bool LauncherMarks::has_lived(uint64_t launch, uint32_t restarts) const {
+  return is_marked(lived_mark(launch, restarts));
+}
+
 void LauncherMarks::mark_lost(uint64_t launch) const { mark(lost_mark(launch)); }
 bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(launch)); }
+
+void note_series(const std::filesystem::path& file, uint64_t launch, const std::string& series) {
+  std::ofstream(file, std::ios::app) << fmt::format("{} {}", launch, series) << '\0';
+}
+
+std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem::path& file) {
+  std::vector<std::pair<uint64_t, std::string>> noted;
+  std::ifstream notes(file);
+  uint64_t launch = 0;
+  for (std::string series; notes >> launch && std::getline(notes.ignore(), series, '\0');) {
+    if (!notes.eof()) noted.emplace(noted.begin(), launch, series);
+  }
+  return noted;
+}
 
 }  // namespace holdfast::core

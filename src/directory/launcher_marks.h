@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "base/types.h"
 
-// Empty files in HOLDFAST_DIR by which restarted ranks tell their launcher how they fared.
+// Files in HOLDFAST_DIR by which ranks tell their launcher how they fared.
 // A failure to write or remove one is ignored.
 namespace holdfast::core {
 
@@ -17,6 +19,10 @@ class LauncherMarks {
   void forget_opened(Rank rank) const;
   [[nodiscard]] bool has_opened(Rank rank) const;
 
+  // This life of rank 0 has been in that launch, so a later store that it opens is meant to be new.
+  void mark_lived(uint64_t launch, uint32_t restarts) const;
+  [[nodiscard]] bool has_lived(uint64_t launch, uint32_t restarts) const;
+
   // All ranks of that launch have died, and it cannot be resumed. So restarts are of no use.
   void mark_lost(uint64_t launch) const;
   [[nodiscard]] bool is_lost(uint64_t launch) const;
@@ -27,5 +33,10 @@ class LauncherMarks {
 
   std::filesystem::path directory_;
 };
+
+// The file in which the stores of one `holdfast launch` note where they save, as the program may
+// have chosen another place than the batch script. Newest first, each with its launch.
+void note_series(const std::filesystem::path& file, uint64_t launch, const std::string& series);
+std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem::path& file);
 
 }  // namespace holdfast::core

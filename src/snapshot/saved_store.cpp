@@ -111,9 +111,7 @@ class SavedStore final : public Endpoint {
 
 std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path) {
   const std::filesystem::path directory = std::filesystem::absolute(path);
-  const bool is_one = std::filesystem::exists(directory / kManifestName);
-  return std::make_unique<SavedStore>(is_one ? directory
-                                             : newest_in_series(directory).value_or(directory));
+  return std::make_unique<SavedStore>(newest_in_series(directory).value_or(directory));
 }
 
 }  // namespace holdfast::core

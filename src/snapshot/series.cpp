@@ -158,8 +158,11 @@ void claim_series(const fs::path& directory, const BatchJob& job) {
       directory / fmt::format("{}{}{}", series_name(number), kPartialMark, unique_suffix());
   std::error_code error;
   create_directories(claim, error);
-  if (error) throw SnapshotError("create", claim, error);
-  write_origin(claim, {.lineage = {.batch_job = job}});
+  try {
+    write_origin(claim, {.lineage = {.batch_job = job}});
+  } catch (const SnapshotError&) {
+    discard_snapshot(claim);
+  }
 }
 
 }  // namespace holdfast::core

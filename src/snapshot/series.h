@@ -18,6 +18,7 @@ void trace_lineage(Lineage& lineage, const std::filesystem::path& directory,
                    const RestoreSource& source);
 
 // Stops the earlier runs of a requeued job, whose nodes may live on, from saving or removing there.
+// With no room for the claim the run must still start, and its first snapshot stops them instead.
 void claim_series(const std::filesystem::path& directory, const BatchJob& job);
 
 }  // namespace holdfast::core

@@ -14,9 +14,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kSeriesPrefix = "snapshot-";
 
-// An earlier run may finish a save just after a later one has claimed the series.
+// An earlier run may finish a save just after a later one has claimed the series. One that has
+// been given another number was put there on purpose.
 bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) {
-  return entry.origin && std::ranges::any_of(all, [&](const SeriesEntry& other) {
+  return entry.origin && entry.origin->number == entry.number &&
+         std::ranges::any_of(all, [&](const SeriesEntry& other) {
            return !other.is_partial && supersedes(other, entry.origin->lineage);
          });
 }
@@ -75,6 +77,9 @@ void check_whole(const fs::path& snapshot) {
 }
 
 std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {
+  const auto pass_over = [&](const SeriesEntry& entry, std::string_view why) {
+    if (search.log) search.log(fmt::format("passing over {}, {}", quoted_path(entry.path), why));
+  };
   std::string first_fault;
   const std::vector<SeriesEntry> entries = list_series(directory);
   for (const SeriesEntry& entry : entries) {
@@ -84,12 +89,12 @@ std::optional<fs::path> newest_in_series(const fs::path& directory, const Series
       if (search.wants && entry.origin_error) std::rethrow_exception(entry.origin_error);
       // One with no origin may have lost that with its other files, so it is checked first.
       check_whole(entry.path);
-      if (is_wanted() && !is_outdated(entry, entries)) return entry.path;
+      if (!is_wanted()) continue;
+      if (!is_outdated(entry, entries)) return entry.path;
+      pass_over(entry, "which a run saved after it had been requeued");
     } catch (const BrokenSnapshot& fault) {
       if (first_fault.empty()) first_fault = fault.what();
-      if (!search.log) continue;
-      search.log(fmt::format("passing over {}, which is not whole: {}", quoted_path(entry.path),
-                             fault.what()));
+      pass_over(entry, fmt::format("which is not whole: {}", fault.what()));
     }
   }
   if (first_fault.empty()) return std::nullopt;

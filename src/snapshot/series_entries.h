@@ -32,7 +32,7 @@ void check_whole(const std::filesystem::path& snapshot);
 
 struct SeriesSearch {
   std::function<bool(const SeriesEntry&)> wants;  // If unset, any will do.
-  std::function<void(std::string_view)> log;      // Hears of each broken one that is passed over.
+  std::function<void(std::string_view)> log;      // Hears of each one that is passed over.
 };
 
 // The newest whole snapshot there. Throws SnapshotError if a newer one cannot be read, or if the

@@ -93,11 +93,43 @@ TEST_F(Dispatch, EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot) {
   start(2);
   evidence.store.launch = 7;
   evidence.exit_codes[{true, 0, 0}] = 0;
+  evidence.rounds_since_failure[0] = 100;
   decide();
   EXPECT_EQ(roster.members[0].exit_code, 0);
   evidence.store.launch = 8;
   decide();
   EXPECT_THAT(roster.members, ElementsAre(MemberRun{1}, MemberRun{1}));
+}
+
+TEST_F(Dispatch, MembersWaitForTheirStoreToLoadItsSnapshot) {
+  start(2);
+  evidence.store = {.is_running = true, .is_loading = true, .launch = 7};
+  decide();
+  EXPECT_EQ(roster.launch, 0);
+  evidence.store.is_loading = false;
+  decide();
+  EXPECT_EQ(roster.launch, 7);
+}
+
+TEST_F(Dispatch, AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost) {
+  start(2);
+  evidence.exit_codes[{true, 1, 0}] = 0;
+  evidence.rounds_since_failure[1] = 100;
+  evidence.nodes["d"] = NodeHealth::kQuiet;
+  decide();
+  evidence.nodes["d"] = NodeHealth::kGone;
+  decide();
+  EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{.attempt = 1}));
+}
+
+TEST_F(Dispatch, AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem) {
+  for (const bool is_sound : {true, false}) {
+    start();
+    evidence.nodes["b"] = NodeHealth::kGone;
+    evidence.store = {.is_running = true, .is_sound = is_sound, .down = {2, 3}, .silent = {2, 3}};
+    decide();
+    EXPECT_EQ(std::ranges::count(roster.evicted, "b"), is_sound ? 1 : 0);
+  }
 }
 
 TEST_F(Dispatch, MembersFailIfTheirStoreNeverStarts) {

@@ -60,7 +60,7 @@ class Dispatcher {
   // back too, even one that has finished.
   void review_store() {
     const uint64_t launch = evidence_.store.launch;
-    if (launch == 0) return;
+    if (launch == 0 || evidence_.store.is_loading || evidence_.store.is_unreachable) return;
     const uint64_t before = std::exchange(roster_.launch, launch);
     if (before == 0 || before == launch || roster_.members.empty()) return;
     lines_.emplace_back("the store has resumed from a snapshot; restarting all members");
@@ -103,13 +103,17 @@ class Dispatcher {
     }
     lines_.push_back(
         fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
+    // Ranks that came back would shut their successors out. A last copy must be able to, though.
+    if (evidence_.store.is_sound && count_in(evidence_.store.silent, slot) > 0) {
+      roster_.evicted.push_back(slot.node);
+    }
     slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);
     if (!roster_.members.empty()) moved_members_.insert(index / roster_.slots_per_member());
   }
 
-  // MPI fails as soon as a node does. Only once all its nodes have reported since is the failure
-  // the member's own.
+  // MPI fails as soon as a node does, and srun may exit with 0 without a lost node's tasks. So an
+  // exit code is the member's own only once all its nodes have reported since.
   void review_member(uint32_t member) {
     MemberRun& run = roster_.members[member];
     if (run.exit_code) return;
@@ -117,18 +121,18 @@ class Dispatcher {
     const auto slots = std::span(roster_.slots).subspan(member * width, width);
     const std::optional<uint32_t> code = code_of({true, member, run.attempt});
     const auto since = evidence_.rounds_since_failure.find(member);
-    const bool failed_alone = code && since != evidence_.rounds_since_failure.end() &&
-                              since->second > kRoundsToJudge &&
-                              std::ranges::all_of(slots, [&](const Slot& slot) {
-                                return health_of(slot.node) == NodeHealth::kAnswering;
-                              });
-    if (code == 0) {
+    const bool ended_alone =
+        code && !moved_members_.contains(member) && since != evidence_.rounds_since_failure.end() &&
+        since->second > kRoundsToJudge && std::ranges::all_of(slots, [&](const Slot& slot) {
+          return health_of(slot.node) == NodeHealth::kAnswering;
+        });
+    if (code == 0 && ended_alone) {
       run.exit_code = 0;
-    } else if (roster_.launch == 0 && has_any_rank_ended()) {
+    } else if (roster_.launch == 0 && !evidence_.store.is_running && has_any_rank_ended()) {
       lines_.push_back(fmt::format("member {} has no store, as that did not start", member));
       run.exit_code = 1;
     } else if (const bool is_cut_short = std::ranges::any_of(slots, &Slot::is_lost);
-               is_cut_short || (code && !evidence_.can_start_steps)) {
+               is_cut_short || (code.value_or(0) != 0 && !evidence_.can_start_steps)) {
       if (evidence_.can_start_steps && evidence_.store.is_running && has_spare_to_come()) return;
       if (evidence_.may_requeue) {
         roster_.needs_nodes = true;
@@ -141,7 +145,7 @@ class Dispatcher {
     } else if (moved_members_.contains(member)) {
       lines_.push_back(fmt::format("restarting member {}", member));
       ++run.attempt;
-    } else if (failed_alone) {
+    } else if (ended_alone) {
       const bool gives_up = run.failures++ == kMostMemberFailures;
       lines_.push_back(fmt::format("member {} failed with code {}; {}", member, *code,
                                    gives_up ? "giving it up" : "restarting it"));

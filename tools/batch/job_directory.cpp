@@ -4,12 +4,12 @@
 #include <unistd.h>
 
 #include "config/options.h"
+#include "config/spelling.h"
 #include "directory/directory.h"
 #include "snapshot/series.h"
-#include "snapshot/series_entries.h"
 #include "snapshot/writer.h"
+#include "tools/batch/earlier_runs.h"
 #include "tools/system/files.h"
-#include "wire/codec.h"
 
 namespace holdfast::tools {
 namespace {
@@ -61,54 +61,31 @@ void refuse_if_in_use(const std::filesystem::path& path, const core::JobRecord& 
       id.empty() ? "another job" : "batch job " + id, path.native()));
 }
 
-// Returns where the job's runs have saved, latest first. The script may name a new directory in
-// each run, so the list is kept in the directory of submission, if that can be written.
-std::vector<std::string> remember_series(const core::BatchJob& job, const std::string& series) {
-  const std::filesystem::path folder =
+// One that the next run finds, even if it has another HOLDFAST_DIR.
+std::filesystem::path lasting_folder(const core::BatchJob& job,
+                                     const std::filesystem::path& within) {
+  std::filesystem::path folder =
       std::filesystem::absolute(core::process_environment("SLURM_SUBMIT_DIR")) /
       ("holdfast-" + job.id);
-  const std::filesystem::path list = folder / "series";
-  std::vector<std::string> all;
   try {
     make_own_directory(folder);
   } catch (const std::runtime_error&) {
-    return {series};
+    make_own_directory(folder = within);
   }
-  if (job.run > 1 && exists(list)) all = core::decode<decltype(all)>(read_file(list)).value_or(all);
-  if (!all.empty() && all.front() == series) return all;
-  std::erase(all, series);
-  all.insert(all.begin(), series);
-  try {
-    write_file(folder / "series.new", core::encode(all));
-    rename(folder / "series.new", list);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
-  }
-  return all;
-}
-
-// The newest snapshot that an earlier run of the job has saved. The last release recorded no
-// origins, and noted in `mark` which snapshot was there before the job.
-std::optional<std::filesystem::path> newest_of(const core::BatchJob& job, const std::string& series,
-                                               const std::filesystem::path& mark,
-                                               std::vector<std::string>& news) {
-  std::optional<uint64_t> before;
-  if (exists(mark)) {
-    before =
-        core::series_number(std::filesystem::path(read_file(mark)).filename().native()).value_or(0);
-  }
-  const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    return entry.origin ? entry.origin->lineage.batch_job.id == job.id
-                        : before && entry.number > *before;
-  };
-  return core::newest_in_series(
-      series, {is_its_own, [&](std::string_view line) { news.emplace_back(line); }});
+  return folder;
 }
 
 }  // namespace
 
-JobDirectory prepare_job_directory(const core::BatchJob& job) {
+JobDirectory prepare_job_directory(const core::BatchJob& job,
+                                   const std::vector<std::string>& command) {
   namespace fs = std::filesystem;
   const auto variable = core::process_environment;
+  // The ranks would not notice a misspelt HOLDFAST_SNAPSHOT_DIR, as they are given the default.
+  holdfast_options may_have_options = holdfast_default_options();
+  may_have_options.topology = may_have_options.domain = may_have_options.restore = "any";
+  may_have_options.copies = 1;
+  core::refuse_misspelt_settings(may_have_options, environ);
   const std::string named = variable("HOLDFAST_DIR");
   const fs::path parent = fs::absolute(named.empty() ? variable("SLURM_SUBMIT_DIR") : named);
   JobDirectory made{.run_name = job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id};
@@ -129,24 +106,28 @@ JobDirectory prepare_job_directory(const core::BatchJob& job) {
   if (is_default) make_own_directory(within);
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
+  EarlierRuns runs(lasting_folder(job, within), job, command);
+  const fs::path notes = made.path / fmt::format("launch-{}.{}.saves", made.run_name, runs.stage());
+  remove(notes);
+  runs.add({series.directory, notes});
+  made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
                       {core::kLaunchSeriesVariable, series.directory},
+                      {core::kLaunchNotesVariable, notes},
                       {core::kLaunchResumeVariable, ""}};
-  const std::vector<std::string> all_series = remember_series(job, series.directory);
   if (job.run == 1) return made;
 
-  for (const std::string& each : all_series) {
-    if (each == series.directory || fs::exists(each)) core::claim_series(each, job);
-    const auto newest = newest_of(job, each, within / "earlier-snapshot", made.news);
-    if (!newest) continue;
+  core::claim_series(series.directory, job);
+  if (const auto newest = runs.newest_snapshot(within / "earlier-snapshot", made.news)) {
     made.environment["HOLDFAST_RESTORE"] = made.environment[core::kLaunchResumeVariable] = *newest;
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
-    return made;
+  } else {
+    made.news.push_back(
+        fmt::format("the job has been requeued, but has saved no snapshot in {:?}; it starts from "
+                    "the beginning",
+                    series.directory));
   }
-  made.news.push_back(fmt::format(
-      "the job has been requeued, but has saved no snapshot in {:?}; it starts from the beginning",
-      series.directory));
   return made;
 }
 

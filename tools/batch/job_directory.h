@@ -14,13 +14,15 @@ struct JobDirectory {
   std::filesystem::path path;
   std::string run_name;                            // JOBID, or JOBID.N after N requeues.
   std::map<std::string, std::string> environment;  // For the ranks.
-  std::string store_job;                           // These two are as in Orders.
+  std::string series;
+  std::string store_job;  // These two are as in Orders.
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
 };
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if
 // it belongs to another user or another job's store runs in it.
-JobDirectory prepare_job_directory(const core::BatchJob& job);
+JobDirectory prepare_job_directory(const core::BatchJob& job,
+                                   const std::vector<std::string>& command);
 
 }  // namespace holdfast::tools

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -24,6 +25,16 @@ void cancel_steps_named(const std::string& name, const Orders& orders) {
       Errand(slurm_command({"scancel", "--signal=KILL", fields[1]})).await();
     }
   }
+}
+
+// srun takes a lone colon, wherever it stands, for the start of another program.
+std::vector<std::string> shielded_from_srun(const std::vector<std::string>& command) {
+  if (std::ranges::count(command, ":") == 0) return command;
+  std::string script = "exec";
+  for (const std::string& word : command) {
+    script += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", "'\\''"}}));
+  }
+  return {"/bin/sh", "-c", script};
 }
 
 // Returns whether it had to wait.
@@ -60,7 +71,7 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       fmt::format("--nodelist={}", fmt::join(nodes, ",")),
       fmt::format("--ntasks={}", width * orders->member_tasks_per_node),
       fmt::format("--ntasks-per-node={}", orders->member_tasks_per_node)};
-  words.insert(words.end(), orders->command.begin(), orders->command.end());
+  std::ranges::copy(shielded_from_srun(orders->command), std::back_inserter(words));
   Launch launch = step_launch(*orders, words);
   launch.environment["HOLDFAST_MEMBER"] = std::to_string(member);
   launch.environment["HOLDFAST_MEMBERS"] = std::to_string(roster->members.size());

@@ -43,6 +43,7 @@ class Noticeboard {
 
   // Flags that are raised once. `raise` is true for one caller.
   static constexpr const char* kScriptEnded = "script-ended";
+  static constexpr const char* kEnding = "ending";
   static constexpr const char* kRequeued = "requeued";
   [[nodiscard]] bool raise(const std::string& flag) const;
   [[nodiscard]] bool is_raised(const std::string& flag) const;

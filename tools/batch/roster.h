@@ -23,6 +23,7 @@ struct Orders {
   uint32_t restart_count = 0;
   std::string batch_node;
   bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.
+  std::string series;                     // Where to save a store that knows of no such place.
   std::string store_job;        // The ID of the batch job, as the store's record will have it.
   uint64_t earlier_launch = 0;  // That was on record before this one began.
   std::string input;            // The batch script's standard input, if that is a file.
@@ -30,8 +31,8 @@ struct Orders {
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, spares, members, respawns, requeues, lost_after, save_before, job,
-                  restart_count, batch_node, batch_node_manages_steps, store_job, earlier_launch,
-                  input, member_tasks_per_node, slurm_variables, period)
+                  restart_count, batch_node, batch_node_manages_steps, series, store_job,
+                  earlier_launch, input, member_tasks_per_node, slurm_variables, period)
 };
 
 // The ranks that began on one node, and where they run now.
@@ -66,7 +67,9 @@ struct Roster {
   bool needs_nodes = false;           // A member cannot go on until the job is requeued.
   std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
-  HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch)
+  std::vector<std::string> evicted;  // Nodes that must end their ranks, as a spare has them now.
+  HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
+                  evicted)
 
   [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }
   [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }

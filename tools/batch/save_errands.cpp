@@ -35,20 +35,21 @@ void SaveErrands::ask(Wish wish) {
   next_try_ = {};
 }
 
-void SaveErrands::follow() {
+void SaveErrands::follow(bool is_store_sound) {
   if (errand_ && errand_->exit_code()) {
     const bool is_done = errand_->exit_code() == 0;
     const std::string output(absl::StripTrailingAsciiWhitespace(errand_->output()));
     errand_.reset();
     next_try_ = Clock::now() + kErrandRetry;
-    is_requeueing_ ? on_requeued(is_done, output) : on_saved(is_done, output);
+    is_requeueing_ ? on_requeued(is_done, output) : on_saved(is_done, output, is_store_sound);
   }
   if (errand_ || !wish_ || Clock::now() < next_try_) return;
   is_requeueing_ = false;
-  errand_.emplace(Launch{{own_program(), "snapshot", "--dir", board_.job_directory()}});
+  errand_.emplace(Launch{{own_program(), "snapshot", "--dir", board_.job_directory()},
+                         {{"HOLDFAST_SNAPSHOT_DIR", series_}}});
 }
 
-void SaveErrands::on_saved(bool is_whole, const std::string& output) {
+void SaveErrands::on_saved(bool is_whole, const std::string& output, bool is_store_sound) {
   if (is_whole) {
     board_.announce(output);
   } else if (++failures_ <= kSavesBeforeRequeue || output != last_failure_) {
@@ -56,7 +57,10 @@ void SaveErrands::on_saved(bool is_whole, const std::string& output) {
   }
   last_failure_ = output;
   if (!wish_) return;
-  if (!is_whole && (!wish_->requeues_unsaved || failures_ < kSavesBeforeRequeue)) return;
+  // A sound store is never ended unsaved, as its file system may yet be mended.
+  const bool gives_up =
+      wish_->requeues_unsaved && !is_store_sound && failures_ >= kSavesBeforeRequeue;
+  if (!is_whole && !gives_up) return;
   if (!is_to_requeue()) return wish_.reset();
   is_requeueing_ = true;
   errand_.emplace(requeue_command(board_, job_, wish_->requeue_reason));

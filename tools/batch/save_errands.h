@@ -17,16 +17,16 @@ class SaveErrands {
   struct Wish {
     std::string occasion;
     std::string requeue_reason;  // If that is to follow the save.
-    // A job that could not be saved goes on for as long as it can, unless it cannot go on.
+    // Whether to requeue even if the store is too broken to be saved.
     bool requeues_unsaved = false;
   };
 
-  SaveErrands(Noticeboard board, std::string job)
-      : board_(std::move(board)), job_(std::move(job)) {}
+  SaveErrands(Noticeboard board, const Orders& orders)
+      : board_(std::move(board)), job_(orders.job), series_(orders.series) {}
 
   void ask(Wish wish);  // Takes the place of an earlier one.
   void call_off() { wish_.reset(); }
-  void follow();  // Call it every round.
+  void follow(bool is_store_sound);  // Call it every round.
 
   [[nodiscard]] bool is_to_requeue() const { return wish_ && !wish_->requeue_reason.empty(); }
   [[nodiscard]] bool was_refused_requeue() const;
@@ -34,11 +34,12 @@ class SaveErrands {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void on_saved(bool is_whole, const std::string& output);
+  void on_saved(bool is_whole, const std::string& output, bool is_store_sound);
   void on_requeued(bool is_granted, const std::string& output);
 
   Noticeboard board_;
   std::string job_;
+  std::string series_;
   std::optional<Wish> wish_;
   std::optional<Errand> errand_;
   bool is_requeueing_ = false;  // What errand_ does.

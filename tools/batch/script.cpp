@@ -16,6 +16,7 @@
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/say.h"
 
 namespace holdfast::tools {
 namespace {
@@ -132,11 +133,12 @@ class Script {
   }
 
   void prepare_directory(const std::string& id) {
-    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1});
+    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1}, orders_.command);
     directory_ = std::move(prepared.path);
     board_prefix_ = "launch-" + prepared.run_name;
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
+    orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
     orders_.earlier_launch = prepared.earlier_launch;
   }
@@ -154,8 +156,7 @@ class Script {
       }
       environment_["HOLDFAST_TOPOLOGY"] = file;
     } catch (const std::exception& error) {
-      fmt::print(stderr, "holdfast: using the default topology, not the partition's: {}\n",
-                 error.what());
+      say("holdfast: using the default topology, not the partition's: {}\n", error.what());
     }
   }
 
@@ -190,7 +191,7 @@ class Script {
     for (const std::string& node : failed) {
       if (std::erase_if(nodes_, [&](const auto& each) { return each.first == node; }) == 0)
         continue;
-      fmt::print(stderr, "Starting without {}.\n", node);
+      say("Starting without {}.\n", node);
       left_out_.push_back(node);
       // A spare takes its place, if there is one.
       if (orders_.spares > 0) {
@@ -259,7 +260,7 @@ class Script {
         return 128 + signal;
       }
       if (srun_ && srun_->exit_code()) {
-        fmt::print(stderr, "{}", srun_->output());
+        say("{}", srun_->output());
         return *srun_->exit_code();
       }
       if (Clock::now() < next_round) continue;
@@ -270,7 +271,7 @@ class Script {
         if (now && now->exit_code) return static_cast<int>(*now->exit_code);
         watch_start(start);
       } catch (const std::exception& error) {
-        fmt::print(stderr, "holdfast: {}\n", error.what());
+        say("holdfast: {}\n", error.what());
       }
     }
   }

@@ -19,6 +19,26 @@ constexpr core::Duration kEmptyStepInterval = 8s;
 // Without an answer from either the store or Slurm, which is asked twice meanwhile.
 constexpr core::Duration kCutOffAfter = 12s;
 
+bool every_range_serves(const core::ViewImage& view) {
+  const auto is_up = [&](core::Member who) {
+    const core::RankState& state = view.ranks.at(who.rank.value);
+    return state.incarnation == who.incarnation && state.standing == core::Standing::kUp;
+  };
+  return std::ranges::all_of(view.ranges, [&](const core::RangeState& range) {
+    return std::ranges::all_of(range.holders, is_up);
+  });
+}
+
+std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
+  std::set<uint32_t> ranks;
+  for (const Slot& slot : roster.slots) {
+    for (uint32_t seat = 0; slot.moves > 0 && seat < slot.ranks; ++seat) {
+      if (notes.has_opened(slot.first_rank + seat)) ranks.insert(slot.first_rank + seat);
+    }
+  }
+  return ranks;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster)
@@ -63,21 +83,19 @@ bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
 StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
   const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
-  if (!job || job->launch().value == orders_.earlier_launch ||
-      (job->identity && job->identity->batch_job.id != orders_.store_job)) {
+  if (!job || job->launch().value == orders_.earlier_launch) return {};
+  // Only another Slurm job's ID rules a store out. A wrapper may hide the ranks' own, or rename it.
+  const std::string owner = job->identity ? job->identity->batch_job.id : "";
+  if (!owner.empty() && owner != orders_.store_job &&
+      owner.find_first_not_of("0123456789") == std::string::npos) {
     return {};
   }
   const uint64_t launch = job->launch().value;
   if (launch != roster_.launch) store_.reset();
   if (job->finished) {
-    StoreNews news{.has_finished = true, .launch = launch};
-    for (const Slot& slot : roster_.slots) {
-      for (uint32_t seat = 0; slot.moves > 0 && seat < slot.ranks; ++seat) {
-        const uint32_t rank = slot.first_rank + seat;
-        if (JobNotes(directory).has_opened(rank)) news.restarted.insert(rank);
-      }
-    }
-    return news;
+    return {.has_finished = true,
+            .launch = launch,
+            .restarted = rejoined(roster_, JobNotes(directory))};
   }
   std::optional<core::ViewImage> view;
   try {
@@ -90,7 +108,10 @@ StoreNews Supervisor::ask_store() {
     store_.reset();
     return {.is_unreachable = true, .launch = launch};
   }
-  StoreNews news{.is_running = !view->closing, .launch = launch};
+  StoreNews news{.is_running = !view->closing,
+                 .is_loading = !view->restore.shares.empty(),
+                 .is_sound = every_range_serves(*view),
+                 .launch = launch};
   for (uint32_t rank = 0; rank < view->ranks.size(); ++rank) {
     const core::RankState& state = view->ranks[rank];
     if (state.is_down()) news.down.insert(rank);
@@ -135,6 +156,7 @@ Evidence Supervisor::gather() {
   evidence.may_requeue =
       orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
   suspects_ = is_news;
+  is_store_sound_ = evidence.store.is_sound;
   return evidence;
 }
 
@@ -197,7 +219,7 @@ bool Supervisor::run_round() {
   if (board_.is_claimed(roster_.term + 1)) return false;
   // First, as these need nothing from the job's directory.
   follow_slurm();
-  saves_.follow();
+  saves_.follow(is_store_sound_);
   const Evidence evidence = gather();
   if (evidence.store.has_finished && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
@@ -222,7 +244,7 @@ bool Supervisor::run_round() {
   for (const std::string& line : lines) board_.announce(line);
   const auto has_ended = [](const MemberRun& run) { return run.exit_code.has_value(); };
   if (!roster_.members.empty() && std::ranges::all_of(roster_.members, has_ended) &&
-      evidence.store.launch != 0 && evidence.store.launch != stopped_launch_ &&
+      evidence.store.launch == roster_.launch && roster_.launch != stopped_launch_ &&
       notes.ask_servers_to_stop()) {
     stopped_launch_ = evidence.store.launch;
   }

@@ -54,7 +54,8 @@ class Supervisor {
   bool is_near_limit_ = false;
   bool has_status_problem_ = false;
   bool suspects_ = false;  // Something is wrong, so Slurm is asked more often.
-  SaveErrands saves_{board_, orders_.job};
+  bool is_store_sound_ = true;
+  SaveErrands saves_{board_, orders_};
   Clock::time_point round_ended_ = Clock::now();
   std::optional<Errand> empty_step_;
   Clock::time_point next_empty_step_;

@@ -22,10 +22,13 @@ using core::Presence;
 
 constexpr core::Duration kTaskTick = 100ms;
 constexpr const char* kWaiting = "/waiting";
+constexpr const char* kEvicted = "/evicted";
 constexpr int kCannotRun = 127;
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
 constexpr uint32_t kRoundsToSucceed = 30;
+// A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
+constexpr core::Duration kObeysSignalWithin = 300s;
 
 uint32_t slurm_number(const char* name) {
   return static_cast<uint32_t>(std::stoul("0" + core::process_environment(name)));
@@ -41,11 +44,13 @@ class Task {
     for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
       try {
         if (interrupts_.take() == SIGTERM) on_terminated();
+        look_for_end();
         if (is_lead()) report();
         if (Clock::now() >= next_round && wants_roster()) {
           next_round = Clock::now() + time_to_next_round();
           run_round();
         }
+        if (!children_.empty() && Presence::exists(name_of(0) + kEvicted)) children_.clear();
         reap();
         end_latecomers();
       } catch (const std::exception& error) {
@@ -123,6 +128,9 @@ class Task {
     if (roster_->exit_code || is_terminated_) return;
     if (!has_slot_) take_slot();
     if (!is_lead()) return;
+    if (!evicted_ && std::ranges::count(roster_->evicted, node_) > 0) {
+      evicted_.emplace(name_of(0) + kEvicted);
+    }
     watch_other_tasks();
     if (!roster_->members.empty() && roster_->launch != 0) follow_members();
     // Each further wait allows for a successor that claimed its term and then failed too.
@@ -244,28 +252,45 @@ class Task {
     if (interrupts_.take() == SIGTERM) on_terminated();
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
            !is_terminated_ && code != 0 &&
+           !(signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin) &&
            JobNotes(board_.job_directory()).may_restart(child.ending.number) &&
            child.budget.spend(code);
   }
 
-  // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
+  // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
+  // that one of them is there, and tell the others if the job is ending.
   void on_terminated() {
-    if (is_terminated_ || !is_lead() || !roster_) {
-      is_terminated_ = true;
+    signalled_at_ = Clock::now();
+    is_terminated_ = is_terminated_ || !roster_;
+    if (is_terminated_ || !is_lead()) return;
+    const std::vector<Slot>& slots = roster_->slots;
+    if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
+        node_ != slots[slots.size() / 4].node) {
       return;
     }
-    // A few nodes ask, far apart, so that one of them is there.
-    const std::vector<Slot>& slots = roster_->slots;
-    const bool asks = supervisor_ || node_ == slots.back().node ||
-                      node_ == slots[slots.size() / 2].node ||
-                      node_ == slots[slots.size() / 4].node;
-    const auto output = asks ? Errand(status_query(orders_.job)).await(10s) : std::nullopt;
-    const std::optional<JobStatus> status = parse_status(output.value_or(""));
+    const std::optional<JobStatus> status = ask_slurm();
+    if (!status || status->state == "RUNNING") return;
     is_terminated_ = true;
-    if (status && status->has_lost_script() && orders_.restart_count < kMostRequeues &&
+    // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
+    if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
         board_.raise(Noticeboard::kRequeued)) {
       requeue(board_, orders_, "Slurm has ended the job with its batch script");
     }
+    static_cast<void>(board_.raise(Noticeboard::kEnding));
+  }
+
+  [[nodiscard]] std::optional<JobStatus> ask_slurm() const {
+    return parse_status(Errand(status_query(orders_.job)).await(10s).value_or(""));
+  }
+
+  void look_for_end() {
+    if (is_terminated_ || !signalled_at_ || Clock::now() > *signalled_at_ + kObeysSignalWithin ||
+        Clock::now() < next_look_for_end_) {
+      return;
+    }
+    next_look_for_end_ = Clock::now() + orders_.period;
+    is_terminated_ =
+        board_.is_raised(Noticeboard::kEnding) || board_.is_raised(Noticeboard::kScriptEnded);
   }
 
   // If the script is alive after all, it sees the end too, and its exit ends this task.
@@ -277,6 +302,7 @@ class Task {
     // If Slurm is ending the job already, it may be to requeue it.
     if (interrupts_.take() == SIGTERM) on_terminated();
     if (is_terminated_ || board_.is_raised(Noticeboard::kScriptEnded)) return;
+    if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") return;
     board_.announce(fmt::format(
         "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
         *roster_->exit_code));
@@ -292,6 +318,7 @@ class Task {
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
   const Presence presence_{name_of(seat_)};
   std::optional<Presence> waiting_;
+  std::optional<Presence> evicted_;
   std::set<uint32_t> seen_seats_;
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
@@ -304,7 +331,9 @@ class Task {
   Clock::time_point next_look_for_latecomers_;
   std::filesystem::file_time_type roster_touched_;
   bool has_slot_ = false;
-  bool is_terminated_ = false;
+  std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
+  Clock::time_point next_look_for_end_;
+  bool is_terminated_ = false;  // Slurm is ending the job.
   std::string last_error_;
 };
 

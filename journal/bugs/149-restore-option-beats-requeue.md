@@ -1,0 +1,13 @@
+# After a requeue, `open`'s `restore` option took the job back to its first snapshot
+
+Rank: 1. Status: fixed. Tests: `cases.operator.restore_option_beats_requeue`.
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** `launch` said that it resumed, and the job was back at step 0.
+
+**Cause.** An option beats a variable.
+
+**Fix.** `launch` names the snapshot in a variable of its own too, which beats the option for the store in its directory.
+
+**Cost.** None is known.

@@ -1,0 +1,16 @@
+# A lost node that returned shut its spare's rank out, and was then killed
+
+Rank: 1. Status: fixed. Tests: `cases.operator.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** The cable was mended while the spare's program was loading. That was refused as a duplicate, and nobody waited for the old process.
+
+**Cause.** A move did not end the old ranks.
+
+**Fix.** The roster names a replaced node, whose tasks then kill their ranks. That is done only if every range serves without it, as it may otherwise hold a last copy.
+In that case, or if the node has been without the file system too and its ranks return first, the spare's rank can still be refused. The job then fails with that rank's code.
+
+**What was tried or considered.** Moving the ranks back fails if some of a node's ranks have been replaced and others have returned.
+
+**Cost.** None is known.
