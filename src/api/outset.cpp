@@ -10,6 +10,7 @@ namespace holdfast::core {
 namespace {
 
 namespace fs = std::filesystem;
+using Reason = RestoreSource::Reason;
 
 // What ranks that name a series agree on. The ID of a snapshot is odd.
 constexpr uint64_t kNewestInSeries = 2;
@@ -55,18 +56,28 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     claim_series(series.directory, options_.system_job);
   }
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
-  const std::string resumed = dead ? to_resume(*dead) : "";
-  if (const std::string path = resumed.empty() ? as_told() : resumed; !path.empty()) {
-    const Restore restore =
-        named_ && resumed.empty() && path == options_.restore ? *named_ : Restore(path);
+  if (RestoreSource source = choose_source(dead); !source.path.empty()) {
+    const bool is_named =
+        named_ && source.reason == Reason::kNamed && source.path == options_.restore;
+    const Restore restore = is_named ? *named_ : Restore(source.path);
     if (!restore.problem().empty()) throw SnapshotError(restore.problem());
     outset.first_generation = restore.first_generation();
-    outset.plan.source = {restore.snapshot_id(), fs::absolute(path), !resumed.empty()};
+    outset.plan.source = {restore.snapshot_id(), fs::absolute(source.path), source.reason};
   }
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
   }
   return outset;
+}
+
+RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) const {
+  if (std::string path = dead ? to_resume(*dead) : ""; !path.empty()) {
+    return {.path = std::move(path), .reason = Reason::kStoreDied};
+  }
+  if (!options_.launch_resume.empty() && noted_series(options_.launch_notes).empty()) {
+    return {.path = options_.launch_resume, .reason = Reason::kRequeued};
+  }
+  return {.path = as_told()};
 }
 
 // Empty if the job is to start empty.
@@ -116,8 +127,9 @@ std::string OutsetChooser::to_resume(const DeadJob& dead) const {
       return *newest;
   }
   if (dead.snapshot_id != 0) {
-    std::string told = as_told();
-    if (Restore(told).snapshot_id() == dead.snapshot_id) return told;
+    for (const std::string& path : {options_.launch_resume, as_told()}) {
+      if (!path.empty() && Restore(path).snapshot_id() == dead.snapshot_id) return path;
+    }
   }
   marks.mark_lost(dead.launch);
   throw SnapshotError(
@@ -128,7 +140,7 @@ std::string OutsetChooser::to_resume(const DeadJob& dead) const {
 
 Restore OutsetChooser::find(const RestoreSource& source) const {
   if (named_ && named_->snapshot_id() == source.id) return *named_;
-  Restore restore(source.is_resumed || options_.restore.empty()
+  Restore restore(source.reason != Reason::kNamed || options_.restore.empty()
                       ? fs::path(source.path)
                       : options_.restore / fs::path(source.path).filename());
   restore.expect(source.id);
@@ -136,7 +148,7 @@ Restore OutsetChooser::find(const RestoreSource& source) const {
 }
 
 std::string OutsetChooser::describe(const RestoreSource& source) const {
-  if (source.is_resumed) {
+  if (source.reason == Reason::kStoreDied) {
     return fmt::format(
         "all ranks had died, so the job resumes from {}; what it stored after that snapshot is "
         "lost",

@@ -23,6 +23,7 @@ class OutsetChooser {
 
  private:
   [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead) const;
+  [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
   [[nodiscard]] std::string to_resume(const DeadJob& dead) const;
   [[nodiscard]] std::string to_resume_without_record() const;
   [[nodiscard]] std::string as_told() const;

@@ -76,17 +76,23 @@ BatchJob read_batch_job(const Sources& sources) {
   return {job.text == kNoBatchJob ? "" : job.as_name()};
 }
 
-// A member of an ensemble counts its own restarts, which say nothing about a store that it opens.
-std::optional<uint32_t> read_restarts(const Sources& sources) {
-  const Setting restarts = sources.variable("HOLDFAST_RESTARTS");
-  if (!restarts.given() || sources.variable("HOLDFAST_MEMBER").given()) return std::nullopt;
-  return restarts.as_number(0, kMostRequeues);
-}
-
 // What the launcher says is about the store in its own directory, and not about another.
 bool is_launchers_store(const std::string& dir, const Sources& sources) {
   std::error_code ignored;
   return std::filesystem::equivalent(dir, sources.variable("HOLDFAST_DIR").text, ignored);
+}
+
+// Nothing for a store that is not the one which the launcher restarts this process for: that of an
+// ensemble's member, or one of another size in another directory.
+std::optional<uint32_t> read_restarts(const RankConfig& config, const Sources& sources) {
+  const Setting restarts = sources.variable("HOLDFAST_RESTARTS");
+  const Setting size = sources.variable("HOLDFAST_SIZE");
+  const bool is_private = size.given() && size.text != std::to_string(config.size) &&
+                          !is_launchers_store(config.dir, sources);
+  if (!restarts.given() || is_private || sources.variable("HOLDFAST_MEMBER").given()) {
+    return std::nullopt;
+  }
+  return restarts.as_number(0, kMostRequeues);
 }
 
 void read_budgets(const holdfast_options& options, const Sources& sources, RankConfig& config) {
@@ -144,7 +150,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
       sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
-  config.restarts = read_restarts(sources);
+  config.restarts = read_restarts(config, sources);
   RankOptions read{std::move(config), sources.text("restore", options.restore).text,
                    sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
                    series_options(environment), read_system_job(sources)};
@@ -152,7 +158,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   const Setting resume = sources.variable(kLaunchResumeVariable);
   if ((series.given() || resume.given()) && is_launchers_store(read.config.dir, sources)) {
     if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
-    if (resume.given()) read.restore = resume.text;
+    read.launch_resume = resume.text;
     read.launch_notes = sources.variable(kLaunchNotesVariable).text;
   }
   return read;

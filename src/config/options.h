@@ -18,11 +18,12 @@ struct RankOptions {
   SeriesOptions series;
   BatchJob system_job;  // Whatever HOLDFAST_JOB says.
   std::string launch_notes;
+  std::string launch_resume;
 };
 
 // What `holdfast launch` tells its ranks: where it saves a job that does not save itself; the file
-// in which to note where the job saves; and the snapshot from which a requeued job resumes,
-// whatever else names one.
+// in which to note where the job saves; and the snapshot from which a requeued job's first
+// store resumes, whatever else names one.
 inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";

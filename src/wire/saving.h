@@ -38,10 +38,12 @@ struct Lineage {
 
 // The snapshot that a job was launched from.
 struct RestoreSource {
-  uint64_t id = 0;          // 0 for none.
-  std::string path;         // As rank 0 sees it.
-  bool is_resumed = false;  // It takes the place of HOLDFAST_RESTORE, as the last store died.
-  HOLDFAST_FIELDS(id, path, is_resumed)
+  // For any but the first, it takes the place of the one that the ranks name.
+  enum class Reason : uint8_t { kNamed, kRequeued, kStoreDied, kLast = kStoreDied };
+  uint64_t id = 0;   // 0 for none.
+  std::string path;  // As rank 0 sees it.
+  Reason reason = Reason::kNamed;
+  HOLDFAST_FIELDS(id, path, reason)
 };
 
 // Rank 0 decides this at the launch, for all ranks and for their restarts.
