@@ -268,6 +268,14 @@ class Membership::Roles {
     context_.host.complete(id, {report ? Status::kOk : Status::kInvalid});
   }
 
+  void on_await(CallId id, const Call& call) {
+    for (const Member who :
+         decode_value<std::vector<Member>>(call.value).value_or(std::vector<Member>{})) {
+      if (context_.view->is_current(who)) sightings_.on_heard(who);
+    }
+    context_.host.complete(id, {});
+  }
+
   void on_stop(CallId id) {
     council_client_.request({.stops = {context_.self}});
     context_.host.complete(id, {});
@@ -429,6 +437,7 @@ void Membership::on_call(CallId id, Call&& call) {
   if (call.op == Op::kLoaded && !roles.replaced()) return roles.on_loaded(id, call);
   if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
   if (call.op == Op::kSaved) return roles.on_saved(id, call);
+  if (call.op == Op::kAwait) return roles.on_await(id, call);
   if (call.op == Op::kStop) return roles.on_stop(id);
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
   if (call.op == Op::kDrain) return roles.drains_.on_call(id, call);

@@ -40,6 +40,7 @@ class Peer::Parts final : private RouterHost {
       case Op::kDrain:
       case Op::kLoaded:
       case Op::kSaved:
+      case Op::kAwait:
       case Op::kStop:
       case Op::kClose:
       case Op::kLeave:

@@ -50,8 +50,9 @@ enum class Op : uint8_t {
   kDrain,    // `value` is a Drain; kOk once a view has granted it, kConflict if one rules it out.
   kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
   kSaved,    // `value` is a SaveReport for the council; returns at once.
-  kStop,     // Asks the council to tell every `holdfast serve` to close; returns at once.
-  kClose,    // Returns once the view is closing; kTimeout after `timeout`.
+  kAwait,  // `value` lists suspended Members that a launcher will restart; the job waits for them.
+  kStop,   // Asks the council to tell every `holdfast serve` to close; returns at once.
+  kClose,  // Returns once the view is closing; kTimeout after `timeout`.
   // Returns once this rank has handed over all that it holds, or the job has closed. With
   // `argument` kAfterError it may return sooner, but never with a last copy.
   kLeave,

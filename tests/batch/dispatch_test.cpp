@@ -132,6 +132,21 @@ TEST_F(Dispatch, AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem) {
   }
 }
 
+TEST_F(Dispatch, TheStoreIsKeptOpenForARankThatASpareWillRun) {
+  start();
+  evidence.store = {.is_running = true, .down = {2, 3}, .silent = {2, 3}, .absent = {3}};
+  decide();
+  EXPECT_THAT(roster.awaited, ElementsAre(3));
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  decide();
+  EXPECT_THAT(roster.spares, IsEmpty());
+  EXPECT_THAT(roster.awaited, ElementsAre(3));
+  exit_ranks({0, 1, 4, 5, 6, 7});
+  evidence.store = {.has_finished = true};
+  decide();
+  EXPECT_EQ(roster.exit_code, 1) << "the store has closed without it after all";
+}
+
 TEST_F(Dispatch, MembersFailIfTheirStoreNeverStarts) {
   start(2);
   evidence.store = {};

@@ -18,6 +18,7 @@ class Dispatcher {
     review_store();
     for (size_t index = 0; index < roster_.slots.size(); ++index) review_slot(index);
     for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
+    if (evidence_.store.is_running && roster_.members.empty()) review_awaited();
     roster_.exit_code = exit_code();
     return std::move(lines_);
   }
@@ -154,10 +155,34 @@ class Dispatcher {
     }
   }
 
+  void review_awaited() {
+    const StoreNews& store = evidence_.store;
+    roster_.awaited.clear();
+    for (const Slot& slot : roster_.slots) {
+      const bool will_move =
+          has_spare_to_come() && count_in(store.down, slot) == slot.ranks &&
+          (health_of(slot.node) >= NodeHealth::kQuiet || count_in(store.silent, slot) > 0);
+      for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+        if (!store.absent.contains(rank) || code_of(slot, rank) == 0) continue;
+        const bool is_starting = slot.moves > 0 && !slot.is_lost && !code_of(slot, rank) &&
+                                 !store.restarted.contains(rank);
+        if (will_move || is_starting) roster_.awaited.push_back(rank);
+      }
+    }
+  }
+
   [[nodiscard]] bool has_spare_to_come() const {
     return std::ranges::any_of(roster_.spares, [&](const std::string& node) {
       return health_of(node) < NodeHealth::kSilent;
     });
+  }
+
+  [[nodiscard]] bool has_no_last_process(const Slot& slot, uint32_t rank) const {
+    // A failure on a lost node is the node's, unless a spare could have done the work.
+    if (code_of(slot, rank)) return slot.is_lost && !has_spare_to_come();
+    // A rank that was restarted as the store closed has nothing to join.
+    return slot.is_lost || (slot.moves > 0 && evidence_.store.has_finished &&
+                            !evidence_.store.restarted.contains(rank));
   }
 
   // The highest of all that ended on nodes that are still there.
@@ -170,12 +195,11 @@ class Dispatcher {
     for (const Slot& slot : roster_.slots) {
       for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
         const std::optional<uint32_t> code = code_of(slot, rank);
-        // A rank that was restarted as the store closed has nothing to join.
-        const bool came_too_late = !code && slot.moves > 0 && evidence_.store.has_finished &&
-                                   !evidence_.store.restarted.contains(rank);
-        // A failure on a lost node is the node's, unless a spare could have done the work.
-        const bool is_lost = slot.is_lost && (!code || !has_spare_to_come());
-        if (code != 0 && (is_lost || came_too_late)) continue;
+        if (code != 0 && has_no_last_process(slot, rank)) {
+          // Its work was left undone, though a spare was there for it.
+          if (std::ranges::binary_search(roster_.awaited, rank)) highest = std::max(highest, {1});
+          continue;
+        }
         if (!code) return std::nullopt;
         highest = std::max(highest, code);
       }

@@ -28,6 +28,8 @@ struct StoreNews {
   std::set<uint32_t> down;
   std::set<uint32_t> dead;       // Of those that are down.
   std::set<uint32_t> silent;     // Likewise.
+  std::set<uint32_t> absent;     // Likewise: those that have not called close.
+  std::set<uint32_t> drained;    // Likewise: those that have handed over.
   std::set<uint32_t> restarted;  // Of the ranks that have moved, those that have rejoined.
 };
 

@@ -68,6 +68,7 @@ struct Roster {
   std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
   std::vector<std::string> evicted;  // Nodes that must end their ranks, as a spare has them now.
+  std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
                   evicted)
 

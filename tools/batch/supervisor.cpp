@@ -29,6 +29,18 @@ bool every_range_serves(const core::ViewImage& view) {
   });
 }
 
+void add_standings(StoreNews& news, const core::ViewImage& view) {
+  for (uint32_t rank = 0; rank < view.ranks.size(); ++rank) {
+    const core::RankState& state = view.ranks[rank];
+    if (!state.is_down()) continue;
+    news.down.insert(rank);
+    if (state.standing == core::Standing::kDead) news.dead.insert(rank);
+    if (state.standing == core::Standing::kSilent) news.silent.insert(rank);
+    if (!state.finished) news.absent.insert(rank);
+    if (state.is_drained_out()) news.drained.insert(rank);
+  }
+}
+
 std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
   std::set<uint32_t> ranks;
   for (const Slot& slot : roster.slots) {
@@ -112,12 +124,13 @@ StoreNews Supervisor::ask_store() {
                  .is_loading = !view->restore.shares.empty(),
                  .is_sound = every_range_serves(*view),
                  .launch = launch};
-  for (uint32_t rank = 0; rank < view->ranks.size(); ++rank) {
-    const core::RankState& state = view->ranks[rank];
-    if (state.is_down()) news.down.insert(rank);
-    if (state.standing == core::Standing::kDead) news.dead.insert(rank);
-    if (state.standing == core::Standing::kSilent) news.silent.insert(rank);
+  add_standings(news, *view);
+  if (!news.absent.empty()) news.restarted = rejoined(roster_, JobNotes(directory));
+  std::vector<core::Member> awaited;
+  for (const uint32_t rank : roster_.awaited) {
+    awaited.push_back({{rank}, view->ranks.at(rank).incarnation});
   }
+  if (!awaited.empty()) store_->run({.op = core::Op::kAwait, .value = core::encode_value(awaited)});
   // A rank that is cut off with this process still gives its view, but cannot confirm a read.
   const auto range = static_cast<uint32_t>(roster_.round % view->ranks.size());
   news.is_unreachable =
@@ -131,6 +144,18 @@ bool Supervisor::is_cut_off() const {
          std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
 }
 
+// The command that asked for it may have ended first. Its note stays until the ranks move, while
+// the view shows them as drained until their restarts have joined.
+bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) const {
+  bool any = false;
+  for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+    const bool has_left = store.dead.contains(rank) && !store.absent.contains(rank);
+    if (!store.drained.contains(rank) && !has_left) return false;
+    any |= store.drained.contains(rank);
+  }
+  return any && JobNotes(board_.job_directory()).is_draining(slot.first_rank);
+}
+
 Evidence Supervisor::gather() {
   Evidence evidence{.exit_codes = board_.exit_codes()};
   evidence.store = ask_store();
@@ -142,7 +167,8 @@ Evidence Supervisor::gather() {
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
-    if (drained.contains(slot.first_rank)) health = NodeHealth::kGone;
+    if (drained.contains(slot.first_rank) || has_been_drained(slot, evidence.store))
+      health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }
   // A node takes over from the script when that is lost, and the step manager is lost with it.

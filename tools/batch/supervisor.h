@@ -32,6 +32,7 @@ class Supervisor {
   NodeHealth examine(const std::string& node);
   Evidence gather();
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
+  [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
   void follow_slurm();

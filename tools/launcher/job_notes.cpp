@@ -36,6 +36,8 @@ void JobNotes::forget_drain(uint32_t rank) const {
   for (const char* stage : {"drained", "draining"}) remove(drain_note(rank, stage));
 }
 
+bool JobNotes::is_draining(uint32_t rank) const { return exists(drain_note(rank, "draining")); }
+
 std::set<uint32_t> JobNotes::drained_ranks() const {
   std::set<uint32_t> ranks;
   std::error_code missing;
@@ -51,7 +53,7 @@ std::set<uint32_t> JobNotes::drained_ranks() const {
 bool JobNotes::may_restart(uint32_t rank) const {
   const auto job = core::Directory(directory_).read_job();
   if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
-  return !exists(drain_note(rank, "draining"));
+  return !is_draining(rank);
 }
 
 bool JobNotes::came_too_late(uint32_t rank) const {

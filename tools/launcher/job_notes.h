@@ -19,6 +19,7 @@ class JobNotes {
   void note_draining(uint32_t rank) const;
   void note_drained(uint32_t rank) const;
   void forget_drain(uint32_t rank) const;
+  [[nodiscard]] bool is_draining(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> drained_ranks() const;
   // False if the rank is being drained, or the job has finished or is lost for good.
   [[nodiscard]] bool may_restart(uint32_t rank) const;

@@ -1,7 +1,6 @@
 """The job completes without the last worker, whose spare comes too late."""
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 145.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -1,7 +1,6 @@
 """A drain that outlasts its command never moves its ranks to a spare."""
 
 # Needs: slurm.
-# Expected to fail: bug 155.
 
 from slurm import CONTROL, give_up, play, verdict
 
