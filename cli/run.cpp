@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/shape_options.h"
+#include "config/options.h"
 #include "tools/launcher/job.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
@@ -107,7 +108,9 @@ int run(const Arguments& arguments) {
   tools::outlive_failed_output();
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
-  tools::Job job(options);
+  tools::JobOptions told = options;
+  told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
+  tools::Job job(std::move(told));
   if (!quiet) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());

@@ -21,3 +21,5 @@ which `open` already does.
 A job that died before its first save failed, though the snapshot that it started from was whole (`respawn_ignores_restore`).
 Ranks that all ended with an error had finished their job, so a launcher of the user's own restarted them into an empty store (`restart_after_errors_starts_empty`). A finished job now counts too, unless this life of rank 0 was in it.
 And with the record lost, nothing showed that there had been a store. Restarts then take their batch job's newest snapshot, and outside a batch job they refuse to guess.
+Two more went the other way. A respawned rank could not open a private store of its own (`restart_cannot_open_scratch_store`), so the rule now leaves out a store of another size in another directory.
+And a new job whose ranks all failed before `open` took the directory's last job for its own (`early_restart_resumes_previous_job`), so `run` now names that one to its ranks. Bug 142 is still open.

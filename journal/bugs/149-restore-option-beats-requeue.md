@@ -11,3 +11,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.restore_option_beats_requeue`.
 **Fix.** `launch` names the snapshot in a variable of its own too, which beats the option for the store in its directory.
 
 **Cost.** None is known.
+
+**What a later tester found in the fix.** It overrode every `open` of the run, also a later one that named a newer snapshot (`cases.snapshots.requeue_overrides_second_open`).
+Rank 0 now applies it only if the run has launched no store yet.

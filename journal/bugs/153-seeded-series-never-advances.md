@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.operator.seeded_series_never_advances`.
 **Fix.** The newest snapshot in the directory comes first, for a restore and for `open_snapshot`. Its own manifest counts only if there is none.
 
 **Cost.** None is known.
+
+The fix for bug 74 had made this worse for a while: the job started empty (`cases.snapshots.snapshot_named_as_series_starts_empty`).

@@ -113,6 +113,7 @@ std::string OutsetChooser::to_resume_without_record() const {
 // Empty if these ranks are not there to take a store's place after all.
 std::string OutsetChooser::to_resume(const DeadJob& dead) const {
   if (dead.launch == 0) return to_resume_without_record();
+  if (std::to_string(dead.launch) == options_.earlier_launch) return {};
   const LauncherMarks marks(options_.config.dir);
   if (dead.has_finished && marks.has_lived(dead.launch, options_.config.restarts.value_or(0))) {
     return {};

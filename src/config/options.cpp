@@ -154,6 +154,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   RankOptions read{std::move(config), sources.text("restore", options.restore).text,
                    sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
                    series_options(environment), read_system_job(sources)};
+  read.earlier_launch = sources.variable(kEarlierLaunchVariable).text;
   const Setting series = sources.variable(kLaunchSeriesVariable);
   const Setting resume = sources.variable(kLaunchResumeVariable);
   if ((series.given() || resume.given()) && is_launchers_store(read.config.dir, sources)) {

@@ -19,6 +19,7 @@ struct RankOptions {
   BatchJob system_job;  // Whatever HOLDFAST_JOB says.
   std::string launch_notes;
   std::string launch_resume;
+  std::string earlier_launch;
 };
 
 // What `holdfast launch` tells its ranks: where it saves a job that does not save itself; the file
@@ -27,6 +28,9 @@ struct RankOptions {
 inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
+
+// What `holdfast run` tells its ranks: the launch that was on record before they started.
+inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 
 // Empty if the options have none.
 AllGather all_gather_of(const holdfast_options& options);

@@ -14,6 +14,7 @@ class StartWatch {
   // Make it before the ranks start. With no directory yet, no earlier job is on record.
   explicit StartWatch(const std::filesystem::path& directory);
 
+  [[nodiscard]] uint64_t earlier_launch() const { return earlier_ ? earlier_->launch().value : 0; }
   void note(const Exit& exit);
   [[nodiscard]] bool has_started() const { return has_started_; }  // Known once a rank has ended.
   void review(const std::filesystem::path& directory);             // Call it often.

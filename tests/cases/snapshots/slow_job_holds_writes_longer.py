@@ -16,12 +16,27 @@ if "--inside" not in sys.argv:
     sys.exit(subprocess.run(inside).returncode)
 
 
+# Keeps 160 KB in the link's queue for a minute, which delays every packet by about 60 ms.
+QUEUE = """
+import socket, time
+loop = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+loop.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+loop.bind(("127.0.0.1", 0))
+for _ in range(20):
+    loop.sendto(bytes(8000), loop.getsockname())
+for _ in range(20_000):
+    loop.sendto(loop.recv(8000), loop.getsockname())
+"""
+
+
 def scenario(place):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    if not CONTROL:
-        subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "netem", "delay", "60ms"], check=True)
     place.ranks(4, [HOLDFAST, "serve"])
     guest = holdfast.attach(place.dir, timeout=60, retry_for=30)
+    if not CONTROL:
+        shape = ["tbf", "rate", "20mbit", "burst", "128k", "limit", "4m"]
+        subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", *shape], check=True)
+        place.start(place.python(QUEUE))
     stop, waits = threading.Event(), []
 
     def write(key):
