@@ -11,3 +11,6 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.saver_leaves_no_last_snapshot`, 
 **Fix.** [The last snapshot is part of closing](../last-snapshot.md). The view does not close until a rank has reported on the save, and whichever rank is lowest makes it.
 
 **Cost.** A job whose ranks all exit without `close`, or with an error, now saves too, and its exit waits for that.
+
+**What a later tester found in the fix.** Ranks that failed after too many others had died took 125 s to exit, against 3 s before, as the last save waited twice for a range that could never serve.
+It now fails at once if a range is lost, or needs a copy while every rank is leaving (`users.snapshots`, `TooBrokenToSave`). It still waits for a silent holder.

@@ -35,6 +35,17 @@ std::optional<Rank> saver_in(const View& view) {
   return leaver;
 }
 
+// One that will never serve again: it is lost, or it needs a copy and every rank is leaving.
+std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
+  for (RangeId range; range.value < view.layout().size(); range = range.next()) {
+    if (view.serves(range)) continue;
+    if (view.is_lost(range) || (view.is_leaving(saver) && view.lacks_only_the_dead(range))) {
+      return range;
+    }
+  }
+  return std::nullopt;
+}
+
 // For a rank that has not seen the closing view, as it was cut off or the council had died.
 bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
   return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
@@ -80,6 +91,7 @@ Autosaver::Duty Autosaver::duty() {
     const Rank self = rank_.self().rank;
     duty = {saver_in(view) == self, view.state(self).finished, view.is_sealed()};
     if (view.awaits_last_save()) duty.last_save = view.last_save().sealed_in;
+    if (duty.last_save && duty.is_saver) duty.dead_range = dead_range_in(view, self);
   });
   return duty;
 }
@@ -143,6 +155,9 @@ std::string Autosaver::save(Attempt& attempt) {
     attempt.stepped = steady_clock::now();
     const Duty now = duty();
     if (!now.is_saver || now.last_save != attempt.last_save) throw Relieved();
+    if (!now.dead_range) return;
+    throw SnapshotError(
+        fmt::format("too many holders of range {} have died", now.dead_range->value));
   };
   const Instant began = steady_clock::now();
   try {
@@ -172,7 +187,8 @@ void Autosaver::conclude(const Attempt& attempt, const std::string& failure) {
   if (!last_failing_since_ || last_failing_since_->first != attempt.last_save) {
     last_failing_since_ = {*attempt.last_save, now};
   }
-  if (failure.empty() || now >= last_failing_since_->second + kLastSavePatience) {
+  if (failure.empty() || now >= last_failing_since_->second + kLastSavePatience ||
+      duty().dead_range) {
     report(*attempt.last_save, failure);
   } else {
     last_due_ = now + kLastSaveRetry;

@@ -35,7 +35,8 @@ class Autosaver {
     bool is_saver = false;
     bool has_finished = false;
     bool is_sealed = false;
-    std::optional<Epoch> last_save;  // The seal that awaits one.
+    std::optional<Epoch> last_save;     // The seal that awaits one.
+    std::optional<RangeId> dead_range;  // That rules this one out.
   };
   // One try at a save. It has a thread of its own, as a hung file system would hold that for ever.
   struct Attempt {

@@ -94,7 +94,7 @@ TEST_F(Load, NobodyOpensAHalfLoadedStore) {
                 restore.run(job, *layout, {0, kShortly});
               }),
               HasSubstr("only 1 of 2 shares"));
-  // As a restart of that rank would.
+  // A restart of that rank finds its share loaded, and must wait all the same.
   EXPECT_THAT(thrown([&] {
                 restore.run(job, *layout, {0, kShortly});
               }),

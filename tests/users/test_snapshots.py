@@ -149,6 +149,24 @@ class Ending(Test):
         self.assertEqual(holdfast.open_snapshot(series).get("count").value[0], 6)
 
 
+class TooBrokenToSave(JobTest):
+    size = 7
+
+    def test_ranks_that_fail_do_not_wait_for_a_range_that_will_never_serve(self):
+        program = "import holdfast\nwith holdfast.open(): print('open'); input(); 1 / 0"
+        settings = {"stdin": subprocess.PIPE, "SNAPSHOT_DIR": self.scratch / "series", "COPIES": 3}
+        self.ranks = {rank: self.start_rank(rank, program, **settings) for rank in range(7)}
+        for process in self.ranks.values():
+            self.assertEqual(process.stdout.readline(), "open\n")
+        doomed = [holder["rank"] for holder in self.report("locate", "key")["holders"]]
+        self.signal(signal.SIGSTOP, *doomed)
+        self.signal(signal.SIGKILL, *doomed)
+        living = [process for rank, process in self.ranks.items() if rank not in doomed]
+        for process in living:
+            print(file=process.stdin, flush=True)
+        self.assertEqual([process.wait(50) for process in living], [1] * 4)
+
+
 class Periodic(JobTest):
     def test_another_rank_saves_once_the_first_has_died(self):
         series = self.scratch / "series"
