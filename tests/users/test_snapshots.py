@@ -165,6 +165,7 @@ class TooBrokenToSave(JobTest):
         for process in living:
             print(file=process.stdin, flush=True)
         self.assertEqual([process.wait(50) for process in living], [1] * 4)
+        self.assertIn("too many holders", shell(HOLDFAST, "events", "--dir", self.scratch))
 
 
 class Periodic(JobTest):
