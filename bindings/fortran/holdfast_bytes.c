@@ -88,34 +88,47 @@ static size_t extent_of(const CFI_cdesc_t* object, int axis) {
   return object->dim[axis].extent > 0 ? (size_t)object->dim[axis].extent : 0;
 }
 
-/* The bytes from one element to the next before any stride, or 0 if that cannot be told. Fortran
- * calls this without bind(c), so it gets the compiler's own descriptor. */
-size_t holdfast_fortran_spacing_(const void* descriptor) {
+/* Fortran calls this without bind(c), so it gets the compiler's own descriptor. */
+const void* holdfast_fortran_own_descriptor_(const void* descriptor) { return descriptor; }
+
+/* The bytes from one element to the next before any stride. gfortran leaves them unset in an array
+ * that `a = cshift(...)` has allocated, and derives the strides of `object` from what it finds. If
+ * that can be no element's size, this sets the strides right. */
+static size_t checked_spacing(CFI_cdesc_t* object, const void* descriptor) {
 #ifdef CFI_type_kind_shift /* gfortran, since version 8. */
   const struct {
     void* data;
     size_t offset, element_bytes;
     int version, kinds;
     size_t span;
+    struct {
+      ptrdiff_t stride, lower, upper;
+    } axes[CFI_MAX_RANK];
   }* own = descriptor;
-  return own->span;
+  if (object->rank == 0) return object->elem_len;
+  const int may_be_set = own->span >= object->elem_len || object->type == CFI_type_cptr;
+  if (may_be_set && own->span > 0 && own->span <= UINT32_MAX) return own->span;
+  for (int axis = 0; axis < object->rank; ++axis) {
+    object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
+  }
 #else
   (void)descriptor;
-  return 0;
 #endif
+  return object->elem_len;
 }
 
 /* gfortran describes a polymorphic array by its declared type, so the rest of each element would
  * pass for a gap. A pointer to derived components looks the same, so both are refused. */
 static int hides_its_type(const CFI_cdesc_t* object, size_t spacing) {
-  return (object->type == CFI_type_struct || object->type == CFI_type_cptr) && object->rank > 0 &&
-         spacing != 0 && spacing != object->elem_len;
+  return (object->type == CFI_type_struct || object->type == CFI_type_cptr) &&
+         spacing != object->elem_len;
 }
 
 /* The elements of a scalar or an array, side by side: its own memory, or else new memory, which
  * holds them if `fill` is set. Drop or unpack the result. */
-holdfast_fortran_span holdfast_fortran_pack(const CFI_cdesc_t* object, int fill,
-                                            int may_be_assumed_size, size_t spacing) {
+holdfast_fortran_span holdfast_fortran_pack(CFI_cdesc_t* object, int fill, int may_be_assumed_size,
+                                            const void* own) {
+  const size_t spacing = checked_spacing(object, own);
   if (may_be_assumed_size && object->dim[object->rank - 1].extent < 0) return kRefused;
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
   for (int axis = 0; axis < object->rank; ++axis) span.size *= extent_of(object, axis);
@@ -133,9 +146,10 @@ void holdfast_fortran_drop(const CFI_cdesc_t* object, const holdfast_fortran_spa
 }
 
 /* Drops the memory, after copying its first `changed` bytes back. */
-void holdfast_fortran_unpack(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
-                             size_t changed) {
+void holdfast_fortran_unpack(CFI_cdesc_t* object, const holdfast_fortran_span* span, size_t changed,
+                             const void* own) {
   if (span->data == NULL || span->data == object->base_addr) return;
+  checked_spacing(object, own);
   move(object, span->data, changed, 1);
   free(span->data);
 }

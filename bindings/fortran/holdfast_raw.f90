@@ -53,24 +53,25 @@ module holdfast_raw
   end type
 
   interface
-    type(raw_bytes) function raw_pack(object, fill, may_be_assumed_size, spacing) &
+    type(raw_bytes) function raw_pack(object, fill, may_be_assumed_size, own) &
         bind(c, name="holdfast_fortran_pack")
       import
       type(*), intent(in), target :: object(..)
       integer(c_int), value :: fill, may_be_assumed_size
-      integer(c_size_t), value :: spacing
+      type(c_ptr), value :: own
     end function
 
-    integer(c_size_t) function holdfast_fortran_spacing(object)
+    type(c_ptr) function holdfast_fortran_own_descriptor(object)
       import
       type(*), intent(in) :: object(..)
     end function
 
-    subroutine unpack_bytes(object, packed, changed) bind(c, name="holdfast_fortran_unpack")
+    subroutine raw_unpack(object, packed, changed, own) bind(c, name="holdfast_fortran_unpack")
       import
       type(*), target :: object(..)
       type(raw_bytes), intent(in) :: packed
       integer(c_size_t), value :: changed
+      type(c_ptr), value :: own
     end subroutine
 
     subroutine drop_bytes(object, packed) bind(c, name="holdfast_fortran_drop")
@@ -254,14 +255,21 @@ contains
     type(*), intent(in), target :: object(..)
     integer(c_int), intent(in) :: fill
     pack_bytes = raw_pack(object, fill, merge(1_c_int, 0_c_int, size(object, kind=c_int64_t) < 0), &
-                          holdfast_fortran_spacing(object))
+                          holdfast_fortran_own_descriptor(object))
   end function
 
   type(raw_bytes) function pack_shaped(object, fill)
     type(*), intent(in), target :: object(..)
     integer(c_int), intent(in) :: fill
-    pack_shaped = raw_pack(object, fill, 0_c_int, holdfast_fortran_spacing(object))
+    pack_shaped = raw_pack(object, fill, 0_c_int, holdfast_fortran_own_descriptor(object))
   end function
+
+  subroutine unpack_bytes(object, packed, changed)
+    type(*), target :: object(..)
+    type(raw_bytes), intent(in) :: packed
+    integer(c_size_t), intent(in) :: changed
+    call raw_unpack(object, packed, changed, holdfast_fortran_own_descriptor(object))
+  end subroutine
 
   ! gfortran 12's storage_size leaves out the length of a polymorphic string.
   type(raw_bytes) function scalar_bytes(object)

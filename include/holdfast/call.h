@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <ranges>
+#include <string>
 #include <string_view>
 #include <type_traits>
 
@@ -33,9 +34,10 @@ struct Bytes {
   // Any other array of const char could be text or data, and a guess would lose bytes. If the
   // compiler stops here, write std::span(array) for all of it, or std::string_view(array) for text.
   template <std::size_t Size>
-  consteval Bytes(const char (&literal_only_else_use_span_or_string_view)[Size])
-      : Bytes(literal_only_else_use_span_or_string_view,
-              literal_only_else_use_span_or_string_view[Size - 1] == '\0' ? Size - 1 : Size) {}
+  consteval Bytes(const char (&text)[Size])
+      : Bytes(text, text[Size - 1] == '\0' ? Size - 1 : Size) {
+    if (size < Size && std::char_traits<char>::length(text) < size) use_span_or_string_view();
+  }
   template <std::size_t Size>
   Bytes(char (&array)[Size]) : Bytes(array, Size) {}
   template <PlainRange Range>
@@ -45,6 +47,9 @@ struct Bytes {
 
   const void* data;
   std::size_t size;
+
+ private:
+  static void use_span_or_string_view() {}  // Not constexpr, so calling it stops the compiler.
 };
 
 // Memory to read a value into.

@@ -7,7 +7,8 @@ Rank: 3. Status: fixed. Tests: `cases.stress.queue_result_late`, `cases.promises
 **Cause.** A later submit waited for room for its own 1.6 s, though a success was ready to be collected.
 
 **Fix.** Uncollected results of any outcome bound the wait. Applied strictly, that would refuse every call of a program that submits for ten seconds and only
-then collects. So while there is no error, a submit gets at least 0.1 s, and results that the caller has left for over 2 s no longer count. The manual's
+then collects. So successes count only for a
+caller that goes by turns ([bug 132](132-queue-refuses-in-calm-job.md)), a submit gets at least 0.1 s, and results that the caller has left for over 2 s no longer count. The manual's
 exception is gone.
 
 **Test.** The case fails on e3f1ec6 and passes now.

@@ -97,6 +97,7 @@ void hand_over_at_exit(const std::shared_ptr<Session>& session) {
 void fail_at_exit(const char* message) {
   std::fprintf(stderr, "holdfast: %s\n", message);
   has_untold_failure = true;
+  watch_exit_status();  // A global's destructor runs after all the handlers that open has added.
 }
 
 // The thread that exits may not be the one that opened. A handler cannot be removed, so this adds

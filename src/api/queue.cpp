@@ -15,7 +15,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kFarOff = std::chrono::hours(24 * 365);  // Added to a clock, it still fits.
-// A caller that submits on and on before it collects still gets this long for each submit.
+// A submit gets this long even if an uncollected success is due.
 constexpr Duration kLeastWaitForRoom = std::chrono::milliseconds(100);
 
 using Times = std::multiset<Clock::time_point>;
@@ -58,6 +58,9 @@ struct Queue::Member {
   [[nodiscard]] bool is_error() const {
     return outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown;
   }
+  [[nodiscard]] bool holds_submits_back() const {
+    return is_error() && fault == nullptr && shape.op != HOLDFAST_WAIT;
+  }
 
   Shape shape{holdfast_call{}};
   Group* group = nullptr;
@@ -90,7 +93,7 @@ struct Queue::Mailbox {
     if (is_dropped) return;
     (last != nullptr ? last->next : first) = &member;
     last = &member;
-    errors += member.is_error() && member.fault == nullptr ? 1 : 0;
+    if (member.holds_submits_back()) first_error = std::min(first_error, member.group->began);
     ++count;
   }
 
@@ -115,7 +118,11 @@ struct Queue::Mailbox {
     first = member.next;
     if (first == nullptr) last = nullptr;
     --count;
-    errors -= member.is_error() && member.fault == nullptr ? 1 : 0;
+    if (member.holds_submits_back()) {
+      const Member* error = first;
+      while (error != nullptr && !error->holds_submits_back()) error = error->next;
+      first_error = error != nullptr ? error->group->began : Clock::time_point::max();
+    }
     if (member.timeout) timeouts.erase(*member.timeout);
     if (member.shape.op != HOLDFAST_WAIT && --group.uncollected_plain == 0) {
       uncollected.erase(uncollected.find(group.began));
@@ -125,15 +132,16 @@ struct Queue::Mailbox {
   }
 
   // A submit waits for room only until the oldest call's deadline, so that the caller can collect
-  // that call in time. A wait's time counts from its timeout. While all is well, a caller that
-  // leaves results for longer than the bound is not collecting by turns, and they do not count.
+  // that call in time. A wait's time counts from its timeout. A success counts only while it can
+  // still be in time, and not for a caller that submits on and on before it collects.
   [[nodiscard]] Duration patience(Clock::time_point began) const {
     const auto left_of = [](Clock::time_point start) { return time_until(start) + kCallDeadline; };
-    const Duration strict = left_of(std::min({began, first_of(busy), first_of(timeouts)}));
-    const Duration for_results = left_of(std::min(began, first_of(uncollected)));
-    if (errors > 0) return std::min(strict, for_results);
-    if (for_results < kCallDeadline - kPromisedBound) return strict;
-    return std::min(strict, std::max(for_results, kLeastWaitForRoom));
+    const Duration strict =
+        left_of(std::min({began, first_of(busy), first_of(timeouts), first_error}));
+    const Clock::time_point oldest = std::min(began, first_of(uncollected));
+    const bool goes_by_turns = submits <= 2 || collected_at.load() > oldest;
+    if (!goes_by_turns || left_of(oldest) < kCallDeadline - kPromisedBound) return strict;
+    return std::min(strict, std::max(left_of(oldest), kLeastWaitForRoom));
   }
 
   std::mutex mutex;
@@ -143,7 +151,9 @@ struct Queue::Mailbox {
   Times timeouts;
   Member* first = nullptr;  // Of those that have finished.
   Member* last = nullptr;
-  size_t errors = 0;  // Among them.
+  Clock::time_point first_error = Clock::time_point::max();  // When that call of theirs began.
+  std::atomic<Clock::time_point> collected_at = Clock::time_point::min();
+  std::atomic<size_t> submits = 0;  // Since then.
   std::atomic<size_t> count = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
   bool is_dropped = false;
@@ -221,6 +231,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     mailbox_->uncollected.merge(uncollected);
     mailbox_->waits += timeouts.size();
     mailbox_->timeouts.merge(timeouts);
+    ++mailbox_->submits;
     if (!is_patient(retry_for)) patience = mailbox_->patience(began);
     for (Member& member : group->members) {
       if (member.index >= converted || member.fault != nullptr) mailbox_->post(member);
@@ -312,6 +323,8 @@ size_t Queue::take_each(size_t most, absl::FunctionRef<void(size_t, holdfast_res
 }
 
 size_t Queue::take(std::span<holdfast_result> results) {
+  mailbox_->collected_at = Clock::now();
+  mailbox_->submits = 0;
   size_t next = 0;
   return take_each(results.size(),
                    [&](size_t /*index*/, holdfast_result result) { results[next++] = result; });

@@ -27,7 +27,7 @@ TEST(Bytes, AreAllOfAContainerAndAllOfAStringButItsEnd) {
   EXPECT_EQ(Bytes(changing).size, 8);
   EXPECT_EQ(Bytes(std::span(std::as_const(changing))).size, 8);
   EXPECT_EQ(Bytes(kUnended).size, 3);
-  EXPECT_EQ(Bytes("a\0b").size, 3);
+  EXPECT_EQ(Bytes("abc").size, 3);
   EXPECT_EQ(Bytes("").size, 0);
   EXPECT_EQ(Bytes(pointer).size, 3);
   EXPECT_EQ(Bytes(&changing[0]).size, 2);

@@ -244,7 +244,8 @@ class Store:
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
         error = sys.exc_info()[1] or getattr(sys, "last_value", None)
-        if error is None and parent_process() is not None and working_threads():
+        has_ended_well = error is None or (isinstance(error, SystemExit) and not error.code)
+        if has_ended_well and parent_process() is not None and working_threads():
             # multiprocessing runs this before it waits for the threads, which may still make calls.
             Closer(self.close).start()
             return
