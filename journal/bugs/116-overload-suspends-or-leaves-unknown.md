@@ -9,6 +9,7 @@ The seed search found it. All figures are simulated, for `holdfast sim --overloa
 | Before this round | 1 | 7 |
 | With a window of their own for slow senders (bug 112) | 4 | 9 |
 | That window begins no larger than the shared one | 1 | 7 |
+| With the fixes of bugs 202 to 207 too | 1 | 9 |
 
 **One cause is fixed.** Seed 15 began to fail when other fixes moved its schedule. A path test grew its probes to 2 × 1.2 MB on the word of a control that had answered 200 ms earlier. The tester's own port had filled since, and the probes silenced it. The test now asks the control again if its answer is old.
 

@@ -28,6 +28,7 @@ class Learner {
   void give_up();
   void give_up_if_over();
   [[nodiscard]] bool done() const { return ask_.step == CopyStep::kDone; }
+  [[nodiscard]] bool has_given_up() const { return ask_.step == CopyStep::kFull; }
   [[nodiscard]] uint32_t copy() const { return ask_.copy; }
 
  private:

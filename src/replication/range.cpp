@@ -93,8 +93,11 @@ void Range::on(Member from, CopyStart&& start) {
 
 void Range::on(Member /*from*/, CopyStop&& stop) {
   if (learner() == nullptr || learner()->copy() != stop.copy) return;
+  const bool lacked_room = learner()->has_given_up();
   follower_.reset();
   consider_discarding();
+  // The rank's other ranges need the room more than the next try needs these stale rows.
+  if (lacked_room && discard_at_ != kNever) discard_at_ = services_.context.now;
 }
 
 void Range::on(Member from, CopyAsk&& ask) {

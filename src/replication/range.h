@@ -37,6 +37,7 @@ class Range {
   [[nodiscard]] const Replica& replica() const { return replica_; }
   [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
+  [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
   [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }
 
  private:
