@@ -18,5 +18,6 @@ and the compiler refuses the rest. The caller writes `std::span` or `std::string
 **Test.** The case fails on e3f1ec6. It had to change, as its program no longer compiles: it now accepts the refusal only if the same program with `std::span`
 stores every byte.
 
-**Cost.** Some programs need an edit, which the compiler points to. `std::pair` forwards a literal as a plain array, so `put_many` now takes a braced list as
+**Cost.** Some programs need an edit, which the compiler points to. A model testing the fix listed `wet ? "wet" : "dry"`, a forwarded literal and a local
+`constexpr` array. We kept the fix, as the old bug lost data in silence. `std::pair` forwards a literal as a plain array, so `put_many` now takes a braced list as
 `KeyValue`s.

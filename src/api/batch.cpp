@@ -6,6 +6,7 @@
 #include "api/queue.h"
 #include "api/translate.h"
 #include "base/memory_reserve.h"
+#include "runtime/caller_state.h"
 
 namespace holdfast::core {
 namespace {
@@ -42,6 +43,8 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_
   if (const char* fault = fault_in(call)) {
     return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), call.tag);
   }
+  // A thread whose waits all end quickly would never reach the end of a slice.
+  if (call.op == HOLDFAST_WAIT) CallerState::allow_cancellation();
   // A thread has only one such call under way, so a small one need not wait for room.
   const CallOptions& options = session->call_options();
   if (call.op == HOLDFAST_WAIT || charge_of(call) >= kLargeValueBytes ||

@@ -97,6 +97,7 @@ int holdfast_task_done(holdfast_task* task) {
 
 holdfast_result holdfast_task_wait(holdfast_task* task, double timeout) {
   return guarded([&] {
+    if (timeout > 0) CallerState::allow_cancellation();
     const auto ended = [&](Duration slice) { return task->task->ended(slice); };
     if (!usable(task).session->block_cancellably(checked_timeout(timeout), ended)) {
       return result_of(HOLDFAST_TIMEOUT);
@@ -136,6 +137,7 @@ holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results
   return guarded([&] {
     const auto room = required(results, capacity, "the array of results");
     if (room.empty()) throw Failure(HOLDFAST_INVALID_ARGUMENT, "give room for at least one result");
+    if (timeout > 0) CallerState::allow_cancellation();
     size_t count = 0;
     const bool in_time =
         usable(queue).session->block_cancellably(checked_timeout(timeout), [&](Duration slice) {
