@@ -129,7 +129,8 @@ static int hides_its_type(const CFI_cdesc_t* object, size_t spacing) {
 holdfast_fortran_span holdfast_fortran_pack(CFI_cdesc_t* object, int fill, int may_be_assumed_size,
                                             const void* own) {
   const size_t spacing = checked_spacing(object, own);
-  if (may_be_assumed_size && object->dim[object->rank - 1].extent < 0) return kRefused;
+  /* An empty expression passes for an assumed size too, but has an extent of 0. */
+  if (may_be_assumed_size && object->dim[object->rank - 1].extent != 0) return kRefused;
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
   for (int axis = 0; axis < object->rank; ++axis) span.size *= extent_of(object, axis);
   if (span.size > 0 && hides_its_type(object, spacing)) return kRefused;

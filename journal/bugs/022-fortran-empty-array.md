@@ -1,6 +1,6 @@
 # Fortran refused an empty array such as `z(5:2)`
 
-Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_assumed_size_passes_for_empty`, `users.calls`.
+Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_refuses_extent_of_minus_one`, `users.calls`.
 
 **Found** by a model following up leads.
 
@@ -11,5 +11,10 @@ have been stored as empty. Calls that take any rank ask Fortran's `size` as well
 
 **Test.** The case fails on e3f1ec6 and passes now.
 
-**Left.** gfortran marks an assumed size by an upper bound of -1, and so gives `z(1:-1)` and `y(1:*)` the same descriptor, and likewise `z(0:-1)` and `y(0:*)`.
-`put_array` and the other calls of any rank refuse the first two, and take the last two as empty.
+**Left.** gfortran marks an assumed size by an upper bound of -1, which some empty arrays have too.
+
+- `put_array` and the other calls of any rank refuse `z(1:-1)` and `z(5:3)`.
+- They take an assumed-size `y(0:*)` for empty, and so replace the stored array and say OK (`cases.calls.fortran_assumed_size_is_stored_empty`, from a model testing this fix). e3f1ec6 does the same.
+  We tried refusing it. That also refused an empty `pack(...)`, `b(1:0)*2` and an empty constructor, which have the same descriptor and which a rank with no rows passes.
+
+A procedure for each rank, with an argument of assumed shape, would leave the refusal to the compiler.

@@ -10,3 +10,5 @@ Rank: 2. Status: fixed. Tests: `cases.clients.guest_stays_with_cut_off_rank`.
 the job, as `recover` must stay with a lone survivor. A rule of "no success for 2 s" would have restarted slow transfers for ever.
 
 **Test.** The case fails on e3f1ec6 and passes now.
+
+**Left.** See [bug 138](138-guest-of-cut-off-node.md).

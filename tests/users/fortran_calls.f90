@@ -53,6 +53,7 @@ contains
       call holdfast_check(store%get_array("none", none))
       deallocate (none)
     end do
+    call holdfast_check(store%put_array("none", pack(some, some > 2)))
     call of_unknown_size(some)
     call holdfast_check(store%erase("wide"))
     call holdfast_check(store%erase("none"))
@@ -96,7 +97,7 @@ contains
   end subroutine
 
   subroutine of_unknown_size(values)
-    real, intent(in) :: values(2:*)
+    real, intent(in) :: values(-2:*)
     r = store%put_array("none", values)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size")
   end subroutine

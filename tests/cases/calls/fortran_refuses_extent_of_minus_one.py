@@ -1,4 +1,4 @@
-"""Fortran: put_array stores y(0:*) as an empty array, and refuses the empty z(1:-1)."""
+"""Fortran: put_array takes the empty z(1:-1) for an array of assumed size, and refuses it."""
 
 # Expected to fail: bug 22.
 
