@@ -113,6 +113,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     while (gateway_.advance()) due = peer_->flush();
     due = std::min(due, gateway_.due());
     if (peer_->replaced()) gateway_.close();
+    // A drained process may run on for long, and a guest that it answered would look no further.
+    if (peer_->view().state(self().rank).is_drained_out()) net_.identity.serving = false;
     review_view();
     if (reactor().now() >= next_tidy_) {
       next_tidy_ = reactor().now() + kTidyInterval;
