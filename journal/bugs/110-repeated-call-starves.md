@@ -16,3 +16,6 @@ So no socket option mends it, and the ranges have to leave those nodes.
 
 **Why that is not a small change.** A primary that passes a slow holder over forgets that with its generation, so copies would go back and forth; the council has to decide. It wants complaints from two nodes, and only one sound node shares these ranges.
 It also never suspends a slow node if a range would stop serving, which the second of the three would cause. A fix needs a test of loss by an outside control, and then a handover like a drain's, one node at a time.
+
+**A simulated test of the same kind is at its limit.** `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed` allows a repeated call 4 s at 2.4 times a job's capacity. Seeds 1 to 8 of its run take 3.0 to 4.6 s before this round's changes,
+and 3.0 to 5.2 s after; 3 and 4 of them exceed the limit. So any change to a message can decide whether its one seed passes. Letting a call that has been refused for 2 s pass every window at its origin gave 3.0 to 4.4 s, with 4 over the limit, and was not kept.
