@@ -19,3 +19,4 @@ It also never suspends a slow node if a range would stop serving, which the seco
 
 **A simulated test of the same kind is at its limit.** `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed` allows a repeated call 4 s at 2.4 times a job's capacity. Seeds 1 to 8 of its run take 3.0 to 4.6 s before this round's changes,
 and 3.0 to 5.2 s after; 3 and 4 of them exceed the limit. So any change to a message can decide whether its one seed passes. Letting a call that has been refused for 2 s pass every window at its origin gave 3.0 to 4.4 s, with 4 over the limit, and was not kept.
+Letting such a call take another hop outside the budget of repeats gave 2.9 to 4.7 s, also with 4 over, and was not kept either.
