@@ -25,8 +25,11 @@ def scenario(place):
         return job.wait(80), job.output()
 
     for _ in range(2):
-        assert (done := run())[0] == 0, done[1][-2000:]
-    os.remove(glob.glob(place.saved + "/snapshot-000002/range-7-*")[0])
+        code, output = run()
+        assert code == 0, [line for line in output.splitlines() if " read " not in line]
+    # A run saves twice if its saver is suspended meanwhile, so the newest may have a higher number.
+    newest = max(glob.glob(place.saved + "/snapshot-??????"))
+    os.remove(glob.glob(newest + "/range-7-*")[0])
     code, output = run()
     print(
         "exit code",
