@@ -9,6 +9,3 @@ Rank: 2. Status: fixed. Tests: `cases.history.guest_never_reconnects_after_rejec
 **Fix.** The guest begins a new search, every 0.2 s, once all have refused. Only the record can end that.
 
 **Test.** The case fails on e3f1ec6 and passes now.
-
-**A variant.** A model testing drains found a guest that never left a drained process which ran on, as at e3f1ec6. That process accepts guests and drops them, so each search
-ended before the guest had read the record. The guest now reads it whenever it loses a gateway. `cases.calls.guest_sticks_to_drained_process` failed before that, and passes now.

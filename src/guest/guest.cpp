@@ -184,6 +184,7 @@ bool Guest::has_job_ended(const RecordNews& news) {
 
 void Guest::use(ConnectionPtr gateway) {
   search_.reset();
+  news_.reset();
   exited_since_ = kNever;
   gateway_ = std::move(gateway);
   gateway_->on.ended = [this](Ending) { lose_gateway(); };
@@ -219,12 +220,6 @@ void Guest::on_packet(Packet&& packet) {
 }
 
 void Guest::lose_gateway() {
-  // A process that is out of the job accepts guests and drops them, so no search lasts to a review.
-  if (news_ && news_->has_come) {
-    const std::optional<JobRecord> job = std::exchange(news_, nullptr)->job;
-    if (job && job->secret == job_.secret && !pinned_) job_ = *job;
-  }
-  if (!news_ || (news_.use_count() == 1 && !news_->has_come)) read_record();
   for (Contact& contact : job_.contacts) {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
