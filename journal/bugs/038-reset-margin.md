@@ -1,6 +1,6 @@
 # A reset kept versions from repeating only by a margin, and used up the generations
 
-Rank: 1. Status: fixed. Tests: `membership.View.ANewEraRepeatsNoVersionOfViewsThatWereGivenUp`, `membership.View.AResetCostsOneGeneration`.
+Rank: 1. Status: fixed. Tests: `membership.View.ANewEraRepeatsNoVersionOfViewsThatWereGivenUp`, `membership.View.AResetCostsOneGenerationOnceItHasReached1024`.
 
 **Found by** reading the journal's own list of limits.
 

@@ -92,7 +92,15 @@ bool Aftermath::dead_were_too_few(const Ranks& dead) const {
   for (const Rank rank : dead) nodes.insert(layout.node_of(rank));
   size_t ranks_there = 0;
   for (const NodeId node : nodes) ranks_there += layout.ranks_of(node).size();
-  const bool tidy = cluster_.restarts().empty() && cluster_.thinnings().empty() &&
+  // A thinning is open until every survivor's view shows how it ended.
+  const auto is_open = [&](const Thinning& each) {
+    return std::ranges::any_of(cluster_.processes(), [&](const Process& process) {
+      return process.live() &&
+             process.peer().view().range(each.range).generation <= each.generation;
+    });
+  };
+  const bool tidy = cluster_.restarts().empty() &&
+                    std::ranges::none_of(cluster_.thinnings(), is_open) &&
                     cluster_.view().floor().nodes == 3 &&
                     std::ranges::none_of(cluster_.processes(), &Process::leaving);
   return tidy && nodes.size() < 3 && ranks_there == dead.size();

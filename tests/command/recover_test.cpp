@@ -78,6 +78,17 @@ TEST_F(Recover, NamesRestartsThatTheSurvivorsHaveNotHeardFrom) {
   EXPECT_THAT(recover("--dead 'n[0-1]' --accept-old-values").output, HasSubstr("rank 2 on spare"));
 }
 
+TEST_F(Recover, AsksForItsFlagIfTheDeadMayHaveChangedKeys) {
+  launch(3);
+  core::note_thinning(dir, core::Directory(dir).read_job()->secret, {{0}, {1000}});
+  crash(ranks[0]);
+  crash(ranks[1]);
+  const Ran refused = recover("--dead 'n[0-1]'");
+  EXPECT_EQ(refused.code, 1);
+  EXPECT_THAT(refused.output, HasSubstr("add --accept-old-values"));
+  EXPECT_EQ(recover("--dead 'n[0-1]' --accept-old-values").code, 0);
+}
+
 TEST_F(Recover, RefusesWhatWouldDoHarm) {
   launch(5);
   EXPECT_THAT(recover("").output, HasSubstr("say what to do"));

@@ -159,13 +159,15 @@ TEST(View, ANewEraRepeatsNoVersionOfViewsThatWereGivenUp) {
   }
 }
 
-TEST(View, AResetCostsOneGeneration) {
-  const ViewPtr view =
-      View::launch(launch(16, 1, 4)->shared_layout(), std::vector<Address>(16), {5000});
-  const Members holders = view->range({0}).holders;
-  const ViewPtr lost = View::advance(view, {.exited = {holders.begin(), holders.end()}});
-  const ViewPtr reset = View::advance(lost, {.recoveries = {{.reset_lost = true}}});
-  EXPECT_EQ(reset->range({0}).born, lost->range({0}).generation.next());
+TEST(View, AResetCostsOneGenerationOnceItHasReached1024) {
+  for (const auto& [first, born] : {std::pair(1U, 1024U), std::pair(5000U, 5002U)}) {
+    const ViewPtr view =
+        View::launch(launch(16, 1, 4)->shared_layout(), std::vector<Address>(16), {first});
+    const Members holders = view->range({0}).holders;
+    const ViewPtr lost = View::advance(view, {.exited = {holders.begin(), holders.end()}});
+    const ViewPtr reset = View::advance(lost, {.recoveries = {{.reset_lost = true}}});
+    EXPECT_EQ(reset->range({0}).born, Generation{born});
+  }
 }
 
 TEST(View, TheFloorRisesOverLostRanges) {
