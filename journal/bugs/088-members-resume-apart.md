@@ -1,6 +1,6 @@
 # One restart's processes resumed from different steps, and `member.f90` ended with a wrong result
 
-Rank: 1. Status: partly fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `recipes.SavedModel.ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain`.
+Rank: 1. Status: partly fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `recipes.SavedModel.ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain`, `cases.ensemble.restart_is_given_two_steps`.
 
 **Found by** a model following up leads.
 

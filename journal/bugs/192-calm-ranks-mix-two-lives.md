@@ -1,6 +1,6 @@
 # Ranks that took a member over while no rank was down mixed two lives
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.calm_ranks_mix_two_lives`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.calm_ranks_mix_two_lives`, `cases.ensemble.early_takeover_mixes_two_lives`.
 
 **Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
 code, and passes now.

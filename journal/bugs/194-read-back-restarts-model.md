@@ -1,6 +1,6 @@
 # A writer that read its own part back gave the others `Conflict`
 
-Rank: 2. Status: partly fixed. Tests: `cases.ensemble.writer_that_reads_back_restarts_model`.
+Rank: 2. Status: partly fixed. Tests: `cases.ensemble.writer_that_reads_back_restarts_model`, `cases.ensemble.read_back_after_monitor_restarts_model`.
 
 **Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
 code, and passes now.

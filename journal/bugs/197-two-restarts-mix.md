@@ -1,6 +1,6 @@
 # After two restarts in a row, with survivors that kept their handles, a step was mixed
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.two_restarts_mix_checkpoint`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.two_restarts_mix_checkpoint`, `cases.ensemble.early_survivor_mixes_two_restarts`.
 
 **Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
 code, and passes now.
