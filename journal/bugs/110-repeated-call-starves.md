@@ -1,6 +1,6 @@
 # A repeated call starves for over 30 s beside nodes that cannot carry their share
 
-Rank: 2. Status: open. Tests: `cases.stress.repeated_call_starves`.
+Rank: 2. Status: open. Tests: `cases.stress.repeated_call_starves`, `cases.stress.repeated_call_waits_in_overload`.
 
 It was a known limit ([starved-calls.md](../starved-calls.md)), and a model testing stress wrote the script. Three of a range's four nodes have 2 Mbit/s and lose 30% of their packets. Nobody is suspended, and every round of those ranges waits for TCP.
 
@@ -20,3 +20,7 @@ It also never suspends a slow node if a range would stop serving, which the seco
 **A simulated test of the same kind is at its limit.** `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed` allows a repeated call 4 s at 2.4 times a job's capacity. Seeds 1 to 8 of its run take 3.0 to 4.6 s before this round's changes,
 and 3.0 to 5.2 s after; 3 and 4 of them exceed the limit. So any change to a message can decide whether its one seed passes. Letting a call that has been refused for 2 s pass every window at its origin gave 3.0 to 4.4 s, with 4 over the limit, and was not kept.
 Letting such a call take another hop outside the budget of repeats gave 2.9 to 4.7 s, also with 4 over, and was not kept either.
+
+After this round's changes its one seed went from 3.7 to 4.4 s, and failed. It had passed by luck, so it now stands as what it is: an open bug. The case
+`repeated_call_waits_in_overload` has the same load and the same 4 s, demands them of seeds 1 to 8, and is expected to fail. It fails outright at 8 s, which a call
+took before repeated calls kept their age.
