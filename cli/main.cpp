@@ -51,6 +51,8 @@ void read_as_typed(CLI::App& app) {
     const std::string type = option->get_type_name();
     option->transform(type.starts_with("INT") || type.starts_with("UINT") ? decimal : unshielded);
   }
+  for (CLI::App* nested : app.get_subcommands([](CLI::App*) { return true; }))
+    read_as_typed(*nested);
 }
 
 // CLI11 reports a mistyped subcommand as a missing one, and has exit codes of its own.

@@ -22,6 +22,11 @@ TEST(Output, ThatCannotBeWrittenFailsTheCommand) {
   EXPECT_EQ(shell("holdfast plan --nodes 5 >/dev/full").code, 1);
 }
 
+TEST(Arguments, ASubcommandOfASubcommandReadsItsWordsAsTyped) {
+  const Ran ran = shell("holdfast sim overload --nodes 4 --seconds .5 --json 2>&1");
+  EXPECT_EQ(ran.code, 0) << ran.output;
+}
+
 TEST(Arguments, AWordTooManyIsNamed) {
   EXPECT_THAT(shell("holdfast plan --nodes 5 '[a]' 2>&1").output,
               testing::HasSubstr("[a]; see `holdfast plan --help`"));
