@@ -1,0 +1,227 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, the fix and the test. Bugs 1 to 117 were known at e3f1ec6, and the others were found since.
+Numbers are not consecutive. All testers were models.
+
+| Rank | Means |
+|---|---|
+| 1 | Lost data, a wrong answer, or success reported after a failure |
+| 2 | A crash, a hang, a lasting outage or a security hole |
+| 3 | Another broken promise |
+
+## Open
+
+| Bug | Rank | What went wrong |
+|---|---|---|
+| [88](088-members-resume-apart.md) | 1 | One restart's processes resumed from different steps, and `member.f90` ended with a wrong result (partly fixed) |
+| [133](133-fortran-array-from-intrinsic.md) | 1 | After `a = cshift(b, 1)`, Fortran's `put` stored other bytes (partly fixed) |
+| [169](169-restored-record-forgets-notes.md) | 1 | After the job's directory was deleted and restored, `recover` brought an erased key back without its flag (partly fixed) |
+| [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order (partly fixed) |
+| [191](191-rollback-with-halo-mixes.md) | 1 | Ranks that rolled back and also read a neighbour's part made a mixed step whole (partly fixed) |
+| [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives (partly fixed) |
+| [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed (partly fixed) |
+| [45](045-recover-among-the-dead.md) | 2 | `recover` can time out among dozens of silent nodes (partly fixed) |
+| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waits until it is killed |
+| [110](110-repeated-call-starves.md) | 2 | A repeated call starves for over 30 s beside nodes that cannot carry their share |
+| [128](128-error-exit-from-thread.md) | 2 | `exit(3)` from a worker thread made a static store close instead of leave (partly fixed) |
+| [138](138-guest-of-cut-off-node.md) | 2 | If a cut-off node has several ranks, a guest can still stay with one of them |
+| [139](139-handler-drains-queue.md) | 2 | A Python signal handler that drains the queue whose submit it interrupted hangs |
+| [142](142-staggered-deaths-never-resume.md) | 2 | If all ranks die within a second, and one restart rejoins before the last has died, the job does not resume |
+| [194](194-read-back-restarts-model.md) | 2 | A writer that read its own part back gave the others `Conflict` (partly fixed) |
+| [196](196-guests-that-only-look.md) | 2 | A model of guests in which all call `latest` and only some put can never save a step |
+| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)` (partly fixed) |
+| [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
+| [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
+| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 8 s and keys stall for over 40 s |
+| [115](115-calls-late-on-a-crowded-core.md) | 3 | Calls take up to 2.6 s on a crowded core |
+| [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
+| [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
+| [199](199-abandoned-life-refuses-the-next.md) | 3 | A life that resumed from an outdated step, and died in its first, costs the next life a `Conflict` |
+
+## Fixed
+
+| Bug | Rank | What went wrong |
+|---|---|---|
+| [1](001-permuted-array.md) | 1 | `put_array` and a checkpoint's `put` scrambled a NumPy array whose axes had been moved |
+| [2](002-daemon-thread-at-exit.md) | 1 | A Python daemon thread in `put_many` crashed its rank at a normal end |
+| [3](003-floating-point-traps.md) | 1 | Under `-ffpe-trap=underflow`, one death killed most survivors |
+| [4](004-no-memory-loses-keys.md) | 1 | Ranks whose program had used up its memory stopped, and acknowledged keys were lost |
+| [5](005-const-char-array.md) | 1 | C++ stored 2 bytes of a `const char[4096]` |
+| [6](006-fortran-wide-string.md) | 1 | Fortran stored 4 of the 40 bytes of a kind-4 string |
+| [7](007-put-plus-plus.md) | 1 | `holdfast put KEY ++` stored standard input |
+| [8](008-empty-view.md) | 1 | C++ read an array into an empty vector, said OK and read nothing |
+| [9](009-guest-write-closed.md) | 1 | A guest's write ended `Closed`, though it had happened |
+| [10](010-gateway-leaves.md) | 1 | When its rank left, a guest got `Closed` from a healthy job |
+| [11](011-guest-closed-by-old-record.md) | 1 | After rolling restarts a guest was `Closed` for good, in a healthy job |
+| [12](012-marker-in-key.md) | 1 | A scan left out a user's key that contained the library's marker |
+| [13](013-list-of-masked-arrays.md) | 1 | A list of masked arrays was stored without its masks |
+| [14](014-second-loop-over-cursor.md) | 1 | In C++, a `break` and a second loop over a cursor dropped keys |
+| [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
+| [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
+| [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
+| [18](018-cancelled-thread.md) | 2 | `pthread_cancel` of a thread in `holdfast_wait` crashed the rank |
+| [19](019-ctrl-c-with-retry-for.md) | 2 | Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit` |
+| [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
+| [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
+| [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
+| [24](024-erase-prefix-patience.md) | 3 | `erase_prefix` ended with an error at one failover after a long scan with no match |
+| [25](025-close-on-frozen-directory.md) | 3 | With `HOLDFAST_DIR` on a frozen file system, `close` outlasted its timeout |
+| [26](026-restart-in-place-closes-job.md) | 1 | The restart of the last working rank, on its own node, closed the job |
+| [27](027-close-ends-job-under-working-rank.md) | 1 | With one link cut, the job closed under a rank that worked |
+| [28](028-stale-roll-ends-live-job.md) | 1 | A rank in `close` that woke from a pause ended a live job, after a rolling restart |
+| [29](029-reopened-rendezvous-job-ends.md) | 1 | With a rendezvous, a store that was opened a second time ended when one rank paused |
+| [30](030-rendezvous-joins-another-job.md) | 1 | A new job's rank joined an older live job that had another secret, and overwrote its keys |
+| [31](031-concurrent-drains.md) | 1 | Drains that started together all passed the check, and closed the job |
+| [32](032-drained-last-rank-is-success.md) | 1 | Draining the last working rank closed the job, with its work undone |
+| [33](033-recover-cannot-reach-survivor.md) | 1 | After the loss of a large chassis, no tool could reach the survivor that had the data |
+| [34](034-recover-declares-live-node-dead.md) | 1 | `recover` declared dead a node that answered, and `--reset-lost` emptied its keys |
+| [35](035-duplicate-replaces-live-rank.md) | 1 | A duplicate start replaced a healthy rank on one refused connection |
+| [36](036-two-word-title-shifts-columns.md) | 1 | A topology header with a two-word title shifted the columns, so one chassis held every copy |
+| [37](037-hostfile-read-as-domains.md) | 1 | A hostfile with uneven counts of slots was read as failure domains |
+| [38](038-reset-margin.md) | 1 | A reset kept versions from repeating only by a margin, and used up the generations |
+| [39](039-version-given-out-twice.md) | 1 | After a forced recovery or a restore, a version could be given out again |
+| [40](040-floor-stays-low-after-reset.md) | 1 | After `--reset-lost`, a job that was safe again acknowledged writes on two nodes |
+| [41](041-recover-brings-back-erased-key.md) | 1 | `recover` brought an erased key back, without asking for its flag |
+| [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
+| [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
+| [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
+| [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
+| [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
+| [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
+| [50](050-drain-expels-ranks-from-spares.md) | 3 | `drain` expelled the drained ranks' restarts from their spares |
+| [51](051-drained-paused-node-comes-back.md) | 3 | A paused node was reported as drained, and then came back with copies |
+| [52](052-drained-rank-is-never-closed.md) | 3 | A drained program's calls did not end `Closed` |
+| [53](053-respawn-starts-empty-store.md) | 1 | When all ranks crashed together under `--respawn`, an empty store started and deleted every good snapshot |
+| [54](054-warning-signal-kills-servers.md) | 1 | Slurm's warning signal killed every `serve`, and the store with them |
+| [55](055-requeue-with-new-directory.md) | 1 | A requeued job with a new `HOLDFAST_DIR` started empty, and deleted its own snapshots |
+| [56](056-no-last-snapshot-if-saver-leaves.md) | 1 | If rank 0 left, failed or was cut off while the others closed, there was no last snapshot and no error |
+| [57](057-writes-after-last-cut.md) | 1 | Writes of guests or of a restarted rank were acknowledged after the last cut, and lost |
+| [58](058-no-council-close-is-silent.md) | 1 | Without a council, the job closed with no last snapshot and no error |
+| [59](059-periodic-saves-stop.md) | 1 | Periodic saves stopped in silence after a restart during the last save |
+| [60](060-snapshot-command-ignores-keep.md) | 1 | `holdfast snapshot` pruned a job that keeps 10 snapshots down to 2 |
+| [61](061-rotation-follows-link.md) | 1 | Rotation followed a symbolic link, and destroyed an archived snapshot |
+| [62](062-unreadable-newest-is-skipped.md) | 1 | A read error on a sound snapshot silently resumed from an older one, and the newer was then deleted |
+| [63](063-copy-of-snapshot-is-empty.md) | 1 | `open_snapshot(a).snapshot(b)` wrote a valid, empty snapshot |
+| [64](064-old-run-overwrites-snapshots.md) | 1 | Nodes of an earlier run replaced the new run's snapshots |
+| [65](065-second-job-hijacks-directory.md) | 1 | A second job with the same `HOLDFAST_DIR` redirected the first one's saves, wrote in its store and stopped it |
+| [66](066-snapshot-goes-to-other-job.md) | 1 | `holdfast snapshot` saved one job into another's series, from which that one then resumed |
+| [67](067-save-before-limit-is-lost.md) | 1 | The save before the time limit was lost to a full `HOLDFAST_DIR`, to one brief fault, or to an inherited `SQUEUE_PARTITION` |
+| [68](068-failed-rank-gives-success.md) | 1 | A failed rank gave exit code 0: under `run --respawn`, and on a spare |
+| [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
+| [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
+| [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
+| [72](072-second-launch-hangs.md) | 2 | The second `launch` of a batch script never started |
+| [73](073-serve-does-not-stop.md) | 2 | `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung |
+| [74](074-large-job-has-no-fallback.md) | 3 | Beyond 256 ranks a broken newest snapshot failed `open`, with no fall-back to a whole one |
+| [75](075-restart-needs-snapshot-files.md) | 3 | A rank could not rejoin once the snapshot's files were gone |
+| [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
+| [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
+| [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
+| [80](080-rollback-mixes-checkpoint.md) | 1 | After one kill and a respawn, `latest` named a step with parts of two lives |
+| [81](081-paused-first-cycle-joins-successor.md) | 1 | A member that was paused before its first put mixed its part into its successor's step |
+| [82](082-one-part-writer-overwrites.md) | 1 | With one part, a replaced writer overwrote acknowledged steps |
+| [83](083-guest-restart-is-missed.md) | 1 | A restart of guests with several parts each went unnoticed, and a step was mixed |
+| [84](084-suspension-taken-for-restart.md) | 1 | All puts of a step succeeded and it never became whole, as a suspended writer was taken for a restart |
+| [85](085-woken-writer-voids-array.md) | 1 | A paused writer made an acknowledged large array read as absent |
+| [86](086-barrier-counts-old-job.md) | 1 | After a restore a barrier counted the old job's arrivals |
+| [87](087-finish-true-for-nobody.md) | 1 | `finish` told a task's only claim that it had lost |
+| [89](089-rewritten-step-is-mixed.md) | 1 | Saving a whole step again left it mixed after one kill |
+| [90](090-copied-large-array-is-lost.md) | 1 | `store[a] = store[b]` copied only a large array's head, so a rename lost it |
+| [91](091-reset-leaves-lost-data-whole.md) | 1 | After `--reset-lost`, `latest` named a step that was gone, and a ledger was complete with results missing |
+| [92](092-unfinished-steps-fill-the-store.md) | 2 | Steps that were not whole filled the store, and no restart could save again |
+| [93](093-monitor-makes-endless-restarts.md) | 2 | A guest that only polled `latest` made the writers restart each other for ever |
+| [94](094-unknown-claim-strands-task.md) | 2 | A claim that ended `Unknown` stranded its task |
+| [95](095-polled-barrier-never-opens.md) | 2 | A barrier that was polled with short timeouts never opened |
+| [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
+| [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
+| [99](099-blocks-pile-up-in-holders.md) | 1 | Blocks that waited for a follower, or had lost a race, grew all holders of a range without bound |
+| [100](100-full-with-room-to-spare.md) | 1 | A put ended `Full` with one byte in the store |
+| [101](101-checksum-of-a-changing-buffer.md) | 1 | A buffer that changed during a put was stored with a wrong checksum |
+| [102](102-locked-pages-reused-while-lent.md) | 1 | Under `mlockall`, a page could be used again while a socket still read it |
+| [103](103-paused-follower-cuts-lease-short.md) | 1 | With leased reads, a follower's pause let the old primary serve stale values |
+| [104](104-idle-waits-storm.md) | 2 | Idle waits, well within their limit, took the whole job down |
+| [105](105-slow-puts-hold-up-repair.md) | 2 | Two slow puts held up an urgent repair for up to 55 s |
+| [106](106-two-gets-of-a-shared-block.md) | 2 | Two gets at once of a block that many ranks had read both failed, again and again |
+| [107](107-large-get-never-passes-a-cut.md) | 2 | Across one cut link, large gets failed for as long as it lasted |
+| [108](108-full-job-never-takes-a-rank-back.md) | 2 | A full job never took a paused rank back |
+| [109](109-large-put-starts-from-nothing.md) | 2 | A large put started from nothing at each try, so a poor path never delivered it |
+| [111](111-large-get-refused-at-rest.md) | 2 | A get of a large value from a healthy range was refused at rest |
+| [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
+| [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
+| [118](118-misspelt-setting-ignored.md) | 1 | A misspelt `HOLDFAST_TOPOLOGY` or `HOLDFAST_RESTORE` was ignored in silence |
+| [120](120-settle-of-ensemble-call.md) | 1 | `settle` reported success for a `finish` or a checkpoint's `put` that had not happened |
+| [121](121-multiprocessing-threads.md) | 1 | In a child of `multiprocessing` the store closed while the rank's threads still worked |
+| [122](122-guest-of-cut-off-rank.md) | 2 | A guest stayed with a rank that was cut off from the job |
+| [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
+| [124](124-erase-prefix-count.md) | 1 | After a stall, `erase_prefix` counted keys that another rank had erased |
+| [125](125-cpp-finish-always-true.md) | 1 | In C++, `if (task.finish(...))` was true for every claim |
+| [126](126-fortran-polymorphic-array.md) | 1 | Fortran stored only the declared type's part of a `class(t)` array |
+| [127](127-implicit-close-hides-failure.md) | 1 | If Python's exit or the C++ destructor closed the store, a failed last snapshot still gave exit code 0 |
+| [129](129-snapshot-queue.md) | 2 | On `open_snapshot`, one failing call failed its batch, and hung or crashed a queue |
+| [130](130-python-exit-drops-handlers.md) | 1 | Python ranks that waited in the close at exit died of a signal that their program handled |
+| [131](131-own-sequence-of-masked-arrays.md) | 1 | A sequence class of the user's own still lost the masks of its arrays |
+| [132](132-queue-refuses-in-calm-job.md) | 2 | The fix of bug 20 refused the puts of a program that submits for seconds and then collects |
+| [134](134-constexpr-char-array.md) | 1 | C++ took every `constexpr char` array for a string literal |
+| [135](135-global-store-hides-failure.md) | 1 | With a store in a C++ global, a failed last snapshot still gave exit code 0 |
+| [136](136-multiprocessing-exit-0.md) | 1 | A child of `multiprocessing` that called `sys.exit(0)` still closed the store under its threads |
+| [137](137-cancel-of-short-waits.md) | 2 | `pthread_cancel` never ended a thread whose waits each lasted under 0.1 s |
+| [140](140-cleanup-makes-requeue-start-empty.md) | 1 | After an earlier job's snapshot was removed, a requeue ignored the job's own |
+| [141](141-damaged-snapshot-counts-as-kept.md) | 1 | Rotation kept a damaged snapshot, and deleted a whole one |
+| [143](143-failed-save-still-requeues.md) | 1 | An ensemble with no spare was requeued though its save had failed |
+| [144](144-full-disk-kills-launch.md) | 1 | A few seconds of a full disk under its output ended `launch`, and the store |
+| [145](145-lost-last-worker-is-success.md) | 1 | The job completed without the last worker, whose spare came too late |
+| [146](146-member-loses-colon-argument.md) | 1 | A member lost its arguments from a lone colon on |
+| [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
+| [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
+| [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
+| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
+| [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
+| [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
+| [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
+| [154](154-survived-sigterm-ends-spares.md) | 2 | A SIGTERM that the ranks outlived ended the spares |
+| [155](155-unfinished-drain-never-uses-spare.md) | 2 | A drain that outlasted its command never moved its ranks to a spare |
+| [156](156-mpi-open-hangs-if-one-cannot-save.md) | 2 | With MPI, if one rank could not create `HOLDFAST_SNAPSHOT_DIR`, the others hung in `open` |
+| [157](157-full-disk-stops-requeue.md) | 2 | A requeued job could not start while its snapshots' disk was full |
+| [158](158-stage-gets-another-stores-data.md) | 1 | After a requeue, a script's second store started from the first one's snapshot |
+| [159](159-requeue-misses-programs-series.md) | 1 | A requeue missed the snapshots of a program that named its own series, or did not know its batch job |
+| [160](160-one-cut-link-stops-reseating.md) | 2 | One cut link between two seats kept the council from ever filling a seat |
+| [161](161-rank-0-cannot-rejoin-by-rendezvous.md) | 2 | With a rendezvous, rank 0 could not rejoin once all other ranks had restarted |
+| [162](162-cut-node-keeps-keys-down.md) | 2 | One node lost three links, the council suspended the healthy ends, and keys stayed unavailable |
+| [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
+| [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
+| [165](165-random-loss-passes-for-a-cut.md) | 3 | A node that lost packets at random was now and then suspended as cut off |
+| [166](166-drain-delays-last-snapshot.md) | 1 | For 30 s after a drain, servers that were told to stop neither saved nor exited |
+| [167](167-drain-passes-node-that-holds-copies.md) | 1 | `drain` said that a node could be switched off, while a rank that had restarted on it held copies |
+| [168](168-drained-process-blocks-close.md) | 2 | A drained process that ran on kept a job without a council from closing |
+| [170](170-full-directory-keeps-range-down.md) | 2 | With the directory full, a range that had no room for a copy could be neither read nor erased |
+| [171](171-guest-sticks-to-drained-process.md) | 2 | After a rolling drain, a guest stayed with a drained process and got `Unavailable` |
+| [172](172-slow-drain-of-last-rank.md) | 1 | A drain of the last working rank that took over 30 s still ended the job as a success |
+| [173](173-interrupted-drain-ends-rank.md) | 2 | After `drain --timeout` ran out, the drained rank ended `Closed` and was never restarted |
+| [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
+| [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
+| [182](182-suspended-rank-never-ends-put.md) | 2 | A suspended rank's `put_array` of over 10 s began again for ever |
+| [183](183-barrier-never-opens-after-reset.md) | 2 | After `--reset-lost`, a barrier that ranks were waiting in never opened |
+| [184](184-reset-lets-old-writer-back.md) | 3 | After `--reset-lost`, a replaced checkpoint writer's puts were accepted |
+| [185](185-latest-fails-in-full-store.md) | 3 | In a full store a guest's `latest` ended `Full` |
+| [186](186-progress-forgets-late-finishes.md) | 3 | `progress` forgot tasks that were finished during `retire` |
+| [187](187-get-array-starves.md) | 2 | `get_array` neither returned nor failed while the array kept being replaced |
+| [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
+| [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
+| [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
+| [195](195-one-shot-monitor-voids-first-step.md) | 2 | A monitor that was a new process at each poll kept a model from ever saving |
+| [198](198-broken-step-evicts-intact-one.md) | 1 | After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one |
+| [200](200-one-put-wakes-too-many-waits.md) | 3 | One put that woke thousands of waits overflowed a link, and the waits failed |
+| [201](201-slow-readers-pin-old-values.md) | 2 | Each slow reader of a key that kept changing held another old value in its primary's memory |
+| [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
+| [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
+| [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
+| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
+| [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
+| [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
+| [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
+| [220](220-plan-ignores-uneven-blocks.md) | 3 | `plan`'s memory setting was too small for blocks, so planned puts ended `Full` with no fault |
+| [221](221-plan-leaves-no-room-after-loss.md) | 2 | `plan`'s memory setting left no room for the loss of a domain |
+| [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
+| [223](223-status-watch-fails-at-end.md) | 3 | `status --watch` exited with 1 when a healthy job ended |
+| [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
+| [225](225-nested-subcommand-words.md) | 3 | `holdfast sim overload --load .5` was refused |

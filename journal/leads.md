@@ -1,0 +1,24 @@
+# Leads
+
+Each was seen once or twice, or only read in the code, by a model that tested or fixed that part. None has a script yet. Each may be a bug.
+
+| Part | Lead |
+|---|---|
+| Guests | A guest's wait of 3 s ended 24 to 50 ms early under faults, three times |
+| Guests | Python guests that are dropped without `close` keep 7 descriptors each |
+| Calls | On a leaving rank, `settle` of an `Unknown` write gave `InvalidArgument`, not `Closed` |
+| Calls | Without memory, the one call that is running the rank may be late, and a write that is given up has no ticket |
+| Calls | Under mpi4py, `sys.exit(1)` counts as closing until `MPI_Finalize` returns |
+| Ledger | After `--reset-lost`, 9 of 60 retired ledgers gave progress 0, and one handed out its tasks again |
+| Checkpoints | A reader with `keep=0` may get parts of two saves of one step |
+| Barrier | Its gatherer may decide on a stale view, and leave out a restarted rank |
+| Snapshots | After ranks had left, one kill lost the last snapshot in 11 of 128 runs; `close` said so. Perhaps a leaver that the seal holds takes no copies |
+| Snapshots | If the saver's own disk hangs, no other rank takes over |
+| Snapshots | Stages of one script that share a series all resume from its newest snapshot |
+| `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
+| `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |
+| `recover` | `--dead-ranks ""` names rank 0. A hung file system may block the note of a thin list |
+| Memory | Freeing a table of 570 MB stalled calls for 0.18 s, so a larger one may get a healthy rank suspended |
+| Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
+| Links | A node that reaches only one or two peers had some of its own small calls fail for over 35 s |
+| Security | Abstract sockets have predictable names, and their owner is not checked. Event files have mode 0644 |
