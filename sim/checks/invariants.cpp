@@ -75,6 +75,7 @@ Floor ListRules::floor_in(const View& view) const {
   Floor floor = recovered_
                     ? view.floor()
                     : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
+  if (least_hardware_ && !recovered_) floor = lower_of(floor, *least_hardware_);
   Members staying;
   for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
     if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
@@ -88,11 +89,12 @@ void ListRules::on_view(const Process& /*process*/) {
   // Generations go back to those of the view that a new era follows.
   if (view.has_abandoned(last_->epoch())) return on_views_lost();
   const Layout& layout = view.layout();
-  // Restarts that leave the job too little hardware lower the floor, as a recovery does.
+  // Restarts that leave the job too little hardware lower the floor to that, until it rises again.
   Members all;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) all.push_back(view.member(rank));
   const Floor at_launch = full_floor(cluster_.layout());
-  recovered_ = recovered_ || lower_of(spanned_by(all, view), at_launch) != at_launch;
+  if (view.floor() == at_launch && last_->floor() == at_launch) least_hardware_.reset();
+  least_hardware_ = lower_of(least_hardware_.value_or(at_launch), spanned_by(all, view));
   const Floor floor = lower_of(floor_in(view), floor_in(*last_));
   const Floor risen{view.floor().nodes > last_->floor().nodes ? view.floor().nodes : 0,
                     view.floor().domains > last_->floor().domains ? view.floor().domains : 0};

@@ -37,6 +37,7 @@ class ListRules final : public Observer {
   Cluster& cluster_;
   ViewPtr last_;
   bool recovered_ = false;
+  std::optional<Floor> least_hardware_;
 };
 
 // A restart replaces a process that still runs only if that is suspended and holds no last copy.

@@ -134,7 +134,7 @@ TEST(Close, KeepsToItsTimeoutWhileTheDirectoryHangs) {
         std::launch::async, [&rank] { Session(std::move(rank), nullptr, nullptr).close(8s); }));
   }
   for (auto& closed : closing) EXPECT_NO_THROW(closed.get());
-  EXPECT_LT(Clock::now() - began, 18s);
+  EXPECT_LT(Clock::now() - began, 16s);
   thaw.set_value();
   EXPECT_TRUE(eventually([&] { return Directory(job.dir()).read_job()->finished; }));
 }

@@ -91,7 +91,12 @@ class Play {
         })) {
       ModelProcess first(job_, parts_);
       const int64_t from = first.latest();
-      for (uint32_t part = parts_; part-- > 0;) first.put(from + 1, part, {98, from});
+      for (uint32_t part = parts_; part-- > 0;) {
+        const Status status = first.put(from + 1, part, {98, from});
+        require(status == Status::kOk || status == Status::kConflict, "a new life fails");
+      }
+      const std::vector<int64_t> lives = reader_.lives_in(from + 1);
+      require(std::ranges::count(lives, 98) % parts_ == 0, "a refused life is mixed in");
     }
     std::deque<ModelProcess> fresh;
     int64_t base = 0;

@@ -6,7 +6,7 @@ import time
 from lab import CONTROL, run, say
 
 WAITS = int(os.environ.get("WAITS", 20000))
-KEY_BYTES = int(os.environ.get("KEY_BYTES", 200))
+KEY_BYTES = int(os.environ.get("KEY_BYTES", 500))
 
 
 def wait_for_any(store, seconds):

@@ -36,4 +36,6 @@ print(
 )
 if "resuming from" not in output or "ExitCode" not in output:
     give_up(output)
-verdict("giving it up" in output and "members were given up while their store was still loading")
+if "giving it up" in output:
+    verdict("members were given up while their store was still loading")
+verdict("RESUMED True" not in output and "no member resumed")

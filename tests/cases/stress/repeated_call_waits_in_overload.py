@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-LIMIT, STARVED = 4, 8
+LIMIT, WORST_KNOWN = 4, 5.3
 LOAD = """--nodes 16 --ranks-per-node 8 --gigabits 0.1 --packets 1000 --queue-ms 200 --value-bytes 128
     --get-share 0.8 --skew 1 --light-calls 1 --probes 1 --warm-up 5 --seconds 20"""
 CONTROL = "--control" in sys.argv
@@ -28,5 +28,5 @@ reports = [json.loads(run.communicate()[0]) for run in runs]
 longest = [report["probes"]["longest_s"] for report in reports]
 print("the longest repeated call of seeds 1 to 8, in seconds:", longest)
 assert CONTROL or all(each["flood"]["unavailable"] > each["flood"]["done"] for each in reports)
-assert max(longest) < STARVED, "that is a new bug, so it must not pass for the known one"
+assert max(longest) < WORST_KNOWN, "that is a new bug, so it must not pass for the known one"
 sys.exit(1 if max(longest) >= LIMIT else 0)
