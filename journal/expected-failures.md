@@ -25,3 +25,8 @@ took 2,792 s, or about six minutes on 32 cores.
 | Which keys a reset may lose | Those that the store called lost | Those whose holders, asked before the fault, were all killed |
 
 With these, e3f1ec6 kept 87 of the 88 scenarios (seed 1, on three cores). `starved_queues` had calls of 2.6 s, which is a known bug. So the slack had hidden nothing at that seed.
+
+## A case that failed now and then
+
+`guest_never_reconnects_after_reject` once reported a wait that still slept, though its own output had `okwoke b'42'`. Two threads had printed at once. With the bug the wait never woke, so the race
+could not show before the fix. Each line is now one write.

@@ -4,6 +4,7 @@ again.
 
 # Needs: root.
 
+import os
 import select
 import subprocess
 import sys
@@ -11,6 +12,11 @@ import threading
 import time
 
 import two_hosts
+
+
+def say(*words):
+    """One write, so that two threads' lines cannot mix."""
+    os.write(1, (" ".join(map(str, words)) + "\n").encode())
 
 
 def guest():
@@ -21,19 +27,19 @@ def guest():
 
     def waiter():
         try:
-            print("woke", store.wait("result", 0, 3600).value, flush=True)
+            say("woke", store.wait("result", 0, 3600).value)
         except holdfast.Error as error:
-            print("wait", type(error).__name__, flush=True)
+            say("wait", type(error).__name__)
 
     threading.Thread(target=waiter, daemon=True).start()
     time.sleep(0.3)
-    print("ready", flush=True)
+    say("ready")
     for _ in range(300):
         try:
             store.get("k")
-            print("ok", flush=True)
+            say("ok")
         except holdfast.Error as error:
-            print(type(error).__name__, flush=True)
+            say(type(error).__name__)
         time.sleep(0.5)
 
 
