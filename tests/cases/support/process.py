@@ -1,0 +1,97 @@
+"""A rank or guest that a case controls: requests go to its input, and answers come from its output."""
+
+import io
+import os
+import pickle
+import select
+import signal
+import subprocess
+import sys
+
+
+class Process:
+    """The case's end. A subclass has start(), which sends one request."""
+
+    patience = 60
+
+    def __init__(self, command, env, before=None, log=None):
+        self.process = subprocess.Popen(
+            command,
+            env=env,
+            bufsize=0,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=log,
+            preexec_fn=before,
+        )
+        self.out = io.BufferedReader(self.process.stdout)
+        self.to = io.BufferedWriter(self.process.stdin)
+
+    def send(self, request):
+        pickle.dump(request, self.to)
+        self.to.flush()
+
+    def done(self, timeout=0):
+        poll = select.poll()
+        poll.register(self.out, select.POLLIN)
+        return bool(poll.poll(timeout * 1000))
+
+    def answer(self, timeout=None):
+        if not self.done(self.patience if timeout is None else timeout):
+            return "no answer"
+        try:
+            return pickle.load(self.out)
+        except EOFError:
+            return "process ended"
+
+    def __call__(self, *request, **given):
+        self.start(*request, **given)
+        return self.answer()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def mib(self, field="VmRSS"):
+        with open(f"/proc/{self.process.pid}/status") as lines:
+            return next((int(line.split()[1]) >> 10 for line in lines if line.startswith(field)), 0)
+
+
+def opened(processes):
+    for process in processes:
+        assert (got := process.answer()) == "open", got
+    return processes
+
+
+# The rest runs in the process itself.
+
+
+def reply(what):
+    pickle.dump(what, sys.__stdout__.buffer)
+    sys.__stdout__.buffer.flush()
+
+
+def request():
+    try:
+        return pickle.load(sys.__stdin__.buffer)
+    except EOFError:
+        os._exit(0)
+
+
+def open_store():
+    """Opens as a rank if the process is one, and else attaches. Tells the case how that went."""
+    import holdfast
+
+    try:
+        store = holdfast.open() if "HOLDFAST_RANK" in os.environ else holdfast.attach()
+    except holdfast.Error as error:
+        reply(f"open failed: {error}")
+        sys.exit()
+    reply("open")
+    return store
