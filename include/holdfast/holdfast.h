@@ -79,10 +79,10 @@ HOLDFAST_API const char* holdfast_version(void);
  * or set to "" is read from the environment variable of the same name, such as HOLDFAST_DIR, or
  * else chosen. */
 typedef struct holdfast_options {
-  const char* dir; /* A directory that all ranks can read, where they find each other. */
-  int rank;        /* Else from Slurm, Open MPI, PMI or Flux, like the size. */
+  const char* dir; /* A directory that all ranks can write, where they find each other. */
+  int rank;        /* Else from the launcher (docs/launchers.md), like the size. */
   int size;
-  const char* node;     /* Ranks that share it crash together. Else the host name. */
+  const char* node;     /* Ranks that share it crash together. Else see docs/topology.md. */
   const char* domain;   /* The chassis. Else from `topology`, else from Slurm. */
   const char* topology; /* A file of hosts and their domains. */
   const char* address;  /* The address or interface to listen on. */
@@ -93,7 +93,7 @@ typedef struct holdfast_options {
   const char* restore;  /* A snapshot to load before open returns. */
   const char* reads;    /* "confirmed", or else "leased", which is faster but trusts clocks. */
   const char* log;      /* Where the job's events go: "stderr", or else "off". */
-  double timeout;       /* How long open waits for the other ranks. Else 300. */
+  double timeout;       /* How long open and attach wait for the job. Else 300 and 5. */
 
   /* Lets ranks meet without `dir`, as holdfast/mpi.h does. Like MPI_Allgather, it puts the `size`
    * bytes of each rank's `mine` into `all` in rank order, and returns 0 if it did. Only open calls
@@ -139,18 +139,20 @@ HOLDFAST_API holdfast_result holdfast_attach_sized(const holdfast_options* optio
 /* Opens a snapshot, or the newest in a directory of them, with no job. Gets and scans work, also of
  * arrays and checkpoints, and take as long as the disk does. Other calls are INVALID_ARGUMENT. */
 HOLDFAST_API holdfast_result holdfast_open_snapshot(const char* path, holdfast_store** store);
-/* Keeps serving until every rank that is up has called it, and then stops. Collective, like
- * MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once, and so does
- * holdfast_wait; other calls under way finish first. After a timeout or an interruption the rank
- * begins to leave, and another close waits for that. Closing a closed store does nothing. */
+/* Keeps serving until every rank has called it or is gone, and then stops. A silent rank is awaited
+ * for 30 s, and a job without a council may need `holdfast recover` first (docs/recovery.md).
+ * Collective, like MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once,
+ * and so does holdfast_wait; other calls under way finish first. After a timeout or an interruption
+ * the rank begins to leave, and another close waits for that. Closing a closed store does nothing.
+ */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
  * can take its copies, it serves on, as in holdfast_close. A process that exits with the store open
  * does the same. If the wait is interrupted, the rank goes on leaving. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* The same for a program that has failed and must end. If the hand-over is not done in 5 s, it
- * stops as soon as each of its copies has another holder that is up. So does a process that exits
- * with a status other than 0. */
+ * stops as soon as it has no council seat, each of its copies has another holder that is up, and no
+ * last snapshot is being saved. So does a process that exits with a status other than 0. */
 HOLDFAST_API void holdfast_leave_after_error(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);
@@ -264,8 +266,8 @@ HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfas
  * is written meanwhile may stay. `number` counts the keys erased. After an error, repeat it. */
 HOLDFAST_API holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
                                                    size_t prefix_size, holdfast_task** task);
-/* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot has
- * every put acknowledged before this call, and appears whole or not at all. */
+/* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot is one
+ * instant, with every write acknowledged before this call, and appears whole or not at all. */
 HOLDFAST_API holdfast_result holdfast_snapshot(holdfast_store* store, const char* path,
                                                holdfast_task** task);
 /* Non-zero once the task has ended, well or badly. */
