@@ -266,8 +266,8 @@ HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfas
  * is written meanwhile may stay. `number` counts the keys erased. After an error, repeat it. */
 HOLDFAST_API holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
                                                    size_t prefix_size, holdfast_task** task);
-/* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot is one
- * instant, with every write acknowledged before this call, and appears whole or not at all. */
+/* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot is
+ * one instant, with every write acknowledged before this call, and appears whole or not at all. */
 HOLDFAST_API holdfast_result holdfast_snapshot(holdfast_store* store, const char* path,
                                                holdfast_task** task);
 /* Non-zero once the task has ended, well or badly. */
