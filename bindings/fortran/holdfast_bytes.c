@@ -91,10 +91,11 @@ static size_t extent_of(const CFI_cdesc_t* object, int axis) {
 /* Fortran calls this without bind(c), so it gets the compiler's own descriptor. */
 const void* holdfast_fortran_own_descriptor_(const void* descriptor) { return descriptor; }
 
-/* The bytes from one element to the next before any stride. gfortran leaves them unset in an array
- * that `a = cshift(...)` has allocated, and derives the strides of `object` from what it finds. If
- * that can be no element's size, this sets the strides right. */
-static size_t checked_spacing(CFI_cdesc_t* object, const void* descriptor) {
+/* gfortran derives the strides of `object` from a spacing of the elements, which it leaves unset in
+ * an array that `a = cshift(...)` has allocated. This derives them from the element's size instead.
+ * That is wrong for a polymorphic array and for a pointer to components, whose spacing is larger,
+ * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real. */
+static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
 #ifdef CFI_type_kind_shift /* gfortran, since version 8. */
   const struct {
     void* data;
@@ -105,35 +106,29 @@ static size_t checked_spacing(CFI_cdesc_t* object, const void* descriptor) {
       ptrdiff_t stride, lower, upper;
     } axes[CFI_MAX_RANK];
   }* own = descriptor;
-  if (object->rank == 0) return object->elem_len;
-  const int may_be_set = own->span >= object->elem_len || object->type == CFI_type_cptr;
-  if (may_be_set && own->span > 0 && own->span <= UINT32_MAX) return own->span;
+  if (object->rank == 0) return 1;
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
   }
+  /* An array of class(*) passes for one of pointers, and its elements may be smaller. */
+  const size_t least = object->type == CFI_type_cptr ? 1 : object->elem_len;
+  return own->span == object->elem_len || own->span < least || own->span > UINT32_MAX;
 #else
+  (void)object;
   (void)descriptor;
+  return 1;
 #endif
-  return object->elem_len;
-}
-
-/* gfortran describes a polymorphic array by its declared type, so the rest of each element would
- * pass for a gap. A pointer to derived components looks the same, so both are refused. */
-static int hides_its_type(const CFI_cdesc_t* object, size_t spacing) {
-  return (object->type == CFI_type_struct || object->type == CFI_type_cptr) &&
-         spacing != object->elem_len;
 }
 
 /* The elements of a scalar or an array, side by side: its own memory, or else new memory, which
  * holds them if `fill` is set. Drop or unpack the result. */
 holdfast_fortran_span holdfast_fortran_pack(CFI_cdesc_t* object, int fill, int may_be_assumed_size,
                                             const void* own) {
-  const size_t spacing = checked_spacing(object, own);
-  /* An empty expression passes for an assumed size too, but has an extent of 0. */
-  if (may_be_assumed_size && object->dim[object->rank - 1].extent != 0) return kRefused;
+  /* gfortran describes y(0:*) just as it does an empty expression, unless that has no address. */
+  if (may_be_assumed_size && object->base_addr != NULL) return kRefused;
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
   for (int axis = 0; axis < object->rank; ++axis) span.size *= extent_of(object, axis);
-  if (span.size > 0 && hides_its_type(object, spacing)) return kRefused;
+  if (span.size > 0 && !settle_strides(object, own)) return kRefused;
   if (span.size == 0 || first_run(object).axes == object->rank) return span;
   span.data = malloc(span.size);
   if (span.data == NULL) return kRefused;
@@ -150,7 +145,7 @@ void holdfast_fortran_drop(const CFI_cdesc_t* object, const holdfast_fortran_spa
 void holdfast_fortran_unpack(CFI_cdesc_t* object, const holdfast_fortran_span* span, size_t changed,
                              const void* own) {
   if (span->data == NULL || span->data == object->base_addr) return;
-  checked_spacing(object, own);
+  settle_strides(object, own);
   move(object, span->data, changed, 1);
   free(span->data);
 }

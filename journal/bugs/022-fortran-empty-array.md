@@ -1,20 +1,22 @@
-# Fortran refused an empty array such as `z(5:2)`
+# Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty
 
-Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_refuses_extent_of_minus_one`, `users.calls`.
+Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_assumed_size_is_stored_empty`, `cases.calls.fortran_refuses_extent_of_minus_one`, `users.calls`.
 
-**Found** by a model following up leads.
+**Found** by a model following up leads. A model testing the first fix found that `put_array` of an assumed-size `y(0:*)` replaced the stored array by an empty
+one and said OK, as in e3f1ec6. That part was of rank 1, and is fixed.
 
-**Cause.** gfortran passes a negative extent, which the binding took for an assumed size.
+**Cause.** gfortran passes a negative extent for `z(5:2)`, which the binding took for an assumed size. It marks an assumed size by an upper bound of -1, which
+gives `y(0:*)` an extent of 0.
 
-**Fix.** A negative extent counts as 0. The suggested rule, that only -1 means an assumed size, is wrong for gfortran 12: `y(5:*)` arrives with -5, and would
-have been stored as empty. Calls that take any rank ask Fortran's `size` as well. `put`, `put_if` and `get_into` cannot be given an assumed size.
+**Fix.** A negative extent counts as 0. Calls that take any rank refuse an array whose `size` Fortran gives as negative, unless it has no address. The suggested
+rule, that only an extent of -1 means an assumed size, is wrong: `y(5:*)` arrives with -5. `put`, `put_if` and `get_into` cannot be given an assumed size.
 
-**Test.** The case fails on e3f1ec6 and passes now.
+**Test.** The first two cases fail on e3f1ec6, and pass with gfortran 12.2 and 16.2.
 
-**Left.** gfortran marks an assumed size by an upper bound of -1, which some empty arrays have too.
+**Left.** Those calls refuse empty arrays that have the descriptor of an assumed size: `z(1:-1)`, an empty `pack(...)`, and with gfortran 16 any empty expression.
+Expressions used to work, so that is the fix's cost. Variables with bounds `0:-1` are taken, as gfortran passes them as `1:0`.
 
-- `put_array` and the other calls of any rank refuse `z(1:-1)` and `z(5:3)`.
-- They take an assumed-size `y(0:*)` for empty, and so replace the stored array and say OK (`cases.calls.fortran_assumed_size_is_stored_empty`, from a model testing this fix). e3f1ec6 does the same.
-  We tried refusing it. That also refused an empty `pack(...)`, `b(1:0)*2` and an empty constructor, which have the same descriptor and which a rank with no rows passes.
-
-A procedure for each rank, with an argument of assumed shape, would leave the refusal to the compiler.
+**Tried,** by printing descriptors. A typed, `contiguous` or `optional` argument of assumed rank gets the same one. `class(*)` tells expressions apart, but in
+gfortran 12 has the wrong address for `cells%depth`. A procedure for each rank would leave the refusal to the compiler. But in gfortran 12 it would expose
+`put_array` and checkpoints to [bug 230](230-fortran-refuses-array-from-intrinsic.md), which strikes arrays that are not empty, and at random. It would also stop
+a program from passing on its own argument of assumed rank.

@@ -36,7 +36,8 @@ std::string type_of(const holdfast_array& array) {
 ArrayShape shape_of(const holdfast_array& array) {
   if (array.dimensions < 0 || array.dimensions > HOLDFAST_MAX_DIMENSIONS) {
     throw std::invalid_argument(
-        "an array has 0 to 32 dimensions, and as many elements, with no gaps, as its shape says");
+        "an array has 0 to 32 dimensions, and as many elements, with no gaps, as its shape "
+        "says" HOLDFAST_OR_UNCLEAR_IN_FORTRAN);
   }
   return {type_of(array),
           array.order == HOLDFAST_FORTRAN_ORDER,

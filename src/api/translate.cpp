@@ -81,8 +81,7 @@ const char* fault_in(const holdfast_call& call) {
     return "the value is larger than 64 MiB (67108864 bytes); split it over several keys";
   }
   if (stores_value(call.op) && call.value == nullptr && call.value_size > 0) {
-    return "the value is a null pointer or, in Fortran, an array of the wrong or no known size, "
-           "or polymorphic; copy that to a plain array";
+    return "the value is a null pointer, or has the wrong size" HOLDFAST_OR_UNCLEAR_IN_FORTRAN;
   }
   if (stores_value(call.op) &&
       ArrayHead::names_chunks({static_cast<const char*>(call.value), call.value_size})) {
@@ -90,8 +89,7 @@ const char* fault_in(const holdfast_call& call) {
            "array with get_array and put_array";
   }
   if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
-    return "the buffer is a null pointer or, in Fortran, an array of the wrong or no known size, "
-           "or polymorphic; copy that to a plain array";
+    return "the buffer is a null pointer, or has the wrong size" HOLDFAST_OR_UNCLEAR_IN_FORTRAN;
   }
   if (call.op == HOLDFAST_WAIT && !duration_of(call.timeout)) return kBadTimeout;
   return nullptr;

@@ -53,8 +53,8 @@ contains
       call holdfast_check(store%get_array("none", none))
       deallocate (none)
     end do
-    call holdfast_check(store%put_array("none", pack(some, some > 2)))
-    call of_unknown_size(some)
+    call holdfast_check(store%put("none", pack(some, some > 2)))
+    call of_unknown_size(some, some)
     call holdfast_check(store%erase("wide"))
     call holdfast_check(store%erase("none"))
   end subroutine
@@ -96,8 +96,10 @@ contains
     call holdfast_check(store%erase("cells"))
   end subroutine
 
-  subroutine of_unknown_size(values)
-    real, intent(in) :: values(-2:*)
+  subroutine of_unknown_size(values, from_zero)
+    real, intent(in) :: values(-2:*), from_zero(0:1, 0:*)
+    r = store%put_array("none", from_zero)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size from 0")
     r = store%put_array("none", values)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size")
   end subroutine

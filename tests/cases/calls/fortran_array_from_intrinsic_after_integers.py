@@ -1,6 +1,6 @@
-"""Fortran stores other bytes of `a = cshift(b, 1)` if small integers lay on the stack."""
+"""Fortran does not store `a = cshift(b, 1)` if small integers lay on the stack."""
 
-# Expected to fail in some runs: bug 133.
+# Expected to fail in some runs: bug 230.
 
 import sys
 import tempfile

@@ -2,8 +2,6 @@
 one, and says OK.
 """
 
-# Expected to fail: bug 22.
-
 import sys
 import tempfile
 

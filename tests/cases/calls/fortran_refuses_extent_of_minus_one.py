@@ -1,4 +1,4 @@
-"""Fortran: put_array takes the empty z(1:-1) for an array of assumed size, and refuses it."""
+"""Fortran: put_array takes the empty z(1:-1) or pack(...) for an assumed size, and refuses it."""
 
 # Expected to fail: bug 22.
 
@@ -17,6 +17,7 @@ program sizes
   call holdfast_check(store%open())
   allocate (z(1:LAST))
   r = store%put_array("empty", z)
+  if (r%ok .and. LAST < 0) r = store%put_array("empty", pack(some, some > 1))
   print *, "empty", r%ok
   call save(some)
   call holdfast_check(store%close())
