@@ -10,7 +10,7 @@ runs. It must be quick enough to run after each 10 ms seed, take the 4.6 million
 
 | Option | Cost | Verdict |
 |---|---|---|
-| Search over orders (Wing and Gong, as Knossos and Porcupine do) | Exponential in the calls that overlap. In a 400 ms failover all of a hot key's calls overlap, and a killed rank's writes overlap everything after them | Kept as the twin in `tests/harness/naive_twin_test.cpp`, for histories of up to 8 calls |
+| Search over orders (Wing and Gong, as Knossos and Porcupine do) | Exponential in the calls that overlap. In a 400 ms failover all of a hot key's calls overlap, and a killed rank's writes overlap everything after them | Kept as the twin in `tests/harness/naive_twin_test.cpp`, and with pruning for [keys that have unresolved writes](#the-search-behind-the-relaxation) |
 | Check only that each get's version is at least the last acknowledged one | One pass | Not built: it misses "new, then old" during one put, and says nothing of "not found" |
 | Use the versions as the order, and bound when each state began | One sort for each key | Chosen |
 
@@ -41,11 +41,29 @@ Against the twin:
 | Histories, each with one or two calls spoiled at random | Result |
 |---|---|
 | 100,000 with every result known | The same verdict on all |
-| 50,000 with a third of the writes unresolved | No false alarm; 495 of 9,949 wrong ones missed |
+| 50,000 with a third of the writes unresolved | No false alarm; 495 of 9,949 wrong ones missed, until the search below was added. Now the same verdict on all |
 
 The first version missed 587. It let an `erase_if` of a version that nobody had seen remove any
 value, although only an unresolved put can have made such a version. The first disagreement, though,
 was a bug in the twin, which refused to place an add that had been rejected as invalid.
+
+## The search behind the relaxation
+
+A checker that misses one wrong history in 20 is weakest just where ranks die. So a key that has an unresolved write, and has passed the bounds, is now also
+searched (`order_search.cpp`). The search was first rejected as exponential. Three things make it nearly linear:
+
+- A call that changes nothing is placed as soon as it fits, with no branch.
+- No order may pass a version that some answer has yet to name, so known writes have one place each.
+- An unresolved write's version is kept as an interval, which later answers narrow. The twin tries each version in turn.
+
+It gives up after 20,000 steps and 16 for each call. The verdict counts such keys, and the bounds still hold for them. In seeds 1 to 2,500 of the simulator
+it ran on 25,047 keys, gave up on 32, and found no wrong answer that the bounds had missed. Scans are still checked against the bounds alone.
+
+| Option | Fault |
+|---|---|
+| Tighten the relaxation case by case | Each case is a new chance of a false alarm, and the matching problem remains |
+| Only search | It names no promise and no pair of calls, and gives no verdict where it gives up |
+| Search with no limit | Dozens of unresolved adds on one counter are a subset sum |
 
 ## Stalls
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "harness/checker/key_order.h"
+#include "harness/checker/order_search.h"
 #include "harness/checker/timeliness.h"
 
 namespace holdfast::harness {
@@ -90,6 +91,16 @@ void check_scans(const std::string& key, const KeyOrder& order, std::span<const 
   }
 }
 
+void check_unresolved(const std::string& key, std::span<const Record> calls, Verdict& verdict) {
+  const SearchResult result = search_order(calls);
+  if (result.kind == SearchResult::Kind::kGaveUp) ++verdict.unsearched;
+  if (result.kind == SearchResult::Kind::kNone) {
+    verdict.report(
+        Flaw::kWrong, key,
+        "no order of the unresolved writes explains the answers around " + describe(*result.stuck));
+  }
+}
+
 }  // namespace
 
 Verdict check(const History& history, const Limits& limits) {
@@ -112,12 +123,17 @@ Verdict check(const History& history, const Limits& limits) {
     }
     check_stalls(key, calls, incident_index, limits, verdict);
     fold_settles(key, calls, verdict);
+    const uint64_t unresolved_before = verdict.unresolved;
+    const auto flaws_before = verdict.counts;
     for (auto& [unused, request, response] : calls) {
       response.end = widened(response.end, history.clock_uncertainty);
       if (core::is_write(request.op) && response.status == Status::kUnknown) ++verdict.unresolved;
       if (request.audit && !is_error(response.status)) ++verdict.audited;
     }
     check_scans(key, KeyOrder(key, calls, verdict), listings, history.clock_uncertainty, verdict);
+    if (verdict.unresolved > unresolved_before && verdict.counts == flaws_before) {
+      check_unresolved(key, calls, verdict);
+    }
   }
   return verdict;
 }

@@ -42,6 +42,7 @@ struct Verdict {
   uint64_t keys = 0;
   uint64_t audited = 0;         // Audit gets that were answered.
   uint64_t unresolved = 0;      // Writes whose result the client never learned.
+  uint64_t unsearched = 0;      // Keys with too many of those to try every order.
   uint64_t healthy_errors = 0;  // Unavailable or unknown, on a rank that no incident touched then.
   Duration slowest_call{};      // On a rank that was running; waits aside.
   // The longest that one key was unusable to healthy ranks: from the start of a call until it
@@ -54,9 +55,9 @@ struct Verdict {
   void report(Flaw flaw, std::string key, std::string explanation);
 };
 
-// Checks all five promises, in O(n log n). Every key must start out absent. It never rejects a
-// right history, and is exact unless the result of some write stayed unknown. Those are told
-// apart by value, so make values unique.
+// Checks all five promises. Every key must start out absent. It never rejects a right history, and
+// is exact for all keys but the `unsearched`. Writes whose result stayed unknown are told apart by
+// value, so make values unique.
 Verdict check(const History& history, const Limits& limits = {});
 
 std::string_view name_of(Flaw flaw);

@@ -58,7 +58,10 @@ std::string to_text(const Verdict& verdict) {
   const std::array<std::string, 5> evidence = {
       fmt::format("{} keys audited", verdict.audited),
       fmt::format("{} calls on {} keys", verdict.calls, verdict.keys),
-      fmt::format("{} writes never resolved", verdict.unresolved),
+      fmt::format("{} writes never resolved", verdict.unresolved) +
+          (verdict.unsearched > 0
+               ? fmt::format(", on {} keys too many to try every order", verdict.unsearched)
+               : ""),
       "slowest " + to_text(verdict.slowest_call),
       fmt::format("stall {}, {} errors on healthy ranks", to_text(verdict.stall),
                   verdict.healthy_errors)};
@@ -91,6 +94,7 @@ void to_json(nlohmann::ordered_json& json, const Verdict& verdict) {
   json["keys_checked"] = verdict.keys;
   json["keys_audited"] = verdict.audited;
   json["unresolved_writes"] = verdict.unresolved;
+  json["keys_unsearched"] = verdict.unsearched;
   json["healthy_errors"] = verdict.healthy_errors;
   json["slowest_call_ms"] = milliseconds(verdict.slowest_call);
   json["stall_ms"] = milliseconds(verdict.stall);

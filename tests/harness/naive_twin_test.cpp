@@ -159,24 +159,18 @@ TEST(NaiveTwin, AgreesWhenEveryResultIsKnown) {
   EXPECT_GT(rejected, 30'000);
 }
 
-TEST(NaiveTwin, WithUnresolvedWritesRaisesNoFalseAlarmAndMissesFew) {
+TEST(NaiveTwin, AgreesWithUnresolvedWrites) {
   int wrong = 0;
-  int missed = 0;
   for (uint64_t seed = 0; seed < 50'000; ++seed) {
     Random random(seed);
     History history = right_history(random, true);
     ASSERT_TRUE(check(history).ok()) << listing(history);
     spoil(history, random);
     const bool right = Search(history.records).finds_order();
-    const bool passed = check(history).ok();
-    ASSERT_TRUE(passed || !right) << "seed " << seed << "\n" << listing(history);
+    ASSERT_EQ(check(history).ok(), right) << "seed " << seed << "\n" << listing(history);
     wrong += right ? 0 : 1;
-    missed += passed && !right ? 1 : 0;
   }
-  RecordProperty("wrong", wrong);
-  RecordProperty("missed", missed);
   EXPECT_GT(wrong, 5000);
-  EXPECT_LT(missed, wrong / 20);
 }
 
 }  // namespace
