@@ -1,5 +1,6 @@
 // `holdfast recover`: takes the user's word where the job cannot decide for itself.
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -25,7 +26,7 @@ using core::Rank;
 struct Arguments {
   GuestOptions guest;
   std::vector<std::string> dead;
-  std::vector<uint32_t> dead_ranks;
+  std::vector<std::string> dead_ranks;
   bool reset_lost = false;
   bool accept_old_values = false;
 };
@@ -44,7 +45,9 @@ std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& la
   }
   std::set<Rank> ranks;
   for (const std::string& list : arguments.dead) {
-    for (const auto& name : by_name.contains(list) ? std::vector{list} : core::expand_hosts(list)) {
+    const auto names = by_name.contains(list) ? std::vector{list} : core::expand_hosts(list);
+    if (names.empty()) throw std::invalid_argument(fmt::format("{:?} names no node", list));
+    for (const std::string& name : names) {
       const auto found = by_name.find(name);
       if (found == by_name.end()) {
         throw std::invalid_argument(
@@ -54,10 +57,12 @@ std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& la
       ranks.insert(found->second.begin(), found->second.end());
     }
   }
-  for (const uint32_t rank : arguments.dead_ranks) {
-    if (rank >= layout.size()) {
-      throw std::invalid_argument(
-          fmt::format("the job has no rank {}; its ranks are 0 to {}", rank, layout.size() - 1));
+  // CLI11 would read an empty word as 0, and 010 as 8.
+  for (const std::string& word : arguments.dead_ranks) {
+    uint32_t rank = 0;
+    if (!absl::SimpleAtoi(word, &rank) || rank >= layout.size()) {
+      throw std::invalid_argument(fmt::format("the job has no rank {}; its ranks are 0 to {}",
+                                              tools::shown(word), layout.size() - 1));
     }
     ranks.insert({rank});
   }
@@ -180,9 +185,13 @@ int recover(const Arguments& arguments) {
     throw std::runtime_error("the job's record has just been removed from its directory");
   const std::vector<Rank> dead = ranks_named(arguments, before->layout());
   check_none_answers(dead, record->secret, *before);
-  const core::Recovery recovery{dead, arguments.reset_lost, arguments.accept_old_values,
-                                core::restarts_in(arguments.guest.dir, record->secret),
-                                core::thinnings_in(arguments.guest.dir, record->secret)};
+  const core::Recovery recovery{
+      .dead = dead,
+      .reset_lost = arguments.reset_lost,
+      .accept_old_values = arguments.accept_old_values,
+      .restarts = core::restarts_in(arguments.guest.dir, record->secret),
+      .thinnings = core::thinnings_in(arguments.guest.dir, record->secret),
+      .notes_are_missing = !core::has_first_note(arguments.guest.dir, record->secret)};
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {
@@ -211,7 +220,9 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--dead", arguments.dead,
                  "Nodes or domains that are gone for good, such as n[3-4] or chassis1. They "
                  "must be off, not merely cut off: two halves that each recover diverge");
-  app.add_option("--dead-ranks", arguments.dead_ranks, "The same for single ranks")->delimiter(',');
+  app.add_option("--dead-ranks", arguments.dead_ranks, "The same for single ranks")
+      ->type_name("UINT")
+      ->delimiter(',');
   app.add_flag("--reset-lost", arguments.reset_lost,
                "Start ranges whose every holder is known to be dead, or named here, again empty");
   app.add_flag("--accept-old-values", arguments.accept_old_values,

@@ -1,15 +1,19 @@
-# After the job's directory was deleted and restored, `recover` brought an erased key back without its flag
+# After the job's notes were deleted, `recover` brought an erased key back without its flag
 
-Rank: 1. Status: partly fixed. Tests: `cases.membership.restored_record_forgets_thin_lists`, `cases.membership.deleted_notes_hide_thin_list`.
+Rank: 1. Status: fixed. Tests: `cases.membership.restored_record_forgets_thin_lists`, `cases.membership.deleted_notes_hide_thin_list`.
 
 **Found by** a model that tried to break the fixes of this part.
 
-**How it showed.** As [bug 41](041-recover-brings-back-erased-key.md), with the directory removed after the erase. The keeper wrote the
-record again, and the note was gone.
+**How it showed.** As [bug 41](041-recover-brings-back-erased-key.md), with the directory, or only its folder of notes, removed after the erase.
 
-**Cause.** `recover` takes the lack of a note for proof that nothing happened.
+**Cause.** `recover` took the lack of a note for proof that nothing had happened.
 
-**Fix.** Before it restores the record, the keeper leaves a note that no view ever settles. `recover` then asks for its flag whenever the
-dead held most seats.
+**Fix.** Rank 0 leaves a first note at the launch, which nobody writes again. Without it `recover` assumes that any restart or thin list
+may have happened: it asks for its flag whenever the dead held most seats, and wants every dead rank named. A job with a rendezvous has no
+first note, so its own setting for this is gone. A cleaner that removes files by age takes the first note first.
 
-**What is left.** If only the notes are deleted, and the record is not, nothing shows it. A first note, written at launch and demanded by `recover`, would show it, and would replace this fix.
+**What was tried.** The keeper left a mark when it restored the job's record. That missed a deletion of the notes alone.
+
+**Not covered.** Picking one later note out of the folder leaves it exactly as it was before that note, so nothing that reads it can tell.
+
+**Cost.** One folder and one empty file for each launch. The next launch in that directory removes them.

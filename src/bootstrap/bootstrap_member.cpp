@@ -10,24 +10,40 @@
 #include "runtime/socket.h"
 
 namespace holdfast::core {
+namespace {
+
+// A start by all-gather needs no directory, so one that cannot be read does not fail it.
+bool holds_meeting(const Directory& directory, const Meeting& meeting) {
+  try {
+    const std::optional<Meeting> found = directory.read_meeting();
+    return found && found->secret == meeting.secret;
+  } catch (const StartError&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
     : start_(start), meeting_(std::move(meeting)), dial_order_(meeting_.addresses) {
   const RankConfig& config = start.config;
-  registration_ = {.rank = {config.rank},
-                   .size = config.size,
-                   .copies = config.copies,
-                   .first_generation = config.first_generation,
-                   .snapshot_id = config.snapshot_id,
-                   // Ranks that share a communicator are one job, whatever started them.
-                   .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
-                   .site = config.site,
-                   .machine = start.machine_facts(),
-                   .fixed = has_ip(start.net.identity.source),
-                   .process = start.process,
-                   .budget = config.fixed_budget(),
-                   .has_series = config.has_series,
-                   .is_first_life = config.restarts == 0};
+  registration_ = {
+      .rank = {config.rank},
+      .size = config.size,
+      .copies = config.copies,
+      .first_generation = config.first_generation,
+      .snapshot_id = config.snapshot_id,
+      // Ranks that share a communicator are one job, whatever started them.
+      .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
+      .site = config.site,
+      .machine = start.machine_facts(),
+      .fixed = has_ip(start.net.identity.source),
+      .process = start.process,
+      .budget = config.fixed_budget(),
+      .has_series = config.has_series,
+      .is_first_life = config.restarts == 0,
+      .shares_directory =
+          !start.rendezvous && (!config.all_gather || holds_meeting(start.directory, meeting_))};
   if (meeting_.host == host_name()) {
     std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }

@@ -4,6 +4,7 @@
 
 #include "bootstrap/collector.h"
 #include "bootstrap/node_names.h"
+#include "directory/restart_notes.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
 
@@ -40,7 +41,8 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
                .address = {source.ip, port},
                .fixed = has_ip(source),
                .process = start.process,
-               .budget = config_.fixed_budget()};
+               .budget = config_.fixed_budget(),
+               .shares_directory = !start.rendezvous && !config_.dir.empty()};
   machines_[0] = start.machine_facts();
 }
 
@@ -304,10 +306,16 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   // processes that have come this far in one directory, only one is granted the record.
   JobRecord record = record_of(tree_->secret(), *tree_->view());
   record.identity = {meeting_.batch_job, outset.plan.source.id, only_kernel(machines_)};
+  if (std::ranges::all_of(ranks_, &Registration::shares_directory)) {
+    write_first_note(config_.dir, record.secret);
+  }
+  std::optional<JobRecord> replaced;
   const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
+    replaced = old;
     return !old || is_over(*old) ? std::optional(record) : std::nullopt;
   });
   if (!granted) {
+    remove_notes(config_.dir, record.secret);
     fail(fmt::format(
         "rank 0 is already running, and has just launched a job in {:?}; give each process its "
         "own HOLDFAST_RANK, and each job its own HOLDFAST_DIR",
@@ -315,6 +323,7 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   }
   start_.directory.remove_meeting();
   tree_->conclude({Progress::Stage::kLaunched});
+  if (replaced) remove_notes(config_.dir, replaced->secret);
   return tree_->view();
 }
 

@@ -382,7 +382,9 @@ Meeting Startup::open_meeting() {
   }
   if (search_) dead_ = search_->job();
   search_.reset();
-  return root_.emplace(start_).meeting();
+  // The others look for it, to learn whether they share this directory.
+  start_.directory.write(root_.emplace(start_).meeting());
+  return root_->meeting();
 }
 
 // The second all-gather stands in for the collectors' files.

@@ -148,6 +148,12 @@ std::optional<JobRecord> Directory::read_job() const {
                   "has ended, remove that file, and otherwise choose another HOLDFAST_DIR",
                   job_path()));
 }
+
+void Directory::create() const {
+  std::error_code ignored;
+  std::filesystem::create_directories(path_, ignored);
+}
+
 void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
 void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }
 
@@ -222,8 +228,7 @@ std::string Directory::read_file(const char* name, Names names) const {
 
 void Directory::write_file(const char* name, const std::string& bytes) const {
   if (path_.empty()) return;
-  std::error_code ignored;  // The open that follows gives the reason.
-  std::filesystem::create_directories(path_, ignored);
+  create();
   const std::string draft = fmt::format("{}/.{}.{:x}", path_, name, random_number());
   create_file(draft, name, bytes);
   if (rename(draft.c_str(), (path_ + "/" + name).c_str()) != 0) discard(draft, name);

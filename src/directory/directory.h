@@ -72,6 +72,7 @@ class Directory {
 
   [[nodiscard]] std::optional<Meeting> read_meeting(Names names = Names::kRefresh) const;
   [[nodiscard]] std::optional<JobRecord> read_job() const;
+  void create() const;  // A failure shows at the next write.
   void write(const Meeting& meeting) const;
   void write(const JobRecord& job) const;
   void remove_meeting() const;

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxNoteBytes = 512;
 constexpr std::string_view kThin = "thin";
+constexpr std::string_view kFirstNote = "launched";
 
 fs::path folder_of(const std::string& directory, const Secret& job) {
   return fs::path(directory) / fmt::format("holdfast.restarts.{:016x}", hash_of(encode(job)));
@@ -28,7 +29,7 @@ fs::path folder_of(const std::string& directory, const Secret& job) {
 // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
 void write_note(const fs::path& path, const std::string& bytes) {
   std::error_code ignored;  // Creating the file gives the reason.
-  fs::create_directory(path.parent_path(), ignored);
+  fs::create_directories(path.parent_path(), ignored);
   if (fs::exists(path, ignored)) return;
   if (std::ofstream file(path); file) return void(file << bytes);
   throw StartError(
@@ -89,10 +90,19 @@ void note_thinning(const std::string& directory, const Secret& job, const Thinni
              "");
 }
 
-void note_lost_notes(const std::string& directory, const Secret& job) {
-  std::error_code ignored;  // Writing the note gives the reason.
-  fs::create_directories(directory, ignored);
-  note_thinning(directory, job, {RangeId{}, Generation{UINT32_MAX}});
+void write_first_note(const std::string& directory, const Secret& job) {
+  write_note(folder_of(directory, job) / kFirstNote, "");
+}
+
+bool has_first_note(const std::string& directory, const Secret& job) {
+  std::error_code ignored;  // A note that cannot be seen counts as missing.
+  return fs::exists(folder_of(directory, job) / kFirstNote, ignored);
+}
+
+void remove_notes(const std::string& directory, const Secret& job) {
+  std::error_code ignored;
+  fs::remove(folder_of(directory, job) / kFirstNote, ignored);
+  fs::remove_all(folder_of(directory, job), ignored);
 }
 
 std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job) {

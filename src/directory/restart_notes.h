@@ -21,8 +21,12 @@ std::vector<Restart> processes_on_record(const std::string& directory, const Sec
 void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning);
 std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job);
 
-// Notes that others may have been deleted. It reads as a thinning that no view ever settles, so
-// `recover` no longer takes the lack of a note for proof.
-void note_lost_notes(const std::string& directory, const Secret& job);
+// The lack of a note proves nothing if notes have been deleted, or go to other directories too. So
+// rank 0 leaves a first note at the launch, if all ranks share the directory, and nobody writes
+// that one again. Ask for it after reading the others, in case they are being deleted.
+void write_first_note(const std::string& directory, const Secret& job);
+bool has_first_note(const std::string& directory, const Secret& job);
+// For a job that is over. It never throws.
+void remove_notes(const std::string& directory, const Secret& job);
 
 }  // namespace holdfast::core

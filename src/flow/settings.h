@@ -22,8 +22,6 @@ struct Settings {
   Duration repair_delay = std::chrono::seconds(30);
   // The bytes a second that a rank sends for repair that is not urgent.
   uint64_t repair_rate = uint64_t{128} << 20;
-  // All nodes share the job's directory, so a Recovery lists every restart.
-  bool restarts_on_record = true;
 };
 
 }  // namespace holdfast::core

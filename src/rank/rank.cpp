@@ -58,7 +58,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     ViewPtr view = start_up(config_, net_);
     layout_ = view->shared_layout();
     Settings settings = config_.settings;
-    settings.restarts_on_record = config_.rendezvous.empty();
     settings.link_budget =
         std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);
     if (config_.memory_budget) {

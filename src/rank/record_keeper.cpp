@@ -6,7 +6,6 @@
 #include <mutex>
 #include <thread>
 
-#include "directory/restart_notes.h"
 #include "runtime/clock.h"
 
 namespace holdfast::core {
@@ -76,7 +75,7 @@ class RecordKeeper::Writer {
     const bool restores =
         is_missing && !draft_->record.finished && read_clock() - missing_since_ >= kMissingFor;
     if (is_written_ && !restores) return;
-    if (restores) note_lost_notes(directory_.path(), draft_->record.secret);
+    if (restores) directory_.create();
     directory_.revise_job([&](const std::optional<JobRecord>& old) -> std::optional<JobRecord> {
       if (old) return successor_of(*old);
       return restores || draft_->may_displace ? std::optional(draft_->record) : std::nullopt;

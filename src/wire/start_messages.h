@@ -44,13 +44,15 @@ struct Registration {
   Address address;                      // At which rank 0 can reach it now.
   bool fixed = false;                   // HOLDFAST_ADDRESS gave the address.
   std::vector<Attachment> attachments;  // One for each address of the meeting.
-  uint64_t process = 0;        // A random number, which tells two claimants of a rank apart.
-  uint64_t replaces = 0;       // An earlier claimant that was found dead.
-  uint64_t budget = 0;         // HOLDFAST_MEMORY, if that is set.
-  bool has_series = false;     // HOLDFAST_SNAPSHOT_DIR is set.
-  bool is_first_life = false;  // Its launcher says that it is no restart.
+  uint64_t process = 0;           // A random number, which tells two claimants of a rank apart.
+  uint64_t replaces = 0;          // An earlier claimant that was found dead.
+  uint64_t budget = 0;            // HOLDFAST_MEMORY, if that is set.
+  bool has_series = false;        // HOLDFAST_SNAPSHOT_DIR is set.
+  bool is_first_life = false;     // Its launcher says that it is no restart.
+  bool shares_directory = false;  // It has seen rank 0's meeting in its own HOLDFAST_DIR.
   HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
-                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life)
+                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life,
+                  shares_directory)
 };
 
 // One try to launch the job, on one network.

@@ -195,8 +195,9 @@ struct Recovery {
   bool accept_old_values = false;   // Even if the dead may have taken writes by themselves.
   std::vector<Restart> restarts;    // Left out of a Change.
   std::vector<Thinning> thinnings;  // The same.
+  bool notes_are_missing = false;   // So those two lists may be incomplete.
   bool operator==(const Recovery&) const = default;
-  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts, thinnings)
+  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts, thinnings, notes_are_missing)
 };
 
 // Begins an era with the successor of view `after`.

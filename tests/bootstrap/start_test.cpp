@@ -2,6 +2,7 @@
 #include <cstring>
 
 #include "directory/directory.h"
+#include "directory/restart_notes.h"
 #include "peer/peer.h"
 #include "runtime/socket.h"
 #include "test_hosts.h"
@@ -34,9 +35,11 @@ TEST(Start, ManyRanksShareOnePrivateFile) {
   Ranks ranks = job.open();
   expect_working(ranks);
   close_all(ranks);
-  const std::vector<std::filesystem::directory_entry> files(
-      std::filesystem::directory_iterator(job.dir()), {});
-  ASSERT_EQ(files.size(), 1);
+  std::vector<std::filesystem::directory_entry> files(
+      std::filesystem::recursive_directory_iterator(job.dir()), {});
+  std::ranges::sort(files);
+  ASSERT_EQ(files.size(), 3);  // The record, and a folder with the first note.
+  EXPECT_EQ(files[2].file_size(), 0);
   EXPECT_EQ(files[0].status().permissions(), std::filesystem::perms{0600});
 }
 
@@ -300,6 +303,24 @@ TEST_F(Collectors, LaunchAJobAndLeaveNoFile) {
 TEST(Start, FromAnAllGatherWithNoDirectory) {
   ThreadGather gather(4);
   expect_working(TestJob(4).open([&](RankConfig& config) { gather.serve(config); }));
+}
+
+// A note in another rank's directory would be hidden from `recover`.
+TEST(Start, LeavesTheFirstNoteOnlyIfAllRanksShareTheDirectory) {
+  const TestJob job(3);
+  std::optional<Secret> earlier;
+  for (const std::string& last_dir : {job.dir(), job.dir() + "/local", std::string(), job.dir()}) {
+    ThreadGather gather(3);
+    Ranks ranks = job.open([&](RankConfig& config) {
+      gather.serve(config);
+      config.dir = config.rank == 2 ? last_dir : job.dir();
+    });
+    const Secret secret = Directory(job.dir()).read_job()->secret;
+    EXPECT_EQ(has_first_note(job.dir(), secret), last_dir == job.dir()) << last_dir;
+    EXPECT_FALSE(earlier && has_first_note(job.dir(), *earlier));
+    earlier = secret;
+    close_all(ranks);
+  }
 }
 
 TEST(Start, AnAllGatherGivesOneRanksErrorToAll) {

@@ -93,6 +93,9 @@ TEST_F(Recover, RefusesWhatWouldDoHarm) {
   launch(5);
   EXPECT_THAT(recover("").output, HasSubstr("say what to do"));
   EXPECT_THAT(recover("--dead n9").output, HasSubstr("no node or domain \"n9\""));
+  EXPECT_THAT(recover("--dead ''").output, HasSubstr("names no node"));
+  EXPECT_THAT(recover("--dead-ranks ''").output, HasSubstr("no rank \"\""));
+  EXPECT_THAT(recover("--dead-ranks 0x1").output, HasSubstr("no rank 0x1"));
   EXPECT_THAT(recover("--dead-ranks 5").output, HasSubstr("no rank 5"));
   EXPECT_THAT(recover("--dead 'n[0-2]'").output, HasSubstr("answer: node n0, node n1, node n2"));
   const Ran ran = recover("--dead n3");

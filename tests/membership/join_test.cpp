@@ -130,16 +130,13 @@ TEST(Join, AClaimThatOutlivesItsProcessReplacesNobody) {
 }
 
 TEST(Join, IsForcedOnlyOnTheOldKernelsWord) {
-  for (const bool restarts_on_record : {false, true}) {
-    WarmTroupe job(2, 1, 0);
-    job.actor({1}).context.settings.restarts_on_record = restarts_on_record;
-    job.set({{0}}, State::kKilled);
-    Join join = claim_on(job.view(), {{0}}, 1);
-    join.address.ip = job.view().state({0}).address.ip;
-    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kConflict);
-    join.exited = true;
-    EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
-  }
+  WarmTroupe job(2, 1, 0);
+  job.set({{0}}, State::kKilled);
+  Join join = claim_on(job.view(), {{0}}, 1);
+  join.address.ip = job.view().state({0}).address.ip;
+  EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kConflict);
+  join.exited = true;
+  EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
 }
 
 TEST(Join, DoesNotReplaceOneSeatOfTwoThatIsBehindAFirewall) {

@@ -23,14 +23,14 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
 
 // The dead seat decided nothing alone: it could have replaced the other only once that had exited.
 TEST(Recover, NeedsNoFlagForOneDeadSeatOfTwo) {
-  for (const bool restarts_on_record : {true, false}) {
+  for (const bool notes_are_missing : {false, true}) {
     WarmTroupe job(2, 1, 0);
-    job.actor({1}).context.settings.restarts_on_record = restarts_on_record;
     job.reject([](const Letter&) { return true; });
     EXPECT_NE(job.await(job.ask({0}, claim_on(job.view(), {{1}}, 1))).status, Status::kOk);
     ASSERT_EQ(job.view().epoch(), Epoch{0});
     job.set({{0}}, State::kSilent);
-    EXPECT_EQ(recover(job, {1}, {{{0}}}).status, Status::kOk);
+    const Recovery recovery{.dead = {{0}}, .notes_are_missing = notes_are_missing};
+    EXPECT_EQ(recover(job, {1}, recovery).status, Status::kOk);
   }
 }
 
@@ -118,7 +118,6 @@ TEST(Recover, RefusesRanksThatAnswerAndNamesThoseThatItWaitsFor) {
 TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
   for (const bool restarts_on_record : {false, true}) {
     WarmTroupe job(7, 1, 0);
-    job.actor({0}).context.settings.restarts_on_record = restarts_on_record;
     job.set({{1}}, State::kKilled);
     job.run(1s);
     job.cut_off({0});
@@ -126,6 +125,7 @@ TEST(Recover, DoesNotTrustAnOldViewAboutWhoIsDead) {
     const auto dead = job.ranks_where([](Rank rank) { return rank.value >= 2; });
     job.set(dead, State::kKilled);
     Recovery recovery{dead, false, true};
+    recovery.notes_are_missing = !restarts_on_record;
     if (restarts_on_record) recovery.restarts = {{{{1}, {1}}}};
     EXPECT_EQ(recover(job, {0}, recovery).status, Status::kUnknown);
   }

@@ -48,7 +48,7 @@ bool dead_could_have_decided(const Recovery& recovery, const View& view) {
   return seats >= majority_of(view.council().size());
 }
 
-bool dead_could_have_written(const Recovery& recovery, const View& view, bool restarts_on_record) {
+bool dead_could_have_written(const Recovery& recovery, const View& view) {
   if (!dead_could_have_decided(recovery, view)) return false;
   const Layout& layout = view.layout();
   // A restart that the survivors never saw may have given the dead the node that they lacked.
@@ -56,7 +56,8 @@ bool dead_could_have_written(const Recovery& recovery, const View& view, bool re
     return is_unseen(restart, view) &&
            (restart.moved || !is_declared(restart.member.rank, recovery));
   };
-  if (!restarts_on_record || std::ranges::any_of(recovery.restarts, adds_a_node)) return true;
+  if (recovery.notes_are_missing || std::ranges::any_of(recovery.restarts, adds_a_node))
+    return true;
   // A thin list takes erases, however few it spans.
   const auto may_be_granted = [&](const Thinning& each) {
     return each.range.value < layout.size() && each.generation >= view.range(each.range).generation;

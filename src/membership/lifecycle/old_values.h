@@ -16,8 +16,8 @@ bool is_unseen(const Restart& restart, const View& view);
 // Whether the ranks that `recovery` declares dead hold most seats, and so could have decided views.
 bool dead_could_have_decided(const Recovery& recovery, const View& view);
 
-// Whether they could also have taken writes in those views that no survivor has. Without
-// `restarts_on_record`, any rank may have been started again anywhere.
-bool dead_could_have_written(const Recovery& recovery, const View& view, bool restarts_on_record);
+// Whether they could also have taken writes in those views that no survivor has. If notes are
+// missing, any rank may have been started again anywhere.
+bool dead_could_have_written(const Recovery& recovery, const View& view);
 
 }  // namespace holdfast::core

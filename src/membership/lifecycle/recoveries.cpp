@@ -104,7 +104,7 @@ std::vector<Restart> Recoveries::unseen_restarts() const {
 void Recoveries::find_known_dead() {
   const View& view = *context_.view;
   const Recovery& request = attempt_->request;
-  std::vector<bool> restarted(view.layout().size(), !context_.settings.restarts_on_record);
+  std::vector<bool> restarted(view.layout().size(), request.notes_are_missing);
   for (const Restart& restart : unseen_restarts()) restarted[restart.member.rank.value] = true;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     const Member who = view.member(rank);
@@ -127,7 +127,7 @@ Recovery Recoveries::all_dead() const {
 // A forced join has no flag to ask for. It rests on proof that the old process has ended.
 bool Recoveries::risks_old_values() const {
   return attempt_->id && !attempt_->request.accept_old_values &&
-         dead_could_have_written(all_dead(), *context_.view, context_.settings.restarts_on_record);
+         dead_could_have_written(all_dead(), *context_.view);
 }
 
 void Recoveries::on_probe_answer(Member from, Time sent) {

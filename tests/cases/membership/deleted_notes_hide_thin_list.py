@@ -1,7 +1,6 @@
 """After only its notes were deleted, `recover` brings an erased key back without its flag."""
 
 # Needs: root.
-# Expected to fail: bug 169.
 
 import os
 import runpy
