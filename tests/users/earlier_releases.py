@@ -18,7 +18,8 @@ import holdfast, sys
 with holdfast.open() as store:
     if store.rank == 0:
         for n in range(3000):
-            store.put(bytes([n % 256]) + b"/%d" % n, bytes([n % 251]) * (n if n % 1000 else 3000 * n))
+            value = bytes([n % 251]) * (n if n % 1000 else 3000 * n)
+            store.put(bytes([n % 256]) + b"/%d" % n, value)
         store.erase(b"\\5/5")
         store.add("counter", -7)
         store.snapshot(sys.argv[1]).wait()
