@@ -120,9 +120,9 @@ void note_outcome(const tools::JobNotes& notes, const core::Drain& drain, const 
   const bool is_granted = core::is_granted(drain, view);
   for (const core::Member who : drain.members) {
     if (is_granted && view.is_current(who)) {
-      notes.note_drained(who.rank.value);
+      notes.note_drained(who);
     } else if (!view.state(who.rank).drained) {
-      notes.forget_drain(who.rank.value);
+      notes.forget_drain(who);
     }
   }
 }
@@ -138,7 +138,7 @@ int drain(const Arguments& arguments) {
   if (!view->can_spare(drain.members)) refuse(drain, *view);
   // A launcher must find these by the time that a rank exits.
   const tools::JobNotes notes(arguments.guest.dir);
-  for (const core::Rank rank : ranks) notes.note_draining(rank.value);
+  for (const core::Rank rank : ranks) notes.note_draining(view->member(rank));
 
   for (;; std::this_thread::sleep_for(100ms + view->layout().size() * 100us)) {
     // The view shows how the request went, even if its answer is lost.
@@ -147,7 +147,7 @@ int drain(const Arguments& arguments) {
     }
     view = next_view(*job, view);
     for (const core::Rank rank : add_processes(drain, nodes, *view))
-      notes.note_draining(rank.value);
+      notes.note_draining(view->member(rank));
     if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_spare(drain.members)) {
       break;
     }

@@ -21,10 +21,11 @@ enum class NodeHealth : uint8_t {
 struct StoreNews {
   bool is_running = false;
   bool has_finished = false;
-  bool is_unreachable = false;  // It has started and not finished, but does not answer.
-  bool is_loading = false;      // Its snapshot.
-  bool is_sound = false;        // Every range serves.
-  uint64_t launch = 0;          // 0 until the job's own store is on record.
+  bool is_unreachable = false;        // It has started and not finished, but does not answer.
+  bool is_loading = false;            // Its snapshot.
+  bool is_sound = false;              // Every range serves.
+  uint64_t launch = 0;                // 0 until the job's own store is on record.
+  std::vector<core::Member> members;  // By rank, while it runs.
   std::set<uint32_t> down;
   std::set<uint32_t> dead;       // Of those that are down.
   std::set<uint32_t> silent;     // Likewise.

@@ -32,6 +32,7 @@ bool every_range_serves(const core::ViewImage& view) {
 void add_standings(StoreNews& news, const core::ViewImage& view) {
   for (uint32_t rank = 0; rank < view.ranks.size(); ++rank) {
     const core::RankState& state = view.ranks[rank];
+    news.members.push_back({{rank}, state.incarnation});
     if (!state.is_down()) continue;
     news.down.insert(rank);
     if (state.standing == core::Standing::kDead) news.dead.insert(rank);
@@ -144,14 +145,14 @@ bool Supervisor::is_cut_off() const {
          std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
 }
 
-// The command that asked for it may have ended first. Its note stays until the ranks move, while
-// the view shows them as drained until their restarts have joined.
+// The command that asked for it may have ended first. Its note counts until the ranks move, while
+// the view shows them as drained until their restarts have joined. A rank that had crashed has
+// nothing to hand over.
 bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) const {
   bool any = false;
   for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
-    const bool has_left = store.dead.contains(rank) && !store.absent.contains(rank);
-    if (!store.drained.contains(rank) && !has_left) return false;
-    any |= store.drained.contains(rank);
+    if (!store.drained.contains(rank) && !store.dead.contains(rank)) return false;
+    any |= store.drained.contains(rank) || store.absent.contains(rank);
   }
   return any && JobNotes(board_.job_directory()).is_draining(slot.first_rank);
 }
@@ -263,7 +264,7 @@ bool Supervisor::run_round() {
   for (size_t index = 0; index < before.size(); ++index) {
     const Slot& slot = roster_.slots[index];
     for (uint32_t seat = 0; slot.moves != before[index].moves && seat < slot.ranks; ++seat) {
-      notes.forget_drain(slot.first_rank + seat);
+      notes.note_moved(evidence.store.members.at(slot.first_rank + seat));
       notes.note_restarting(slot.first_rank + seat);
     }
   }

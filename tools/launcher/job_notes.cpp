@@ -1,14 +1,43 @@
 #include "tools/launcher/job_notes.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
+
+#include <fstream>
 
 #include "directory/directory.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
+namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kDraining = "draining";
+constexpr std::string_view kDrained = "drained";
+constexpr std::string_view kMoved = "moved";
+
+struct DrainNote {
+  fs::path path;
+  core::Member who;
+  std::string stage;
+};
+
+std::vector<DrainNote> notes_in(const fs::path& folder) {
+  std::vector<DrainNote> notes;
+  std::error_code missing;
+  for (const fs::path& path : fs::directory_iterator(folder, missing)) {
+    const std::vector<std::string> words = absl::StrSplit(path.filename().string(), '.');
+    if (core::Member who; words.size() == 3 && absl::SimpleAtoi(words[0], &who.rank.value) &&
+                          absl::SimpleAtoi(words[1], &who.incarnation.value)) {
+      notes.push_back({path, who, words[2]});
+    }
+  }
+  return notes;
+}
+
+}  // namespace
 
 // Empty if no job has started, or if another user has taken the name.
 fs::path JobNotes::note(std::string_view kind) const {
@@ -20,35 +49,52 @@ fs::path JobNotes::note(std::string_view kind) const {
   return !owner || owner == owner_of(files.job_path()) ? path : fs::path();
 }
 
-fs::path JobNotes::drain_note(uint32_t rank, const char* stage) const {
+fs::path JobNotes::drain_note(core::Member who, std::string_view stage) const {
   const fs::path folder = note("drains");
-  return folder.empty() ? folder : folder / fmt::format("{}.{}", rank, stage);
+  if (folder.empty()) return {};
+  return folder / fmt::format("{}.{}.{}", who.rank.value, who.incarnation.value, stage);
 }
 
-void JobNotes::note_draining(uint32_t rank) const {
+void JobNotes::note_draining(core::Member who) const {
   create_directory(note("drains"));
-  write_file(drain_note(rank, "draining"), "");
+  write_file(drain_note(who, kDraining), "");
 }
 
-void JobNotes::note_drained(uint32_t rank) const { write_file(drain_note(rank, "drained"), ""); }
+void JobNotes::note_drained(core::Member who) const { write_file(drain_note(who, kDrained), ""); }
 
-void JobNotes::forget_drain(uint32_t rank) const {
-  for (const char* stage : {"drained", "draining"}) remove(drain_note(rank, stage));
+void JobNotes::forget_drain(core::Member who) const {
+  for (const std::string_view stage : {kDrained, kDraining}) remove(drain_note(who, stage));
 }
 
-bool JobNotes::is_draining(uint32_t rank) const { return exists(drain_note(rank, "draining")); }
+// A full disk must not stop a move, so this renames a note if there is one, and never throws.
+void JobNotes::note_moved(core::Member last) const {
+  std::error_code ignored;
+  const fs::path folder = note("drains");
+  for (const DrainNote& each : notes_in(folder)) {
+    if (each.who.rank == last.rank) fs::rename(each.path, drain_note(each.who, kMoved), ignored);
+  }
+  fs::create_directory(folder, ignored);
+  std::ofstream{drain_note(last, kMoved)};
+}
 
-std::set<uint32_t> JobNotes::drained_ranks() const {
+std::set<uint32_t> JobNotes::ranks_at(std::string_view stage) const {
+  const std::vector<DrainNote> notes = notes_in(note("drains"));
+  std::set<core::Member> moved;
+  for (const DrainNote& each : notes) {
+    if (each.stage == kMoved) moved.insert(each.who);
+  }
   std::set<uint32_t> ranks;
-  std::error_code missing;
-  for (const auto& entry : fs::directory_iterator(note("drains"), missing)) {
-    if (uint32_t rank = 0; entry.path().extension() == ".drained" &&
-                           absl::SimpleAtoi(entry.path().stem().native(), &rank)) {
-      ranks.insert(rank);
-    }
+  for (const DrainNote& each : notes) {
+    const auto later = moved.lower_bound(each.who);
+    const bool has_moved = later != moved.end() && later->rank == each.who.rank;
+    if (each.stage == stage && !has_moved) ranks.insert(each.who.rank.value);
   }
   return ranks;
 }
+
+bool JobNotes::is_draining(uint32_t rank) const { return ranks_at(kDraining).contains(rank); }
+
+std::set<uint32_t> JobNotes::drained_ranks() const { return ranks_at(kDrained); }
 
 bool JobNotes::may_restart(uint32_t rank) const {
   const auto job = core::Directory(directory_).read_job();

@@ -16,9 +16,12 @@ class JobNotes {
   explicit JobNotes(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
-  void note_draining(uint32_t rank) const;
-  void note_drained(uint32_t rank) const;
-  void forget_drain(uint32_t rank) const;
+  void note_draining(core::Member who) const;
+  void note_drained(core::Member who) const;
+  void forget_drain(core::Member who) const;
+  // The rank has been given another node. Drains of this process and earlier ones mean nothing any
+  // more, even if they are noted later: the job lists the old process until the new one has joined.
+  void note_moved(core::Member last) const;
   [[nodiscard]] bool is_draining(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> drained_ranks() const;
   // False if the rank is being drained, or the job has finished or is lost for good.
@@ -35,7 +38,8 @@ class JobNotes {
 
  private:
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
-  [[nodiscard]] std::filesystem::path drain_note(uint32_t rank, const char* stage) const;
+  [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
+  [[nodiscard]] std::set<uint32_t> ranks_at(std::string_view stage) const;
 
   std::filesystem::path directory_;
   core::LauncherMarks marks_{directory_};
