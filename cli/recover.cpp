@@ -185,13 +185,9 @@ int recover(const Arguments& arguments) {
     throw std::runtime_error("the job's record has just been removed from its directory");
   const std::vector<Rank> dead = ranks_named(arguments, before->layout());
   check_none_answers(dead, record->secret, *before);
-  const core::Recovery recovery{
-      .dead = dead,
-      .reset_lost = arguments.reset_lost,
-      .accept_old_values = arguments.accept_old_values,
-      .restarts = core::restarts_in(arguments.guest.dir, record->secret),
-      .thinnings = core::thinnings_in(arguments.guest.dir, record->secret),
-      .notes_are_missing = !core::has_first_note(arguments.guest.dir, record->secret)};
+  core::Recovery recovery = core::recovery_on_record(arguments.guest.dir, record->secret, dead);
+  recovery.reset_lost = arguments.reset_lost;
+  recovery.accept_old_values = arguments.accept_old_values;
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {

@@ -27,4 +27,4 @@ The rules for when a job may close are untouched, and apply twice.
 
 A failed save fails `close` on every rank. The manual said one, but with no council the survivors cannot agree on which.
 
-While the view is sealed, leavers stay and repair makes only the copies that a range needs, as either would cost the save its cut.
+While the view is sealed, leavers stay and keep their seats, a list that no copy can fill [turns thin](bugs/260-one-death-costs-last-snapshot.md), and repair makes only the copies that a range needs, as either would cost the save its cut.

@@ -12,7 +12,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Ledger | After `--reset-lost`, 9 of 60 retired ledgers gave progress 0, and one handed out its tasks again |
 | Checkpoints | A reader with `keep=0` may get parts of two saves of one step |
 | Barrier | Its gatherer may decide on a stale view, and leave out a restarted rank |
-| Snapshots | After ranks had left, one kill lost the last snapshot in 11 of 128 runs; `close` said so. Perhaps a leaver that the seal holds takes no copies |
 | Snapshots | If the saver's own disk hangs, no other rank takes over |
 | Snapshots | Stages of one script that share a series all resume from its newest snapshot |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |

@@ -26,6 +26,7 @@ struct Job {
   std::set<Rank> leasing;  // These ranks lease their reads.
   Generation first_generation{1};
   bool restoring = false;
+  SavePlan plan;  // Whoever gives it a series must report on the last snapshot.
 };
 
 // How a rank is started again.

@@ -13,4 +13,4 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.saver_leaves_no_last_snapshot`, 
 **Cost.** A job whose ranks all exit without `close`, or with an error, now saves too, and its exit waits for that.
 
 **What a later tester found in the fix.** Ranks that failed after too many others had died took 125 s to exit, against 3 s before, as the last save waited twice for a range that could never serve.
-It now fails at once if a range is lost, or needs a copy while every rank is leaving (`users.snapshots`, `TooBrokenToSave`). It still waits for a silent holder.
+It now fails at once if a range is lost, or has only dead holders while every rank is leaving (`users.snapshots`, `TooBrokenToSave`).

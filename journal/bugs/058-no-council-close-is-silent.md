@@ -10,4 +10,4 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.no_council_close_is_silent`, `us
 
 **Fix.** `close` succeeds only on proof: a view that says that the save is whole, or, for a rank that has missed that view, a snapshot whose `origin` says that it was this launch's last.
 
-**Cost.** `close` fails on every rank, not on one, as the one might be dead. The job still cannot be saved: with the council's ranks dead, their ranges do not serve.
+**Cost.** `close` fails on every rank, not on one, as the one might be dead. The job is saved all the same if it can [recover by itself](260-one-death-costs-last-snapshot.md).

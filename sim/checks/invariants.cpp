@@ -112,7 +112,9 @@ void ListRules::on_view(const Process& /*process*/) {
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.holders, view), least) != least;
     };
-    if (now.holders != before.holders && !(now.thin && lost_only_the_dead) && is_below(floor)) {
+    // The last snapshot may also do without the silent.
+    const bool may_be_thin = lost_only_the_dead || (last_->awaits_last_save() && view.serves(id));
+    if (now.holders != before.holders && !(now.thin && may_be_thin) && is_below(floor)) {
       fail("floor");
     }
     if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");

@@ -35,11 +35,10 @@ std::optional<Rank> saver_in(const View& view) {
   return leaver;
 }
 
-// One that will never serve again: it is lost, or it needs a copy and every rank is leaving.
+// One that is lost, or is not worth waiting for: its holders seem dead, and every rank is leaving.
 std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
   for (RangeId range; range.value < view.layout().size(); range = range.next()) {
-    if (view.serves(range)) continue;
-    if (view.is_lost(range) || (view.is_leaving(saver) && view.lacks_only_the_dead(range))) {
+    if (view.is_lost(range) || (view.is_leaving(saver) && view.has_only_dead_holders(range))) {
       return range;
     }
   }
@@ -90,6 +89,7 @@ Autosaver::Duty Autosaver::duty() {
     const View& view = peer.view();
     const Rank self = rank_.self().rank;
     duty = {saver_in(view) == self, view.state(self).finished, view.is_sealed()};
+    duty.dead_to_declare = peer.dead_to_declare();
     if (view.awaits_last_save()) duty.last_save = view.last_save().sealed_in;
     if (duty.last_save && duty.is_saver) duty.dead_range = dead_range_in(view, self);
   });
@@ -116,7 +116,35 @@ void Autosaver::work() {
   }
 }
 
+// Every rank has finished or exited, so no operator need decide that the dead are gone for good.
+// The recovery is refused if the copies may be old. The report then lets the job end.
+void Autosaver::recover(const std::vector<Rank>& dead) {
+  std::string failure;
+  try {
+    Recovery recovery = rank_.recovery_of(dead);
+    Status status{};
+    // A rank that has left may not have heard so yet. It then answers, and has a vote.
+    for (size_t answering = 1; answering > 0;) {
+      const Outcome outcome = rank_.run({.op = Op::kRecover, .value = encode_value(recovery)});
+      status = outcome.status;
+      if (status != Status::kConflict) break;
+      const auto ranks =
+          decode_value<std::vector<Rank>>(outcome.value).value_or(std::vector<Rank>{});
+      answering = std::erase_if(recovery.dead,
+                                [&](Rank rank) { return std::ranges::count(ranks, rank) > 0; });
+    }
+    if (status == Status::kOk || status == Status::kClosed) return;
+    failure = status == Status::kCancelled ? "they may have taken writes that no other rank has"
+                                           : "the others could not agree to go on without them";
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  log_("the job could not save itself: most of the council's ranks have died, and " + failure);
+  rank_.run({.op = Op::kSaved, .value = encode_value(SaveReport{{}, failure})});
+}
+
 void Autosaver::step(const Duty& duty) {
+  if (!duty.dead_to_declare.empty()) return recover(duty.dead_to_declare);
   if (attempt_) {
     std::unique_lock lock(mutex_);
     const std::optional<std::string> failure = attempt_->failure;

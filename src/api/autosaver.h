@@ -37,6 +37,7 @@ class Autosaver {
     bool is_sealed = false;
     std::optional<Epoch> last_save;     // The seal that awaits one.
     std::optional<RangeId> dead_range;  // That rules this one out.
+    std::vector<Rank> dead_to_declare;  // Before there can be a seal or a save.
   };
   // One try at a save. It has a thread of its own, as a hung file system would hold that for ever.
   struct Attempt {
@@ -50,6 +51,7 @@ class Autosaver {
 
   Duty duty();
   void work();
+  void recover(const std::vector<Rank>& dead);
   void step(const Duty& duty);
   void begin(const Duty& duty);
   std::string save(Attempt& attempt);

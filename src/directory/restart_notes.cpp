@@ -123,4 +123,12 @@ std::vector<Restart> processes_on_record(const std::string& directory, const Sec
   return all;
 }
 
+Recovery recovery_on_record(const std::string& directory, const Secret& job,
+                            std::vector<Rank> dead) {
+  return {.dead = std::move(dead),
+          .restarts = restarts_in(directory, job),
+          .thinnings = thinnings_in(directory, job),
+          .notes_are_missing = !has_first_note(directory, job)};
+}
+
 }  // namespace holdfast::core

@@ -29,4 +29,8 @@ bool has_first_note(const std::string& directory, const Secret& job);
 // For a job that is over. It never throws.
 void remove_notes(const std::string& directory, const Secret& job);
 
+// A request to declare those ranks dead, with all that the notes say.
+Recovery recovery_on_record(const std::string& directory, const Secret& job,
+                            std::vector<Rank> dead);
+
 }  // namespace holdfast::core

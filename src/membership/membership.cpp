@@ -265,6 +265,7 @@ class Membership::Roles {
   void on_saved(CallId id, const Call& call) {
     const auto report = decode_value<SaveReport>(call.value);
     if (report) council_client_.request({.saves = {*report}});
+    if (report && !report->failure.empty()) closer_.give_up_last_save();
     context_.host.complete(id, {report ? Status::kOk : Status::kInvalid});
   }
 
@@ -389,6 +390,8 @@ Membership::Membership(Context& context, Router& router,
 Membership::~Membership() = default;
 
 bool Membership::is_cut_off() const { return roles_->isolation_.hears_nobody(); }
+
+std::vector<Rank> Membership::dead_to_declare() const { return roles_->closer_.dead_to_declare(); }
 
 void Membership::on_heard(Member from, Epoch epoch) {
   Roles& roles = *roles_;

@@ -39,6 +39,7 @@ class Peer {
   [[nodiscard]] bool replaced() const;
   [[nodiscard]] bool job_ended() const;
   [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
   // As in Context.
   [[nodiscard]] Time awake() const;
   [[nodiscard]] bool has_exited(Member who) const;

@@ -7,6 +7,7 @@
 
 #include "base/block_pool.h"
 #include "bootstrap/startup.h"
+#include "directory/restart_notes.h"
 #include "guest/gateway.h"
 #include "guest/home_rank.h"
 #include "kademlia/capacity.h"
@@ -83,6 +84,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] const Peer& peer() const { return *peer_; }
   [[nodiscard]] Member self() const { return net_.identity.self; }
   [[nodiscard]] LaunchId launch() const { return launch_of(net_.identity.secret); }
+  [[nodiscard]] Recovery recovery_of(std::vector<Rank> dead) const {
+    return recovery_on_record(config_.dir, net_.identity.secret, std::move(dead));
+  }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
   void stop_within(Duration time) { stop_by_ = after(read_clock(), time); }
@@ -272,6 +276,9 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   [[nodiscard]] std::shared_ptr<const Layout> layout() const override { return machine().layout(); }
   [[nodiscard]] Member self() const override { return machine().self(); }
   [[nodiscard]] LaunchId launch() const override { return machine().launch(); }
+  [[nodiscard]] Recovery recovery_of(std::vector<Rank> dead) const override {
+    return machine().recovery_of(std::move(dead));
+  }
 };
 
 }  // namespace

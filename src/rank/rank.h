@@ -23,6 +23,8 @@ class LocalRank : public Endpoint {
   [[nodiscard]] virtual std::shared_ptr<const Layout> layout() const = 0;
   [[nodiscard]] virtual Member self() const = 0;
   [[nodiscard]] virtual LaunchId launch() const = 0;
+  // Has what the job's directory has on record. It reads files, in the caller's thread.
+  [[nodiscard]] virtual Recovery recovery_of(std::vector<Rank> dead) const = 0;
   // Whether this process replaced a dead rank of a running job.
   [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
 };

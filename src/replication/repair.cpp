@@ -170,7 +170,7 @@ void Repair::plan() {
                  CopyStop{term_, std::ranges::find(copies_, learner, &Copy::learner)->number()});
     stop(learner);
   }
-  if (!meets_floor) thin_if_no_room();
+  if (!meets_floor) thin_if_needed();
   const bool is_urgent = context.view->needs_urgent_copy(term_.range);
   Time pause_ends = Time::min();
   if (!next_list_.empty()) pause_ends = is_urgent ? doubt_ends() : review_pause();
@@ -218,34 +218,45 @@ Time Repair::review_pause() {
   return begin_at_;
 }
 
-// A range that does not serve cannot be erased from either, so no room would ever come free.
-void Repair::thin_if_no_room() {
+// No copy can bring the list up to the floor. But a range that does not serve cannot be erased
+// from, so no room would ever come free; nor can it be read for the job's last snapshot.
+void Repair::thin_if_needed() {
   const Context& context = services_.context;
   const View& view = *context.view;
+  if (view.serves(term_.range)) return;
   const bool no_room =
       std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
-  if (!no_room || view.serves(term_.range)) return;
   if (view.lacks_only_the_dead(term_.range)) {
-    // The dead may be behind a firewall, and outlive this rank. `recover` must then know that they
-    // could have missed erases.
-    constexpr Duration kRecordPoll = milliseconds(100);
-    const bool may_return = std::ranges::any_of(view.range(term_.range).holders, [&](Member who) {
-      return !view.is_up(who) && !view.is_gone(who) && !context.has_exited(who);
-    });
-    if (may_return && !context.host.put_on_record({term_.range, term_.generation})) {
-      plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
-      return;
-    }
-    asked_ = true;
-    context.count("thin_list_asked");
-    services_.membership.promote({term_.range, term_.generation, {}, true});
-  } else if (!std::exchange(no_room_logged_, true)) {
+    if (no_room || view.awaits_last_save()) ask_to_thin();
+  } else if (view.awaits_last_save()) {
+    const Time overdue = began_ + context.settings.repair_delay;
+    if (context.now >= overdue) return ask_to_thin();
+    plan_at_ = std::min(plan_at_, overdue);
+  } else if (no_room && !std::exchange(no_room_logged_, true)) {
     context.count("no_room_while_silent");
     context.host.log(fmt::format(
         "range {} is unavailable, as no rank has room for another copy; bring its silent holders "
         "back, start them again, or run `holdfast recover --dead NODE...`",
         term_.range.value));
   }
+}
+
+// The other holders may be behind a firewall, and outlive this rank. `recover` must then know that
+// they could have missed erases.
+void Repair::ask_to_thin() {
+  constexpr Duration kRecordPoll = milliseconds(100);
+  const Context& context = services_.context;
+  const View& view = *context.view;
+  const bool may_return = std::ranges::any_of(view.range(term_.range).holders, [&](Member who) {
+    return !view.is_up(who) && !view.is_gone(who) && !context.has_exited(who);
+  });
+  if (may_return && !context.host.put_on_record({term_.range, term_.generation})) {
+    plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
+    return;
+  }
+  asked_ = true;
+  context.count("thin_list_asked");
+  services_.membership.promote({term_.range, term_.generation, {}, true});
 }
 
 void Repair::stop(Member learner) {

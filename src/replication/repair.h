@@ -36,7 +36,8 @@ class Repair {
   [[nodiscard]] bool is_listed(Member member) const;
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
-  void thin_if_no_room();
+  void thin_if_needed();
+  void ask_to_thin();
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
   void stop(Member learner);
   void promote_if_ready();

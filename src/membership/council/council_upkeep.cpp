@@ -125,11 +125,15 @@ std::vector<Member> CouncilUpkeep::better_council() const {
       staying.push_back(seat.rank);
     }
   }
-  auto ranks =
-      seat_council(view.layout(), seated, [&](Rank rank) { return view.takes_roles(rank); });
+  // Leavers stay for the last snapshot, so the council need not shrink to the others.
+  const auto may_sit = [&](Rank rank) {
+    return view.takes_roles(rank) ||
+           (view.is_sealed() && view.is_up(rank) && view.is_seated(view.member(rank)));
+  };
+  auto ranks = seat_council(view.layout(), seated, may_sit);
   if (ranks.size() < seated.size() && !staying.empty()) {
     ranks = seat_council(view.layout(), seated, [&](Rank rank) {
-      return view.takes_roles(rank) || std::ranges::count(staying, rank) > 0;
+      return may_sit(rank) || std::ranges::count(staying, rank) > 0;
     });
   }
   std::vector<Member> seats;

@@ -96,11 +96,30 @@ void Closer::end_all(Status status) {
   }
 }
 
+bool Closer::awaits_recovery() const {
+  const View& view = *context_.view;
+  return roll_call_.everyone_is_done() && view.owes_last_save() &&
+         save_given_up_in_ != view.epoch();
+}
+
+std::vector<Rank> Closer::dead_to_declare() const {
+  if (!awaits_recovery()) return {};
+  const View& view = *context_.view;
+  std::vector<Rank> dead;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const Member who = view.member(rank);
+    if (who == context_.self) continue;
+    const bool has_left = view.is_leaving(rank) && view.is_dead(who) && view.has_handed_over(who);
+    if (has_left || view.is_gone(who) || context_.has_exited(who)) dead.push_back(rank);
+  }
+  return dead;
+}
+
 Time Closer::look_for_end() {
   Time next = std::min(roll_call_.tick(), record_check_.tick());
   if (record_check_.says_ended()) hearsay_.hear();
   next = std::min(next, hearsay_.tick());
-  if (roll_call_.everyone_is_done()) {
+  if (roll_call_.everyone_is_done() && !awaits_recovery()) {
     context_.count("closed_without_council");
     note_end({Grounds::Kind::kRoll, context_.view->epoch()});
   } else if (hearsay_.is_believed()) {

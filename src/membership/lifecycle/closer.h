@@ -37,6 +37,10 @@ class Closer {
   Time tick();
 
   [[nodiscard]] bool finished() const { return finished_; }
+  // A job that has finished without a council, and owes its last snapshot, ends only once this rank
+  // has tried a recovery with these ranks dead. Empty if none is wanted.
+  [[nodiscard]] std::vector<Rank> dead_to_declare() const;
+  void give_up_last_save() { save_given_up_in_ = context_.view->epoch(); }
 
  private:
   struct Pending {
@@ -45,6 +49,7 @@ class Closer {
   };
 
   void note_end(const Grounds& grounds);
+  [[nodiscard]] bool awaits_recovery() const;
   Time look_for_end();
   Time hurry_hand_over();
   Time expire_calls();
@@ -68,6 +73,7 @@ class Closer {
   Departure asked_ = Departure::kNone;
   // RankState::since when this rank last asked to be declared dead.
   std::optional<Epoch> accused_since_;
+  std::optional<Epoch> save_given_up_in_;
 };
 
 }  // namespace holdfast::core

@@ -67,8 +67,8 @@ void RollCall::check_restarts() {
     return rank.value >= view.layout().size() || incarnation < view.next_incarnation(rank) ||
            context_.host.has_exited(each.member, each.address);
   });
-  everyone_is_done_ = unknown->empty();
-  if (!everyone_is_done_) context_.count("roll_stopped_by_restart");
+  done_in_ = unknown->empty() ? std::optional(view.epoch()) : std::nullopt;
+  if (!done_in_) context_.count("roll_stopped_by_restart");
   std::ranges::shuffle(*unknown, context_.random);
   unknown->resize(std::min(unknown->size(), kMostStrangersAsked));
   for (const Restart& each : *unknown) {

@@ -22,7 +22,7 @@ class RollCall {
   void on_roll(Member from, Epoch epoch);
   Time tick();
 
-  [[nodiscard]] bool everyone_is_done() const { return everyone_is_done_; }
+  [[nodiscard]] bool everyone_is_done() const { return done_in_ == context_.view->epoch(); }
 
  private:
   [[nodiscard]] bool council_is_gone() const;
@@ -36,7 +36,7 @@ class RollCall {
   std::optional<Epoch> roll_of_;  // The view of the last roll that came.
   // The view in which the roll has got all the way, while the restarts are being read.
   std::optional<Epoch> complete_in_;
-  bool everyone_is_done_ = false;
+  std::optional<Epoch> done_in_;
 };
 
 }  // namespace holdfast::core

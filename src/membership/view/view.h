@@ -72,6 +72,10 @@ class View {
   [[nodiscard]] bool is_sealed() const {
     return last_save_.stage != LastSave::Stage::kOwed && !closing_;
   }
+  [[nodiscard]] bool owes_last_save() const {
+    return plan_->series.saves_itself() && !restoring() &&
+           last_save_.stage != LastSave::Stage::kSettled;
+  }
   [[nodiscard]] bool awaits_last_save() const {
     return last_save_.stage == LastSave::Stage::kSealed;
   }

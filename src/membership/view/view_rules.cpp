@@ -215,8 +215,10 @@ void View::apply_promotion(const Promotion& promotion) {
   range.generation = range.generation.next();
 
   if (promotion.thin) {
-    // A silent holder stays listed, as it may yet be the only one left.
-    if (!lacks_only_the_dead(promotion.range) || has_only_dead_holders(promotion.range)) return;
+    // A silent holder stays listed, as it may yet be the only one left, unless the last snapshot
+    // has waited for it in vain.
+    if (!primary(promotion.range)) return;
+    if (!lacks_only_the_dead(promotion.range) && !awaits_last_save()) return;
     range.holders = those_up(range.holders);
     range.thin = !meets_floor(range.holders);
     return;

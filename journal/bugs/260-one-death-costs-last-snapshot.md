@@ -1,0 +1,25 @@
+# Once ranks had left, one death cost the job its last snapshot, though others held every key
+
+Rank: 1. Status: fixed. Tests: `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`.
+
+**Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
+
+**How it showed.** Ranks closed or left at random within a second, and one was killed at about the end. `close` failed, at once or after two minutes. If all had left, all exited with 0.
+Of 90 such jobs, 35 ended unsaved although a rank outlived the kill. After the fix none of 120 did.
+
+**Cause.** There were three.
+
+- A cut needs every range to serve, and so to have three nodes. When only three stayed, or all others were leavers, nobody could take the dead rank's copy.
+- When two ranks stayed, one death took the council's majority. The roll call then ended the job without trying to save it.
+- Leavers gave their seats up while they waited for the save, so the council shrank when it was needed most.
+
+**Fix.** A sealed job stores nothing, so the floor protects nothing. A primary that cannot fill its list asks for a thin one, as it does when no rank has room.
+It drops dead holders at once, and silent ones after 30 s, with the usual note for `recover`.
+A complete roll call proves that every rank has finished or exited. Its last rank now runs the recovery that an operator would (`api/autosaver`), and the job ends unsaved only if that is refused.
+Leavers keep their seats while the view is sealed.
+
+**What was tried or considered.** Letting leavers take copies, the finder's guess, does nothing for a job that is down to two nodes. Reading one holder's table without changing the list
+would have to merge its uncommitted entries into the cut. The first recovery declared every leaver dead, and failed in 1 of 120 runs, as one still answered. Such a rank now votes.
+
+**Cost.** A holder that was dropped as silent no longer stands in if the others then die too.
+A job that has shrunk to one rank still loses all since its newest snapshot with that rank. So does one whose dead could have run it alone; `close` says so.
