@@ -11,4 +11,4 @@ the job, as `recover` must stay with a lone survivor. A rule of "no success for 
 
 **Test.** The case fails on e3f1ec6 and passes now.
 
-**Left.** See [bug 138](138-guest-of-cut-off-node.md).
+[Bug 138](138-guest-of-cut-off-node.md) extends the fix to ranks that suspect nobody.

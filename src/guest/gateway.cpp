@@ -66,7 +66,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   } else if (const auto* done = std::get_if<GuestDone>(&packet)) {
     on_done(*guest, done->number);
   } else if (std::holds_alternative<Echo>(packet)) {
-    answer(guest, Echo{machine_.is_cut_off()});
+    answer(guest, Echo{machine_.hears_nobody()});
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {

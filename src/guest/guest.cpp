@@ -136,25 +136,35 @@ void Guest::review_search() {
   review_.set_after(kReviewInterval);
   if (!search_) return;
   bool starts_again = attached_ && search_->all_refused();
-  if (news_ && news_->has_come) {
-    const std::shared_ptr<RecordNews> news = std::exchange(news_, nullptr);
+  if (const std::shared_ptr<RecordNews> news = take_news()) {
     if (attached_ && has_job_ended(*news)) {
       job_ended_ = true;
       search_.reset();
       for (const CallId id : pending_ids()) give_up(id);
       return;
     }
-    // Until it has attached, the guest is for whichever job runs in the directory.
-    const bool is_wanted =
-        news->job && (news->job->secret == job_.secret || (!attached_ && !news->job->finished));
-    if (is_wanted && !pinned_ && *news->job != job_) {
-      job_ = *news->job;
-      starts_again = true;
-    }
+    if (take_contacts(*news)) starts_again = true;
   }
+  if (starts_again) search();
+}
+
+// Returns what the last read has shown, if it has ended, and then begins the next.
+std::shared_ptr<Guest::RecordNews> Guest::take_news() {
+  std::shared_ptr<RecordNews> news;
+  if (news_ && news_->has_come) news = std::exchange(news_, nullptr);
   // A read that a background task has dropped is no longer shared.
   if (!news_ || (news_.use_count() == 1 && !news_->has_come)) read_record();
-  if (starts_again) search();
+  return news;
+}
+
+// Returns whether they have changed. Until it has attached, the guest is for whichever job runs in
+// the directory.
+bool Guest::take_contacts(const RecordNews& news) {
+  const bool is_wanted =
+      news.job && (news.job->secret == job_.secret || (!attached_ && !news.job->finished));
+  if (!is_wanted || pinned_ || *news.job == job_) return false;
+  job_ = *news.job;
+  return true;
 }
 
 void Guest::read_record() {
@@ -224,6 +234,7 @@ void Guest::lose_gateway() {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
   better_search_.reset();
+  news_.reset();
   writes_.drop_grant();
   grant_asked_ = false;
   recall_calls();
@@ -250,9 +261,11 @@ void Guest::watch_gateway() {
 // The gateway is kept until another rank answers. Questions about the job stay with it, as it may
 // be all that is left.
 void Guest::seek_better_gateway() {
-  if (pinned_ || (better_search_ && !better_search_->all_refused())) return;
   const auto needs_job = [](const auto& entry) { return entry.second.call.op <= Op::kScan; };
-  if (std::ranges::none_of(pending_, needs_job)) return;
+  if (pinned_ || std::ranges::none_of(pending_, needs_job)) return;
+  const std::shared_ptr<RecordNews> news = take_news();
+  const bool has_others = news && take_contacts(*news);
+  if (!has_others && better_search_ && !better_search_->all_refused()) return;
   JobRecord others = job_;
   std::erase_if(others.contacts,
                 [&](const Contact& contact) { return contact.rank == gateway_->peer().rank; });

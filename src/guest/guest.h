@@ -65,6 +65,8 @@ class Guest final : public Machine {
   void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();
+  std::shared_ptr<RecordNews> take_news();
+  bool take_contacts(const RecordNews& news);
   void read_record();
   bool has_job_ended(const RecordNews& news);
   void use(ConnectionPtr gateway);

@@ -230,12 +230,16 @@ void Guest::on_answer(GuestOutcome&& answer) {
   pending.flight.is_out = answer.value.has_value();
   // From a settle, "unavailable" would be taken to mean that the write never happened.
   const bool untold = op == Op::kSettle && status == Status::kUnavailable;
+  // The gateway may have been given only the rest of a long wait, and have taken it for a short
+  // one.
+  const bool has_time = pending.call.timeout > kPromisedBound &&
+                        reactor_.now() < after(pending.began, pending.call.timeout);
   if (tries_again(id, answer.outcome)) return;
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     pull_answer(id, *answer.value);
-  } else if (answer.withheld_bytes > 0 ||
-             (status == Status::kTimeout && pending.answer_bytes > 0)) {
+  } else if (answer.withheld_bytes > 0 || (status == Status::kTimeout && op == Op::kWait &&
+                                           (pending.answer_bytes > 0 || has_time))) {
     land(pending);
     pending.answer_bytes = answer.withheld_bytes;
     line(answer.withheld_bytes >= kLargeValueBytes).push(id, pending.call.is_alone);

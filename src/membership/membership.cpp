@@ -389,7 +389,7 @@ Membership::Membership(Context& context, Router& router,
 
 Membership::~Membership() = default;
 
-bool Membership::is_cut_off() const { return roles_->isolation_.hears_nobody(); }
+bool Membership::hears_nobody() { return roles_->active() && roles_->isolation_.hears_nobody(); }
 
 std::vector<Rank> Membership::dead_to_declare() const { return roles_->closer_.dead_to_declare(); }
 

@@ -34,8 +34,8 @@ class Membership {
   void doubt_path(Member follower, bool is_block);
   // `peer` has shown that it acts on an old view.
   void inform(Member peer, Epoch its_epoch);
-  [[nodiscard]] bool is_cut_off() const;                    // As Isolation::hears_nobody.
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
+  bool hears_nobody();                                      // As in Isolation.
 
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   // Call before each tick, with the time at which the rank was due to run.

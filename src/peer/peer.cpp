@@ -348,8 +348,8 @@ Time Peer::flush() { return parts_->flush(); }
 
 bool Peer::replaced() const { return parts_->context.replaced(); }
 bool Peer::job_ended() const { return parts_->context.job_ended(); }
-bool Peer::is_cut_off() const { return parts_->membership.is_cut_off(); }
 std::vector<Rank> Peer::dead_to_declare() const { return parts_->membership.dead_to_declare(); }
+bool Peer::hears_nobody() { return parts_->membership.hears_nobody(); }
 Time Peer::awake() const { return parts_->context.awake(); }
 bool Peer::has_exited(Member who) const { return parts_->context.has_exited(who); }
 const View& Peer::view() const { return *parts_->context.view; }

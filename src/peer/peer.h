@@ -38,8 +38,8 @@ class Peer {
   // Whether a restart or a recovery has put this process out of the job for good.
   [[nodiscard]] bool replaced() const;
   [[nodiscard]] bool job_ended() const;
-  [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
+  bool hears_nobody();                                      // As in Isolation.
   // As in Context.
   [[nodiscard]] Time awake() const;
   [[nodiscard]] bool has_exited(Member who) const;

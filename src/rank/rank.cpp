@@ -92,7 +92,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   void stop_within(Duration time) { stop_by_ = after(read_clock(), time); }
 
   [[nodiscard]] Intake intake() const override { return peer_->intake(); }
-  [[nodiscard]] bool is_cut_off() const override { return peer_->is_cut_off(); }
+  bool hears_nobody() override { return peer_->hears_nobody(); }
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
     if (call.op == Op::kHome) {

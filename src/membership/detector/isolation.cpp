@@ -1,5 +1,6 @@
 #include "membership/detector/isolation.h"
 
+#include "flow/deadlines.h"
 #include "flow/transport.h"
 
 namespace holdfast::core {
@@ -8,6 +9,7 @@ namespace {
 constexpr Duration kCutOffAfter = seconds(1);
 // All of a rank's lasting links may lead to ranks that have failed.
 constexpr uint32_t kOneProbeToAnyoneIn = 4;
+constexpr Duration kInquiryInterval = kGuestSilence / 4;  // Shorter than a waiting guest's.
 
 }  // namespace
 
@@ -27,26 +29,33 @@ bool Isolation::is_outside(Rank rank) const {
 
 bool Isolation::note_heard(Member from) {
   if (from.rank.value >= context_.layout().size() || !is_outside(from.rank)) return false;
-  seat_unheard_since_ = kNever;
+  inquiry_.reset();
   if (unheard_since_ == kNever) return false;
   unheard_since_ = context_.now;
   probe_at_ = context_.now + kConnectTimeout;
   return std::exchange(cut_off_, false);
 }
 
-bool Isolation::hears_nobody() const {
-  return cut_off_ || context_.now - kCutOffAfter - context_.slack() > seat_unheard_since_;
+// It counts probes, as the time between two guests' questions proves nothing.
+bool Isolation::hears_nobody() {
+  if (cut_off_) return true;
+  const Time next = context_.now + kInquiryInterval;
+  if (!inquiry_) inquiry_ = {next};
+  if (context_.now >= inquiry_->probe_at) {
+    inquiry_ = {next, inquiry_->probes + 1};
+    probe_outside();
+  }
+  return inquiry_->probes * kInquiryInterval > kCutOffAfter + context_.slack();
 }
 
 void Isolation::on_own_pause() {
-  seat_unheard_since_ = kNever;
+  inquiry_.reset();
   if (!cut_off_) unheard_since_ = kNever;
 }
 
 Time Isolation::tick(bool has_doubts) {
   const Time now = context_.now;
   const bool is_seated = context_.view->is_seated(context_.self);
-  seat_unheard_since_ = is_seated && has_doubts ? std::min(seat_unheard_since_, now) : kNever;
   // A seat carries on, as it is the one to log that the council has no majority.
   if ((!has_doubts && !cut_off_) || is_seated) {
     cut_off_ = false;
@@ -56,7 +65,10 @@ Time Isolation::tick(bool has_doubts) {
     unheard_since_ = now;
     probe_at_ = now + kConnectTimeout;
   }
-  if (now >= probe_at_) probe_outside();
+  if (now >= probe_at_) {
+    probe_at_ = now + kConnectTimeout;
+    probe_outside();
+  }
   if (cut_off_) return probe_at_;
   const Time verdict_at = unheard_since_ + kCutOffAfter + context_.slack();
   if (now < verdict_at) return std::min(probe_at_, verdict_at);
@@ -66,7 +78,6 @@ Time Isolation::tick(bool has_doubts) {
 }
 
 void Isolation::probe_outside() {
-  probe_at_ = context_.now + kConnectTimeout;
   std::vector<Rank> ranks = router_.neighbours();
   std::erase_if(ranks, [&](Rank rank) { return !is_outside(rank); });
   const bool anyone = ranks.empty() || ++probes_ % kOneProbeToAnyoneIn == 0;

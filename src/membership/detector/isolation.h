@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "kademlia/router.h"
 #include "membership/context.h"
 
@@ -14,25 +16,30 @@ class Isolation {
   Isolation(const Context& context, const Router& router) : context_(context), router_(router) {}
 
   // Returns whether that ends a time of being cut off.
-  bool on_heard(Member from) {
-    return (unheard_since_ != kNever || seat_unheard_since_ != kNever) && note_heard(from);
-  }
+  bool on_heard(Member from) { return (unheard_since_ != kNever || inquiry_) && note_heard(from); }
   void on_own_pause();
   Time tick(bool has_doubts);
 
   [[nodiscard]] bool is_cut_off() const { return cut_off_; }
-  // The same, but also for a seat, which never goes quiet.
-  [[nodiscard]] bool hears_nobody() const;
+  // For guests, which ask again and again while they wait. It needs no doubts, as a rank that
+  // watches only its own node has none, and it also holds for a seat, which never goes quiet.
+  bool hears_nobody();
 
  private:
+  // Since guests first asked, with no word from outside.
+  struct Inquiry {
+    Time probe_at;
+    int64_t probes = 0;
+  };
+
   bool note_heard(Member from);
   [[nodiscard]] bool is_outside(Rank rank) const;
   void probe_outside();
 
   const Context& context_;
   const Router& router_;
-  Time unheard_since_ = kNever;       // While there are no doubts, never.
-  Time seat_unheard_since_ = kNever;  // The same, while this rank has a seat.
+  Time unheard_since_ = kNever;  // While there are no doubts, never.
+  std::optional<Inquiry> inquiry_;
   Time probe_at_ = kNever;
   uint32_t probes_ = 0;
   bool cut_off_ = false;

@@ -3,7 +3,6 @@ cut lasts.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 138.
 
 import os
 import subprocess
