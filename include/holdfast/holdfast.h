@@ -290,7 +290,8 @@ HOLDFAST_API holdfast_result holdfast_queue_create(holdfast_store* store, holdfa
 HOLDFAST_API holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls,
                                              size_t count);
 /* Waits until a call has finished, and hands over up to `capacity` results; `size` counts them.
- * TIMEOUT if none finished in time; OK with no results if none is in flight. */
+ * TIMEOUT if none finished in time; OK with no results if none is in flight. From within the
+ * `interrupted` callback of a submit, the calls that it has yet to start are not in flight. */
 HOLDFAST_API holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results,
                                               size_t capacity, double timeout);
 /* Cancels its waits, and drops the results that were not collected. Writes may still happen. */

@@ -11,4 +11,4 @@ Rank: 2. Status: fixed. Tests: `cases.clients.signal_handler_deadlocks_behind_ba
 
 **Test.** The case fails on e3f1ec6 and passes now.
 
-**Left.** See [bug 139](139-handler-drains-queue.md).
+[Bug 139](139-handler-drains-queue.md) does the same for `collect`.

@@ -6,6 +6,7 @@
 #include <list>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "api/failure.h"
 #include "api/translate.h"
@@ -81,7 +82,9 @@ struct Queue::Group {
   // Neither counts waits, as they could hold up close for ever.
   size_t busy = 0;
   std::atomic<size_t> running = 0;  // Started, and not finished.
-  bool is_away = false;             // The submit runs the user's code, which may call close.
+  size_t unstarted = 0;             // Only its submit can start or end these.
+  // The submit's thread, while it runs the user's code, which may call close or collect.
+  std::optional<std::thread::id> away;
   std::optional<Session::Work> work;
   size_t uncollected = 0;
   size_t uncollected_plain = 0;  // Those that are no waits.
@@ -107,7 +110,7 @@ struct Queue::Mailbox {
     } else {
       group.running -= member.started ? 1 : 0;
       if (--group.busy == 0) busy.erase(busy.find(group.began));
-      if (group.busy == 0 || (group.is_away && group.running == 0)) group.work.reset();
+      if (group.busy == 0 || (group.away && group.running == 0)) group.work.reset();
     }
     post(member);
   }
@@ -156,6 +159,7 @@ struct Queue::Mailbox {
   std::atomic<size_t> submits = 0;  // Since then.
   std::atomic<size_t> count = 0;
   std::atomic<size_t> waits = 0;  // That have not finished.
+  std::atomic<size_t> away = 0;   // Groups.
   bool is_dropped = false;
 };
 
@@ -208,6 +212,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
       ++group->busy;
     }
   }
+  group->unstarted = group->valid.size();
   std::list place{group};
   group->place = place.begin();
   Times busy = group->busy > 0 ? Times{began} : Times{};
@@ -245,6 +250,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     call.retry_for = retry_for;
     call.is_alone = is_alone;
     group->members[group->valid[turn]].started = true;
+    --group->unstarted;
     group->running += call.op != Op::kWait ? 1 : 0;
     return call;
   };
@@ -272,12 +278,14 @@ void Queue::read_snapshot(Group& group, std::span<const holdfast_call> calls) {
 // rest, which only this thread could start.
 bool Queue::gives_up(Group& group) {
   std::unique_lock lock(mailbox_->mutex);
-  group.is_away = true;
+  group.away = std::this_thread::get_id();
+  ++mailbox_->away;
   if (group.running == 0) group.work.reset();
   lock.unlock();
   const bool is_asked_to = is_interrupted();
   lock.lock();
-  group.is_away = false;
+  group.away.reset();
+  --mailbox_->away;
   try {
     if (!group.work && group.busy > 0) group.work.emplace(*session_);
   } catch (const std::exception&) {
@@ -298,8 +306,19 @@ bool Queue::only_waits_run() const {
   return mailbox_->busy.empty();
 }
 
+size_t Queue::held_up_here() const {
+  if (mailbox_->away == 0) return 0;
+  const std::scoped_lock lock(mailbox_->mutex);
+  size_t count = 0;
+  for (const auto& group : mailbox_->groups) {
+    if (group->away == std::this_thread::get_id()) count += group->unstarted;
+  }
+  return count;
+}
+
 bool Queue::wait_for(size_t count, Duration timeout) {
-  const auto ready = [&] { return mailbox_->count >= std::min<size_t>(count, uncollected_); };
+  const size_t held_up = held_up_here();
+  const auto ready = [&] { return mailbox_->count >= std::min(count, uncollected_ - held_up); };
   return ready() || session_->endpoint().drive(ready, timeout);
 }
 

@@ -32,7 +32,8 @@ class Queue {
   // Calls with retry_for end as if their time were up.
   void stop_retrying();
 
-  [[nodiscard]] size_t uncollected() const { return uncollected_; }
+  // Those that this thread can wait for.
+  [[nodiscard]] size_t uncollected() const { return uncollected_ - held_up_here(); }
   // Whether every call has finished, waits aside.
   [[nodiscard]] bool only_waits_run() const;
   [[nodiscard]] Session& session() const { return *session_; }
@@ -45,6 +46,8 @@ class Queue {
   size_t take_each(size_t most, absl::FunctionRef<void(size_t index, holdfast_result)> place);
   void read_snapshot(Group& group, std::span<const holdfast_call> calls);
   bool gives_up(Group& group);
+  // The calls that cannot start until this thread returns to a submit that it has interrupted.
+  [[nodiscard]] size_t held_up_here() const;
 
   std::shared_ptr<Session> session_;
   std::shared_ptr<Mailbox> mailbox_;  // Outlives the queue while calls are in flight.

@@ -2,8 +2,6 @@
 submit to that queue.
 """
 
-# Expected to fail: bug 139.
-
 import time
 
 from procs import CONTROL, run
