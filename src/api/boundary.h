@@ -13,6 +13,7 @@
 
 struct holdfast_store {
   std::shared_ptr<holdfast::core::Session> session;
+  bool ends_at_exit = false;  // An exit handler has it, so it is not freed.
 };
 
 namespace holdfast::core {

@@ -97,8 +97,16 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
 }
 
 void holdfast_close_implicitly(holdfast_store* store) {
-  const holdfast_result result = holdfast_close(store, HOLDFAST_FOREVER);
-  if (result.status == HOLDFAST_FAILED) fail_at_exit(result.message);
+  const auto close = [](void* own) {
+    const holdfast_result result =
+        holdfast_close(static_cast<holdfast_store*>(own), HOLDFAST_FOREVER);
+    if (result.status == HOLDFAST_FAILED) fail_at_exit(result.message);
+  };
+  if (store != nullptr && defer_until_exit_status(close, store)) {
+    store->ends_at_exit = true;
+  } else {
+    close(store);
+  }
 }
 
 void holdfast_leave(holdfast_store* store) {
@@ -110,6 +118,7 @@ void holdfast_leave_after_error(holdfast_store* store) {
 }
 
 void holdfast_free(holdfast_store* store) {
+  if (store != nullptr && store->ends_at_exit) return;
   guarded([&] { session_of(store)->leave(); });
   destroy(store);
 }

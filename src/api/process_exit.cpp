@@ -1,6 +1,7 @@
 #include "api/process_exit.h"
 
 #include <cxxabi.h>
+#include <unwind.h>
 
 #include <bit>
 #include <cstdio>
@@ -19,6 +20,7 @@ struct Opened {
 };
 std::atomic<const Opened*> last_opened;
 std::atomic<Leaving> exit_leaving = Leaving::kNo;
+std::atomic<bool> knows_exit_status = false;
 std::atomic<bool> has_untold_failure = false;
 std::atomic<uint32_t> calls_since_open = UINT32_MAX;
 
@@ -69,6 +71,7 @@ void hand_over_quickly() {
   // glibc lets a handler call exit: the remaining ones run, and the later status counts.
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (status == 0 && has_untold_failure.exchange(false)) std::exit(EXIT_FAILURE);
+  knows_exit_status = true;
   if (status != 0) exit_leaving = Leaving::kAfterError;
   const CallerState caller;
   abandon_interrupted_call();
@@ -78,6 +81,22 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 #ifdef __GLIBC__
   on_exit(on_exit_status, nullptr);
 #endif
+}
+
+// Whether this thread runs an exit handler that is later than ours. Nothing but the stack tells.
+bool exits_with_unknown_status() {
+  bool is_in_exit = false;
+#ifdef __GLIBC__
+  if (last_opened == nullptr || knows_exit_status) return false;
+  const auto look = [](_Unwind_Context* frame, void* found) {
+    if (_Unwind_GetRegionStart(frame) != reinterpret_cast<uintptr_t>(&std::exit))
+      return _URC_NO_REASON;
+    *static_cast<bool*>(found) = true;
+    return _URC_END_OF_STACK;
+  };
+  _Unwind_Backtrace(look, &is_in_exit);
+#endif
+  return is_in_exit;
 }
 
 }  // namespace
@@ -108,7 +127,18 @@ void renew_exit_watch() {
   if (std::has_single_bit(++calls_since_open)) watch_exit_status();
 }
 
-Leaving leaving_at_exit() { return exit_leaving; }
+// A handler that is added during exit runs next.
+bool defer_until_exit_status(void (*action)(void*), void* argument) {
+  if (!exits_with_unknown_status() || abi::__cxa_atexit(action, argument, nullptr) != 0)
+    return false;
+  watch_exit_status();
+  return true;
+}
+
+Leaving leaving_at_exit() {
+  const Leaving known = exit_leaving;
+  return known == Leaving::kNo && exits_with_unknown_status() ? Leaving::kInGoodOrder : known;
+}
 
 InsideLibrary::InsideLibrary(bool may_hold_locks) : outer_(innermost_call().get()) {
   innermost_call().set(may_hold_locks ? this : nullptr);

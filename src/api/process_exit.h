@@ -18,8 +18,12 @@ void fail_at_exit(const char* message);
 // ahead of those that the program adds after open, such as the destructor of a static store.
 void renew_exit_watch();
 
-// How ranks must leave instead of closing, once the program has called exit with an error or from
-// within a call. Otherwise kNo.
+// If the program is exiting with a status that is not known yet, has `action` called as soon as it
+// is, and returns true.
+bool defer_until_exit_status(void (*action)(void*), void* argument);
+
+// How ranks must leave instead of closing, once the program has called exit with an error, with a
+// status that is not known yet, or from within a call. Otherwise kNo.
 Leaving leaving_at_exit();
 
 // Marks this thread as inside the library. A signal handler that calls exit there may have
