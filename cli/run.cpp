@@ -44,7 +44,8 @@ class ExitCode {
 // Restarts ranks that fail while the job runs.
 class Respawner {
  public:
-  explicit Respawner(tools::Job& job) : job_(job), notes_(job.directory()) {}
+  Respawner(tools::Job& job, uint64_t earlier_launch)
+      : job_(job), notes_(job.directory(), earlier_launch) {}
 
   bool restarts(const tools::Exit& exit) {
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
@@ -117,7 +118,7 @@ int run(const Arguments& arguments) {
   }
   ExitCode code;
   std::optional<Respawner> respawner;
-  if (respawns) respawner.emplace(job);
+  if (respawns) respawner.emplace(job, start.earlier_launch());
   while (job.running() > 0) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
     for (tools::Exit exit : job.reap(50ms)) {

@@ -147,6 +147,15 @@ TEST_F(Dispatch, TheStoreIsKeptOpenForARankThatASpareWillRun) {
   EXPECT_EQ(roster.exit_code, 1) << "the store has closed without it after all";
 }
 
+TEST_F(Dispatch, ANodeThatIsLostAfterTheStoreHasClosedFailsTheJobIfASpareIsIdle) {
+  start();
+  exit_ranks({0, 1, 2, 4, 5, 6, 7});
+  evidence.store = {.has_finished = true};
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  EXPECT_THAT(decide(), testing::Contains(testing::EndsWith("finish rank 3")));
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
 TEST_F(Dispatch, MembersFailIfTheirStoreNeverStarts) {
   start(2);
   evidence.store = {};

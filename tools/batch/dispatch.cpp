@@ -1,6 +1,7 @@
 #include "tools/batch/dispatch.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <span>
@@ -186,8 +187,9 @@ class Dispatcher {
   }
 
   // The highest of all that ended on nodes that are still there.
-  [[nodiscard]] std::optional<uint32_t> exit_code() const {
+  std::optional<uint32_t> exit_code() {
     std::optional<uint32_t> highest;
+    std::vector<uint32_t> unfinished;
     for (const MemberRun& run : roster_.members) {
       if (!run.exit_code) return std::nullopt;
       highest = std::max(highest, run.exit_code);
@@ -196,15 +198,21 @@ class Dispatcher {
       for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
         const std::optional<uint32_t> code = code_of(slot, rank);
         if (code != 0 && has_no_last_process(slot, rank)) {
-          // Its work was left undone, though a spare was there for it.
-          if (std::ranges::binary_search(roster_.awaited, rank)) highest = std::max(highest, {1});
+          // Its work, which may go on after close, is undone though a spare was there for it.
+          if (roster_.members.empty() && (!slot.is_lost || has_spare_to_come())) {
+            unfinished.push_back(rank);
+          }
           continue;
         }
         if (!code) return std::nullopt;
         highest = std::max(highest, code);
       }
     }
-    return highest.value_or(1);
+    if (unfinished.empty()) return highest.value_or(1);
+    lines_.push_back(
+        fmt::format("the job fails, as the store closed before a spare could finish rank {}",
+                    fmt::join(unfinished, ", ")));
+    return std::max(highest.value_or(1), 1U);
   }
 
   Roster& roster_;

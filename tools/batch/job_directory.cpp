@@ -106,7 +106,8 @@ JobDirectory prepare_job_directory(const core::BatchJob& job,
   if (is_default) make_own_directory(within);
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
-  EarlierRuns runs(lasting_folder(job, within), job, command);
+  made.lasting = lasting_folder(job, within);
+  EarlierRuns runs(made.lasting, job, command);
   const fs::path notes = made.path / fmt::format("launch-{}.{}.saves", made.run_name, runs.stage());
   remove(notes);
   runs.add({series.directory, notes});

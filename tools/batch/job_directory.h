@@ -12,6 +12,7 @@ namespace holdfast::tools {
 // Where one run of a batch job meets, saves, and resumes from.
 struct JobDirectory {
   std::filesystem::path path;
+  std::filesystem::path lasting;                   // The same for each `launch` of the job.
   std::string run_name;                            // JOBID, or JOBID.N after N requeues.
   std::map<std::string, std::string> environment;  // For the ranks.
   std::string series;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "config/options.h"
 #include "config/sources.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
@@ -65,6 +66,7 @@ class Script {
     }
     read_allocation(id);
     prepare_directory(id);
+    leave_out_lost_nodes();
     if (variable("HOLDFAST_TOPOLOGY").empty()) read_partition_topology();
   }
 
@@ -141,6 +143,8 @@ class Script {
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
     orders_.earlier_launch = prepared.earlier_launch;
+    environment_[core::kEarlierLaunchVariable] = std::to_string(prepared.earlier_launch);
+    lost_nodes_ = prepared.lasting / ("lost-nodes-" + prepared.run_name);
   }
 
   // Slurm tells tasks their place only in the cluster's default topology.
@@ -203,6 +207,26 @@ class Script {
     if (nodes_.empty()) throw std::runtime_error("no node of the job can start a task");
   }
 
+  // Those that an earlier `launch` of this run gave up. A drained one may be switched off any time.
+  void leave_out_lost_nodes() {
+    std::vector<std::string> lost;
+    std::error_code none;
+    for (const auto& entry : fs::directory_iterator(lost_nodes_, none)) {
+      lost.push_back(entry.path().filename());
+    }
+    leave_out(lost);
+  }
+
+  void note_lost_nodes(const Roster& last) const {
+    for (const auto& [node, tasks] : nodes_) {
+      const auto slot = std::ranges::find(last.slots, node, &Slot::node);
+      if (slot != last.slots.end() ? slot->is_lost : std::ranges::count(last.spares, node) == 0) {
+        std::error_code ignored;  // The launch has done its work, and must still end.
+        create_directories(lost_nodes_ / node, ignored);
+      }
+    }
+  }
+
   // The nodes that a step which has ended, or has taken too long, is to be tried again without.
   std::vector<std::string> culprits(const std::vector<std::string>& unheard) {
     if (!srun_->exit_code()) return unheard.size() < nodes_.size() ? unheard : decltype(unheard){};
@@ -256,9 +280,9 @@ class Script {
     std::optional<Supervisor> supervisor(std::in_place, *board_, orders_, std::move(roster));
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
       relay_.copy(kFilesRelayedPerTick);
-      if (const int signal = interrupts.take(); signal == SIGTERM || signal == SIGINT) {
-        return 128 + signal;
-      }
+      const int signal = interrupts.take();
+      if (signal == SIGINT) return 128 + SIGINT;
+      if (is_ended_by_slurm(signal == SIGTERM)) return 128 + SIGTERM;
       if (srun_ && srun_->exit_code()) {
         say("{}", srun_->output());
         return *srun_->exit_code();
@@ -268,12 +292,32 @@ class Script {
       try {
         if (supervisor && !supervisor->run_round()) supervisor.reset();
         const std::optional<Roster> now = board_->roster();
-        if (now && now->exit_code) return static_cast<int>(*now->exit_code);
+        if (now && now->exit_code) {
+          note_lost_nodes(*now);
+          return static_cast<int>(*now->exit_code);
+        }
         watch_start(start);
       } catch (const std::exception& error) {
         say("holdfast: {}\n", error.what());
       }
     }
+  }
+
+  // SIGTERM may be only a warning, so Slurm is asked. If it does not answer and is ending the job
+  // after all, it soon kills this process.
+  bool is_ended_by_slurm(bool was_signalled) {
+    if (was_signalled) end_query_.emplace(status_query(orders_.job));
+    if (!end_query_ || !end_query_->exit_code()) return false;
+    const std::optional<JobStatus> status = parse_status(end_query_->output());
+    end_query_.reset();
+    // A job that has ended has no nodes, and one whose batch node is set down has lost that.
+    const bool lacks_batch_node = !orders_.batch_node.empty() && status &&
+                                  std::ranges::count(status->nodes, orders_.batch_node) == 0;
+    if (lacks_batch_node || (status && status->nodes.empty())) return true;
+    board_->announce(
+        "SIGTERM is taken for a warning, as Slurm has not ended the job; scancel or SIGINT ends "
+        "it");
+    return false;
   }
 
   void watch_start(StartWatch& start) const {
@@ -289,11 +333,13 @@ class Script {
   std::vector<std::string> left_out_;
   bool uses_mpi_ = false;
   fs::path directory_;
+  fs::path lost_nodes_;  // Has a folder named after each.
   std::string board_prefix_;
   std::vector<std::string> news_;
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;
+  std::optional<Errand> end_query_;
   OutputRelay relay_;
 };
 

@@ -222,7 +222,7 @@ class Task {
             fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
         ++child->restarts;
         child->restarted_for = code;
-        JobNotes(board_.job_directory()).note_restarting(child->ending.number);
+        notes_.note_restarting(child->ending.number);
         start(*child++);
       } else {
         if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
@@ -237,11 +237,10 @@ class Task {
   void end_latecomers() {
     if (Clock::now() < next_look_for_latecomers_) return;
     next_look_for_latecomers_ = Clock::now() + orders_.period;
-    const JobNotes notes(board_.job_directory());
     std::erase_if(children_, [&](Child& child) {
       const uint32_t rank = child.ending.number;
-      if (child.restarted_for && notes.has_opened(rank)) child.restarted_for.reset();
-      if (!child.restarted_for || !notes.came_too_late(rank)) return false;
+      if (child.restarted_for && notes_.has_opened(rank)) child.restarted_for.reset();
+      if (!child.restarted_for || !notes_.came_too_late(rank)) return false;
       board_.announce(fmt::format("the job closed before rank {} could rejoin it", rank));
       board_.post(child.ending, orders_.members > 0 ? 0 : *child.restarted_for);
       return true;
@@ -253,8 +252,7 @@ class Task {
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
            !is_terminated_ && code != 0 &&
            !(signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin) &&
-           JobNotes(board_.job_directory()).may_restart(child.ending.number) &&
-           child.budget.spend(code);
+           notes_.may_restart(child.ending.number) && child.budget.spend(code);
   }
 
   // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
@@ -313,6 +311,7 @@ class Task {
   Interrupts interrupts_{SIGINT, SIGTERM, SIGHUP};
   const Noticeboard board_;
   const Orders orders_;
+  const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;

@@ -6,7 +6,6 @@
 
 #include <fstream>
 
-#include "directory/directory.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -39,14 +38,19 @@ std::vector<DrainNote> notes_in(const fs::path& folder) {
 
 }  // namespace
 
+std::optional<core::JobRecord> JobNotes::own_job() const {
+  std::optional<core::JobRecord> job = core::Directory(directory_).read_job();
+  if (job && job->launch().value == earlier_launch_) job.reset();
+  return job;
+}
+
 // Empty if no job has started, or if another user has taken the name.
 fs::path JobNotes::note(std::string_view kind) const {
-  const core::Directory files(directory_);
-  const auto job = files.read_job();
+  const auto job = own_job();
   if (!job) return {};
   const fs::path path = directory_ / fmt::format("holdfast.{}.{:016x}", kind, job->launch().value);
   const std::optional<uint32_t> owner = owner_of(path);
-  return !owner || owner == owner_of(files.job_path()) ? path : fs::path();
+  return !owner || owner == owner_of(core::Directory(directory_).job_path()) ? path : fs::path();
 }
 
 fs::path JobNotes::drain_note(core::Member who, std::string_view stage) const {
@@ -97,14 +101,14 @@ bool JobNotes::is_draining(uint32_t rank) const { return ranks_at(kDraining).con
 std::set<uint32_t> JobNotes::drained_ranks() const { return ranks_at(kDrained); }
 
 bool JobNotes::may_restart(uint32_t rank) const {
-  const auto job = core::Directory(directory_).read_job();
+  const auto job = own_job();
   if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
   return !is_draining(rank);
 }
 
 bool JobNotes::came_too_late(uint32_t rank) const {
   if (has_opened(rank)) return false;
-  const auto job = core::Directory(directory_).read_job();
+  const auto job = own_job();
   return job && job->finished && !has_opened(rank);
 }
 

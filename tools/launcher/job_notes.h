@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "directory/directory.h"
 #include "directory/launcher_marks.h"
 
 namespace holdfast::tools {
@@ -13,7 +14,9 @@ namespace holdfast::tools {
 // `holdfast serve`. A note names the launch on record, so it means nothing to another.
 class JobNotes {
  public:
-  explicit JobNotes(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // The record of `earlier_launch` is left from before the caller's job, and counts as none.
+  explicit JobNotes(std::filesystem::path directory, uint64_t earlier_launch = 0)
+      : directory_(std::move(directory)), earlier_launch_(earlier_launch) {}
 
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
   void note_draining(core::Member who) const;
@@ -37,11 +40,13 @@ class JobNotes {
   [[nodiscard]] std::filesystem::path stop_note() const;  // Empty if no job has started.
 
  private:
+  [[nodiscard]] std::optional<core::JobRecord> own_job() const;
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
   [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
   [[nodiscard]] std::set<uint32_t> ranks_at(std::string_view stage) const;
 
   std::filesystem::path directory_;
+  uint64_t earlier_launch_;
   core::LauncherMarks marks_{directory_};
 };
 
