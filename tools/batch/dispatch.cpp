@@ -38,6 +38,13 @@ class Dispatcher {
     return std::ranges::count(slot.done, rank) > 0 ? 0 : code_of({false, rank, slot.moves});
   }
 
+  // A program may well exit with 0 when a drain closes its store, as `holdfast serve` does.
+  [[nodiscard]] bool is_done(const Slot& slot, uint32_t rank) const {
+    const StoreNews& store = evidence_.store;
+    return code_of(slot, rank) == 0 &&
+           !(store.drained.contains(rank) && store.absent.contains(rank));
+  }
+
   static size_t count_in(const std::set<uint32_t>& ranks, const Slot& slot) {
     return std::distance(ranks.lower_bound(slot.first_rank),
                          ranks.lower_bound(slot.first_rank + slot.ranks));
@@ -83,7 +90,7 @@ class Dispatcher {
     }
     std::vector<uint32_t> done;
     for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
-      if (roster_.members.empty() && code_of(slot, rank) == 0) done.push_back(rank);
+      if (roster_.members.empty() && is_done(slot, rank)) done.push_back(rank);
     }
     if (done.size() == slot.ranks) return;
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
@@ -164,7 +171,7 @@ class Dispatcher {
           has_spare_to_come() && count_in(store.down, slot) == slot.ranks &&
           (health_of(slot.node) >= NodeHealth::kQuiet || count_in(store.silent, slot) > 0);
       for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
-        if (!store.absent.contains(rank) || code_of(slot, rank) == 0) continue;
+        if (!store.absent.contains(rank) || is_done(slot, rank)) continue;
         const bool is_starting = slot.moves > 0 && !slot.is_lost && !code_of(slot, rank) &&
                                  !store.restarted.contains(rank);
         if (will_move || is_starting) roster_.awaited.push_back(rank);

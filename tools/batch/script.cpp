@@ -165,9 +165,10 @@ class Script {
   }
 
   [[nodiscard]] Launch step() const {
-    // The site's defaults may end a step when one task ends or runs out of memory.
+    // The site's defaults may end a step when one task ends or runs out of memory. An earlier step
+    // that lost a node never gives its processors back.
     Launch launch{
-        {"srun", "--job-name=ranks", "--no-kill", "--input=none", "--open-mode=append",
+        {"srun", "--job-name=ranks", "--no-kill", "--overlap", "--input=none", "--open-mode=append",
          "--output=" + absl::StrReplaceAll((directory_ / "launch.out").native(), {{"%", "%%"}})},
         environment_};
     launch.environment.insert({{"SLURM_KILL_BAD_EXIT", "0"},
@@ -177,7 +178,7 @@ class Script {
     std::vector<std::string>& words = launch.command;
     if (!uses_mpi_) words.emplace_back("--mpi=none");
     if (orders_.members > 0) {
-      words.insert(words.end(), {"--overlap", "--mem=0", "--ntasks-per-node=1", "--cpu-bind=none"});
+      words.insert(words.end(), {"--mem=0", "--ntasks-per-node=1", "--cpu-bind=none"});
     }
     if (orders_.members > 0 || !left_out_.empty()) {
       uint32_t tasks = 0;

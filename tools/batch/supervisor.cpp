@@ -243,6 +243,10 @@ bool Supervisor::run_round() {
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
     slurm_answered_ = Clock::now();
   const absl::Cleanup note_end = [&] { round_ended_ = Clock::now(); };
+  // If this process cannot write either, a missing report says nothing of its node.
+  absl::Cleanup excuse_silence = [&] {
+    for (auto& [node, pulse] : pulses_) pulse.missed = 0;
+  };
   if (board_.is_claimed(roster_.term + 1)) return false;
   // First, as these need nothing from the job's directory.
   follow_slurm();
@@ -282,6 +286,7 @@ bool Supervisor::run_round() {
   if (roster_.term > 0) stand_in_for_script(evidence);
   ++roster_.round;
   board_.post(roster_);
+  std::move(excuse_silence).Cancel();
   return true;
 }
 
