@@ -111,6 +111,10 @@ int run(const Arguments& arguments) {
   tools::StartWatch start(options.directory);
   tools::JobOptions told = options;
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
+  if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
+      !series.empty()) {
+    told.environment[core::kLaunchSeriesVariable] = std::filesystem::absolute(series);
+  }
   tools::Job job(std::move(told));
   if (!quiet) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),

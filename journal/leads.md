@@ -12,7 +12,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Checkpoints | A reader with `keep=0` may get parts of two saves of one step |
 | Barrier | Its gatherer may decide on a stale view, and leave out a restarted rank |
 | Snapshots | If the saver's own disk hangs, no other rank takes over |
-| Snapshots | Stages of one script that share a series all resume from its newest snapshot |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
 | `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |
 | `recover` | A hung file system may block the note of a thin list |

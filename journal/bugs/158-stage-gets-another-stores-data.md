@@ -8,7 +8,6 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_gives_stage_another_stor
 
 **Cause.** The fix for bug 55 kept one list of series for the whole batch job, and fell back on any of them.
 
-**Fix.** Each `launch` of a script has its own list, named by its command and, among equal commands, its order (`tools/batch/earlier_runs`). Order alone fails for a script that skips the stages that it has finished.
-Stages that share one series still each resume from its newest snapshot, as they did before.
+**Fix.** Each `launch` of a script has its own list (`tools/batch/earlier_runs`). [Bug 261](261-stage-is-mistaken-after-requeue.md) has how it finds that again.
 
 **Cost.** None is known.

@@ -122,6 +122,9 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   if (config.rank == 0 && !rank->rejoined()) {
     config.log(describe_survival(*rank->layout()));
     if (const std::string line = outset.describe(plan.source); !line.empty()) config.log(line);
+    if (options.leaves_series_to_job) {
+      config.log("this store does not save itself, as HOLDFAST_SNAPSHOT_DIR is for the job's own");
+    }
   }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
   writer->start(session->endpoint());

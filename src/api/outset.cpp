@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
@@ -74,10 +77,26 @@ RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) c
   if (std::string path = dead ? to_resume(*dead) : ""; !path.empty()) {
     return {.path = std::move(path), .reason = Reason::kStoreDied};
   }
-  if (!options_.launch_resume.empty() && noted_series(options_.launch_notes).empty()) {
-    return {.path = options_.launch_resume, .reason = Reason::kRequeued};
+  if (std::string path = after_requeue(); !path.empty()) {
+    return {.path = std::move(path), .reason = Reason::kRequeued};
   }
   return {.path = as_told()};
+}
+
+// The run's first store resumes whatever the program names. A later one that names nothing itself
+// carries on from what the run has saved since. Empty if neither is the case.
+std::string OutsetChooser::after_requeue() const {
+  const std::string& resume = options_.launch_resume;
+  if (resume.empty()) return {};
+  const auto earlier = noted_series(options_.launch_notes);
+  if (earlier.empty()) return resume;
+  if (options_.restore != resume) return {};
+  const auto is_of_this_run = [&](const SeriesEntry& entry) {
+    return entry.origin &&
+           std::ranges::count(earlier | std::views::keys, entry.origin->lineage.launch) > 0;
+  };
+  return newest_in_series(options_.series.directory, {is_of_this_run, options_.config.log})
+      .value_or("");
 }
 
 // Empty if the job is to start empty.

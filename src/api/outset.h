@@ -26,6 +26,7 @@ class OutsetChooser {
   [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
   [[nodiscard]] std::string to_resume(const DeadJob& dead) const;
   [[nodiscard]] std::string to_resume_without_record() const;
+  [[nodiscard]] std::string after_requeue() const;
   [[nodiscard]] std::string as_told() const;
 
   const RankOptions& options_;

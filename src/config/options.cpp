@@ -82,14 +82,19 @@ bool is_launchers_store(const std::string& dir, const Sources& sources) {
   return std::filesystem::equivalent(dir, sources.variable("HOLDFAST_DIR").text, ignored);
 }
 
-// Nothing for a store that is not the one which the launcher restarts this process for: that of an
-// ensemble's member, or one of another size in another directory.
+// One of another size in another directory, which some ranks open beside the job's.
+bool is_private_store(const RankConfig& config, const Sources& sources) {
+  const Setting size = sources.variable("HOLDFAST_SIZE");
+  const bool has_other_ranks = sources.variable("HOLDFAST_MEMBER").given() ||
+                               (size.given() && size.text != std::to_string(config.size));
+  return has_other_ranks && !is_launchers_store(config.dir, sources);
+}
+
+// Nothing for a store that is not the one which the launcher restarts this process for.
 std::optional<uint32_t> read_restarts(const RankConfig& config, const Sources& sources) {
   const Setting restarts = sources.variable("HOLDFAST_RESTARTS");
-  const Setting size = sources.variable("HOLDFAST_SIZE");
-  const bool is_private = size.given() && size.text != std::to_string(config.size) &&
-                          !is_launchers_store(config.dir, sources);
-  if (!restarts.given() || is_private || sources.variable("HOLDFAST_MEMBER").given()) {
+  if (!restarts.given() || is_private_store(config, sources) ||
+      sources.variable("HOLDFAST_MEMBER").given()) {
     return std::nullopt;
   }
   return restarts.as_number(0, kMostRequeues);
@@ -161,6 +166,16 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
     if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
     read.launch_resume = resume.text;
     read.launch_notes = sources.variable(kLaunchNotesVariable).text;
+  }
+  // The job would resume from what a private store saved in its series.
+  if (series.given() && is_private_store(read.config, sources)) {
+    const auto is_jobs = [&](const std::string& path) {
+      std::error_code ignored;
+      return path == resume.text || std::filesystem::absolute(path, ignored) == series.text;
+    };
+    read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
+    if (read.leaves_series_to_job) read.series = {};
+    if (options.restore == nullptr && is_jobs(read.restore)) read.restore.clear();
   }
   return read;
 }

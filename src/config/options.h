@@ -20,6 +20,7 @@ struct RankOptions {
   std::string launch_notes;
   std::string launch_resume;
   std::string earlier_launch;
+  bool leaves_series_to_job = false;  // This store is a private one.
 };
 
 // What `holdfast launch` tells its ranks: where it saves a job that does not save itself; the file
@@ -29,7 +30,8 @@ inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 
-// What `holdfast run` tells its ranks: the launch that was on record before they started.
+// What `holdfast run` tells its ranks, beside the series if there is one: the launch that was on
+// record before they started.
 inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 
 // Empty if the options have none.

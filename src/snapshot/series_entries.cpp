@@ -19,7 +19,8 @@ constexpr std::string_view kSeriesPrefix = "snapshot-";
 bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) {
   return entry.origin && entry.origin->number == entry.number &&
          std::ranges::any_of(all, [&](const SeriesEntry& other) {
-           return !other.is_partial && supersedes(other, entry.origin->lineage);
+           return !other.is_partial && other.number < entry.number &&
+                  supersedes(other, entry.origin->lineage);
          });
 }
 

@@ -2,63 +2,90 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
-#include "base/checksum.h"
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/writer.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"
 
 namespace holdfast::tools {
 namespace {
 
-// With the run that wrote it.
-using RunList = std::pair<uint32_t, std::vector<RunPlaces>>;
+namespace fs = std::filesystem;
 
-RunList read_list(const std::filesystem::path& path) {
-  return exists(path) ? core::decode<RunList>(read_file(path)).value_or(RunList{}) : RunList{};
+constexpr std::string_view kStageExtension = ".stage";
+
+std::vector<Stage> read_stages(const fs::path& folder) {
+  std::vector<Stage> stages;
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    if (path.extension() != kStageExtension) continue;
+    if (auto stage = core::decode<Stage>(read_file(path))) stages.push_back(*std::move(stage));
+  }
+  std::ranges::sort(stages, {}, &Stage::name);
+  return stages;
+}
+
+std::set<uint64_t> launches_of(std::span<const Stage> stages) {
+  std::set<uint64_t> launches;
+  for (const Stage& stage : stages) {
+    for (const RunPlaces& run : stage.runs) {
+      for (const auto& noted : core::noted_series(run.notes)) launches.insert(noted.first);
+    }
+  }
+  return launches;
 }
 
 }  // namespace
 
-EarlierRuns::EarlierRuns(const std::filesystem::path& folder, core::BatchJob job,
-                         const std::vector<std::string>& command)
-    : job_(std::move(job)) {
-  for (uint32_t order = 0;; ++order) {
-    stage_ = fmt::format("{:016x}.{}", core::hash_of(core::encode(command)), order);
-    list_ = folder / ("runs." + stage_);
-    auto [last_run, runs] = read_list(list_);
-    if (last_run == job_.run) continue;
-    if (last_run < job_.run) runs_ = std::move(runs);
-    return;
+EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invocation& invocation,
+                         const fs::path& notes_folder)
+    : folder_(folder),
+      job_(std::move(job)),
+      stages_(read_stages(folder)),
+      index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
+  if (index_ == stages_.size()) {
+    stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix())});
   }
+  Stage& stage = stages_[index_];
+  stage.last_run = job_.run;
+  stage.invocation = invocation;
+  stage.has_succeeded = false;
+  const fs::path notes = notes_folder / fmt::format("launch-{}.saves", core::unique_suffix());
+  stage.runs.insert(stage.runs.begin(), {invocation.series, notes});
+  store();
 }
 
-void EarlierRuns::add(RunPlaces places) {
-  runs_.insert(runs_.begin(), std::move(places));
+void EarlierRuns::note_success() {
+  stages_[index_].has_succeeded = true;
+  store();
+}
+
+void EarlierRuns::store() const {
   try {
-    const std::filesystem::path draft = list_.native() + ".new";
-    write_file(draft, core::encode(RunList{job_.run, runs_}));
-    rename(draft, list_);
+    const fs::path path = folder_ / (own().name + std::string(kStageExtension));
+    const fs::path draft = path.native() + ".new";
+    write_file(draft, core::encode(own()));
+    rename(draft, path);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
   }
 }
 
-std::optional<std::filesystem::path> EarlierRuns::newest_snapshot(
-    const std::filesystem::path& old_mark, std::vector<std::string>& news) const {
+std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::path& old_mark,
+                                                     std::vector<std::string>& news) const {
+  const std::vector<RunPlaces>& runs = own().runs;
   std::vector<std::string> places;
-  std::set<uint64_t> launches;
-  for (const RunPlaces& run : runs_) {
-    for (const auto& [launch, series] : core::noted_series(run.notes)) {
-      launches.insert(launch);
-      places.push_back(series);
-    }
+  for (const RunPlaces& run : runs) {
+    for (const auto& noted : core::noted_series(run.notes)) places.push_back(noted.second);
     // This run has yet to save, so its series has only what the others saved there.
-    if (&run != &runs_.front()) places.push_back(run.series);
+    if (&run != &runs.front()) places.push_back(run.series);
   }
-  places.push_back(runs_.front().series);
+  places.push_back(runs.front().series);
+  const std::set<uint64_t> own_launches = launches_of({&own(), 1});
+  const std::set<uint64_t> all_launches = launches_of(stages_);
   std::optional<uint64_t> before;
   if (exists(old_mark)) {
     const std::filesystem::path marked = read_file(old_mark);
@@ -67,7 +94,10 @@ std::optional<std::filesystem::path> EarlierRuns::newest_snapshot(
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
     if (!entry.origin) return before && entry.number > *before;
     const core::Lineage& lineage = entry.origin->lineage;
-    return lineage.batch_job.id == job_.id || launches.contains(lineage.launch);
+    if (all_launches.contains(lineage.launch)) {
+      return chained || own_launches.contains(lineage.launch);
+    }
+    return lineage.batch_job.id == job_.id;  // Its note may have found no room.
   };
   const auto log = [&](std::string_view line) { news.emplace_back(line); };
   for (std::set<std::string> seen; const std::string& series : places) {

@@ -8,7 +8,6 @@
 #include "directory/directory.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
-#include "tools/batch/earlier_runs.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -107,20 +106,24 @@ JobDirectory prepare_job_directory(const core::BatchJob& job,
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
-  EarlierRuns runs(made.lasting, job, command);
-  const fs::path notes = made.path / fmt::format("launch-{}.{}.saves", made.run_name, runs.stage());
-  remove(notes);
-  runs.add({series.directory, notes});
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) variables.emplace_back(*entry);
+  const EarlierRuns& runs = made.runs.emplace(
+      made.lasting, job,
+      describe_invocation(series.directory, !is_default, command, fs::current_path(), variables),
+      made.path);
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
                       {core::kLaunchSeriesVariable, series.directory},
-                      {core::kLaunchNotesVariable, notes},
+                      {core::kLaunchNotesVariable, runs.notes()},
                       {core::kLaunchResumeVariable, ""}};
   if (job.run == 1) return made;
 
   core::claim_series(series.directory, job);
-  if (const auto newest = runs.newest_snapshot(within / "earlier-snapshot", made.news)) {
+  std::error_code ignored;
+  const bool chained = fs::equivalent(variable("HOLDFAST_RESTORE"), series.directory, ignored);
+  if (const auto newest = runs.newest_snapshot(chained, within / "earlier-snapshot", made.news)) {
     made.environment["HOLDFAST_RESTORE"] = made.environment[core::kLaunchResumeVariable] = *newest;
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
   } else {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/batch/earlier_runs.h"
 #include "wire/batch_job.h"
 
 namespace holdfast::tools {
@@ -19,6 +20,7 @@ struct JobDirectory {
   std::string store_job;  // These two are as in Orders.
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
+  std::optional<EarlierRuns> runs;
 };
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if

@@ -88,6 +88,7 @@ class Script {
       srun_.reset();
     }
     const int code = supervise(std::move(*roster));
+    if (code == 0) runs_->note_success();
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
     relay_.finish();
     return code;
@@ -101,6 +102,7 @@ class Script {
     // submitted it, and then that name must not be used.
     orders_.job = id;
     if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
+    correct_restart_count(orders_.job);
     orders_.restart_count = std::stoul("0" + variable("SLURM_RESTART_COUNT"));
     orders_.batch_node = own_slurm_node();
     orders_.batch_node_manages_steps = !variable("SLURM_STEPMGR").empty();
@@ -140,6 +142,7 @@ class Script {
     board_prefix_ = "launch-" + prepared.run_name;
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
+    runs_ = std::move(prepared.runs);
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
     orders_.earlier_launch = prepared.earlier_launch;
@@ -337,6 +340,7 @@ class Script {
   fs::path lost_nodes_;  // Has a folder named after each.
   std::string board_prefix_;
   std::vector<std::string> news_;
+  std::optional<EarlierRuns> runs_;
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;

@@ -94,6 +94,18 @@ std::optional<JobStatus> parse_status(std::string_view output) {
   return std::nullopt;
 }
 
+void correct_restart_count(const std::string& job) {
+  constexpr const char* kVariable = "SLURM_RESTART_COUNT";
+  if (core::process_environment(kVariable).empty()) return;
+  const std::optional<std::string> output =
+      Errand(
+          slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job, "--Format=RestartCnt"}))
+          .await();
+  if (uint32_t count = 0; output && absl::SimpleAtoi(*output, &count)) {
+    setenv(kVariable, std::to_string(count).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  }
+}
+
 std::string partition_topology(const std::string& partition) {
   const auto show = [](std::string what, std::string name) {
     Errand errand(slurm_command({"scontrol", "show", std::move(what), std::move(name)}));

@@ -50,6 +50,10 @@ Launch slurm_command(std::vector<std::string> words);
 Launch status_query(const std::string& job);
 std::optional<JobStatus> parse_status(std::string_view output);
 
+// A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
+// itself. This sets the variable to what Slurm says, if it is set and Slurm answers.
+void correct_restart_count(const std::string& job);
+
 // What `scontrol show topology` prints for the partition's own topology; empty if it has none.
 std::string partition_topology(const std::string& partition);
 

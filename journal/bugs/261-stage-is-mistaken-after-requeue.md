@@ -1,0 +1,20 @@
+# After a requeue, a `launch` resumed from another stage's snapshot, or missed its own
+
+Rank: 1. Status: fixed. Tests: `cases.snapshots.skipped_stage_gets_another_stores_data`, `cases.snapshots.requeue_with_new_argument_starts_empty`, `cases.snapshots.stages_share_a_series`, `batch.Stages.*`.
+
+**Found by** a model testing the operator's tools. The first form came with the fix of bug 158, and was never released.
+
+**How it showed.** A script ran one command in two folders, and skipped the finished first: the second stage got the first one's keys. A script that passed a new folder to its program in each run started empty.
+Stages that shared a series all resumed from its newest snapshot. All exited with 0.
+
+**Cause.** A stage was named by its command and its order. A requeue may change both. And any snapshot with the batch job's ID counted as the stage's own.
+
+**Fix.** Each launch records how it was called, and whether it succeeded. After a requeue it carries on the nearest stage that this run has not yet taken (`tools/batch/stages`).
+It passes over snapshots that another stage is known to have saved, unless `HOLDFAST_RESTORE` names the shared series.
+The test for that showed one more mistake: a snapshot counted as saved after its run's requeue as soon as a later run had saved any. Now that one must have a lower number.
+
+**What was considered.** Every exact key fails some script: order one that skips, the command one with a new argument, the series one with new folders. Never carrying on a stage that has succeeded
+would break a script that requeues itself after each year of a model, which the last release resumed. So the series decides there.
+
+**Cost.** Two scripts cannot be told apart from what `launch` sees. If a stage has succeeded, is skipped, and shares its series with one that had never begun, that one carries it on, as in the last release.
+If a stage has succeeded and is run again with another `HOLDFAST_SNAPSHOT_DIR`, it starts from the beginning, and says so.
