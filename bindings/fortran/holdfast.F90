@@ -360,7 +360,7 @@ contains
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: key
     type(*), intent(inout), target :: values(..)
-    class(*), intent(in), optional :: start(:)
+    type(*), intent(in), target, optional :: start(..)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
     type(raw_bytes) :: packed

@@ -94,7 +94,8 @@ const void* holdfast_fortran_own_descriptor_(const void* descriptor) { return de
 /* gfortran derives the strides of `object` from a spacing of the elements, which it leaves unset in
  * an array that `a = cshift(...)` has allocated. This derives them from the element's size instead.
  * That is wrong for a polymorphic array and for a pointer to components, whose spacing is larger,
- * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real. */
+ * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real, or the
+ * elements are otherwise in doubt. */
 static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
 #ifdef CFI_type_kind_shift /* gfortran, since version 8. */
   const struct {
@@ -109,6 +110,12 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
   if (object->rank == 0) return 1;
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
+  }
+  /* For transpose(cells%depth) gfortran passes transpose(cells). No section has such strides. */
+  if (object->type == CFI_type_struct && object->rank == 2) {
+    const ptrdiff_t rows = object->dim[0].extent;
+    const ptrdiff_t column = labs(own->axes[0].stride) * (rows > 1 ? rows - 1 : 1);
+    if (labs(own->axes[1].stride) < column + (rows > 1)) return 0;
   }
   /* An array of class(*) passes for one of pointers, and its elements may be smaller. */
   const size_t least = object->type == CFI_type_cptr ? 1 : object->elem_len;
@@ -189,4 +196,14 @@ void holdfast_fortran_array(const CFI_cdesc_t* object, const holdfast_fortran_sp
            (unsigned)object->elem_len);
   for (int axis = 0; axis < object->rank; ++axis)
     array->shape[axis] = (int64_t)extent_of(object, axis);
+}
+
+/* An element of a list of integers of any kind. For any other array, 0. */
+int64_t holdfast_fortran_index(const holdfast_array* list, size_t place) {
+  if (list->dimensions != 1) return 0;
+  if (strcmp(list->type, "i1") == 0) return ((const int8_t*)list->data)[place];
+  if (strcmp(list->type, "i2") == 0) return ((const int16_t*)list->data)[place];
+  if (strcmp(list->type, "i4") == 0) return ((const int32_t*)list->data)[place];
+  if (strcmp(list->type, "i8") == 0) return ((const int64_t*)list->data)[place];
+  return 0;
 }

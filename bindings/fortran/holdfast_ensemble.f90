@@ -39,22 +39,27 @@ module holdfast_ensemble
 contains
 
   ! As much of a stored array as fits `array`, from the indices in `start` on. Without it, all.
+  ! `start` is not of class(*), to which gfortran 12 passes the wrong elements of axes%first.
   function section_of(array, start) result(slices)
-    type(raw_array), intent(in) :: array
-    class(*), intent(in), optional :: start(:)
+    type(raw_array), intent(inout) :: array
+    type(*), intent(in), target, optional :: start(..)
     type(raw_slice), allocatable :: slices(:)
+    type(raw_bytes) :: packed
+    type(raw_array) :: indices
     integer(c_int64_t) :: first
     integer :: axis
-    if (.not. present(start)) then
-      allocate (slices(0))
-      return
-    end if
-    allocate (slices(min(size(start), size(array%shape))))
+    allocate (slices(0))
+    if (.not. present(start)) return
+    packed = pack_bytes(start, filled)
+    call describe(start, packed, indices)
+    if (indices%dimensions < 0) array%dimensions = -1  ! Refused.
+    slices = [(raw_slice(), axis=1, min(size(start), size(array%shape)))]
     do axis = 1, size(slices)
       ! An index below 1 selects nothing, and so the shapes differ.
-      first = whole(start(axis))
+      first = index_in(indices, int(axis - 1, c_size_t))
       if (first >= 1) slices(axis) = raw_slice(start=first - 1, stop=first - 1 + array%shape(axis))
     end do
+    call drop_bytes(start, packed)
   end function
 
   ! A step may be negative, so the library would not refuse no_number.
@@ -90,7 +95,7 @@ contains
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     type(*), intent(inout), target :: values(..)
-    class(*), intent(in), optional :: start(:)
+    type(*), intent(in), target, optional :: start(..)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
     type(raw_bytes) :: packed

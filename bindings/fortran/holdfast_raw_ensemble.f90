@@ -27,6 +27,12 @@ module holdfast_raw_ensemble
       type(raw_array), intent(out) :: array
     end subroutine
 
+    integer(c_int64_t) function index_in(list, place) bind(c, name="holdfast_fortran_index")
+      import
+      type(raw_array), intent(in) :: list
+      integer(c_size_t), value :: place
+    end function
+
     type(raw_result) function raw_put_array(store, key, length, array) &
         bind(c, name="holdfast_put_array")
       import

@@ -67,7 +67,9 @@ contains
       real(real64) :: depth = 2
     end type
     type(cell) :: plain(4)
-    type(wet_cell) :: copy(4)
+    type(wet_cell) :: copy(4), grid(3, 3)
+    type(wet_cell), allocatable :: part(:, :)
+    integer :: rows, columns
     class(cell), allocatable :: wet(:), dry(:)
     class(*), allocatable :: anything(:)
     type(holdfast_result), allocatable :: several(:)
@@ -76,6 +78,17 @@ contains
     allocate (anything(4), source=1_int16)
     call holdfast_check(store%put("cells", plain(::2)))
     call holdfast_check(store%put("cells", dry))
+    do rows = 1, 3
+      do columns = 1, 3
+        call holdfast_check(store%put("cells", grid(:rows, :columns)))
+        call holdfast_check(store%put("cells", grid(rows:1:-2, columns:1:-1)))
+        allocate (part(rows, columns))
+        call holdfast_check(store%put("cells", part))
+        r = store%put("cells", transpose(part%depth))
+        call expect(logical(.not. r%ok .or. rows*columns == 1), "a transposed component")
+        deallocate (part)
+      end do
+    end do
     r = store%put("cells", wet)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "extended elements")
     r = store%put("cells", wet(::2))
