@@ -15,6 +15,7 @@ struct holdfast_ledger {
 holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t name_size,
                                  double timeout, int* ranks, size_t capacity) {
   return guarded([&] {
+    if (timeout > 0) CallerState::allow_cancellation();
     const std::span<int> room = required(ranks, capacity, "the array of ranks");
     Client& client = client_of(store);
     const auto arrived =
@@ -36,6 +37,7 @@ holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name, si
 holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim) {
   return guarded([&] {
     required(claim, "the place for the claim") = {};
+    CallerState::allow_cancellation();
     const std::optional<TaskClaim> won = usable(ledger).ledger.claim();
     if (!won) return result_of(HOLDFAST_NOT_FOUND, "no task is left");
     *claim = {won->task, won->id};

@@ -89,12 +89,16 @@ void Session::check_not_forked() const {
   if (forked()) throw ForkedError();
 }
 
+bool Session::is_interrupted() const {
+  return interrupted_ && !CallMutex::puts_off_interruption() && interrupted_();
+}
+
 bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const {
   const auto deadline = Clock::now() + timeout;
   for (Duration left = timeout; !wait_for(std::min(left, kSlice));) {
     left = time_until(deadline);
     if (left <= 0us) return false;
-    if (interrupted_ && interrupted_()) throw Failure(HOLDFAST_INTERRUPTED);
+    if (is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);
   }
   return true;
 }

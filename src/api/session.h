@@ -71,7 +71,7 @@ class Session {
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
   // Before any call.
   void set_call_options(const CallOptions& options) { call_options_ = options; }
-  [[nodiscard]] bool is_interrupted() const { return interrupted_ && interrupted_(); }
+  [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] ViewPtr fetch_view();
   [[nodiscard]] bool closing() const { return closing_; }

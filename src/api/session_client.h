@@ -28,7 +28,7 @@ class SessionClient final : public Client {
  private:
   Session& session_;
   Caller caller_;
-  std::mutex mutex_;
+  CallMutex mutex_;
   CrewPtr crew_;
   Time fetched_;  // By a guest.
 };

@@ -81,7 +81,7 @@ class Checkpoints {
   const uint32_t parts_;
   const uint32_t keep_;
 
-  std::mutex mutex_;  // For the rest.
+  CallMutex mutex_;  // For the rest.
   uint64_t handle_ = client_.random();
   ResumeLook look_;
   std::vector<bool> read_parts_;  // Of the step that it last looked at. Empty if none.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "recipes/call_mutex.h"
 #include "recipes/crew.h"
 #include "recipes/idle_looks.h"
 #include "recipes/unsettled_writes.h"
@@ -94,7 +95,7 @@ class Client {
   Owner self();
   [[nodiscard]] bool is_snapshot() const { return !member() && !is_guest(); }
   // For plain calls on `key` that this process's threads must not make side by side.
-  std::mutex& mutex_for(const std::string& key) {
+  CallMutex& mutex_for(const std::string& key) {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
   // Names the barrier that this process passed last. It is never 0.
@@ -115,7 +116,7 @@ class Client {
   UnsettledWrites unsettled_;
   IdleLooks idle_looks_;
   std::atomic<uint64_t> last_barrier_ = 1;
-  std::array<std::mutex, 16> key_mutexes_;
+  std::array<CallMutex, 16> key_mutexes_;
 };
 
 inline constexpr size_t kSmallCallWindow = 1024;

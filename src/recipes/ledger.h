@@ -55,7 +55,7 @@ class Ledger {
   const Owner self_;
   const uint64_t handle_;
 
-  std::mutex mutex_;     // For the rest.
+  CallMutex mutex_;      // For the rest.
   uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.
   bool is_over_ = false;
   uint64_t here_ = 0;       // The page that this process works on,

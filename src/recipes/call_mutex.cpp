@@ -1,0 +1,47 @@
+#include "recipes/call_mutex.h"
+
+#include "base/thread_slot.h"
+#include "recipes/client.h"
+
+namespace holdfast::core {
+namespace {
+
+// The callback is due every 0.1 s, so this outlasts any call without retry_for.
+constexpr int kMostTimesPutOff = 20;
+
+ThreadSlot<CallMutex>& innermost() {
+  static ThreadSlot<CallMutex> slot;
+  return slot;
+}
+
+}  // namespace
+
+void CallMutex::lock() {
+  CallMutex* const outer = innermost().get();
+  for (const CallMutex* held = outer; held != nullptr; held = held->outer_) {
+    if (held != this) continue;
+    throw CallFailed({Status::kUnavailable},
+                     "a signal handler made this call, and the call that it has interrupted has "
+                     "been waiting for the job for 2 s with the same handle; repeat it after that");
+  }
+  mutex_.lock();
+  outer_ = outer;
+  times_put_off_ = 0;
+  innermost().set(this);
+}
+
+void CallMutex::unlock() {
+  innermost().set(outer_);
+  mutex_.unlock();
+}
+
+bool CallMutex::puts_off_interruption() {
+  CallMutex* outermost = innermost().get();
+  if (outermost == nullptr) return false;
+  while (outermost->outer_ != nullptr) outermost = outermost->outer_;
+  if (outermost->times_put_off_ == kMostTimesPutOff) return false;
+  ++outermost->times_put_off_;
+  return true;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <mutex>
+
+namespace holdfast::core {
+
+// A mutex that is held across calls. While those wait, the thread runs the program's `interrupted`
+// callback, and so Python's signal handlers, which may make a call that needs this very mutex.
+// So the callback is put off at first. A longer wait must still end at Ctrl-C, and such a call is
+// then refused.
+class CallMutex {
+ public:
+  void lock();  // Throws CallFailed if this thread holds it.
+  void unlock();
+
+  // To be asked before each run of the callback.
+  static bool puts_off_interruption();
+
+ private:
+  std::mutex mutex_;
+  CallMutex* outer_ = nullptr;  // The holder took that one before this, and releases it later.
+  int times_put_off_ = 0;
+};
+
+}  // namespace holdfast::core
