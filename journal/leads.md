@@ -4,7 +4,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 | Part | Lead |
 |---|---|
-| Guests | Python guests that are dropped without `close` keep 7 descriptors each |
 | Calls | On a leaving rank, `settle` of an `Unknown` write gave `InvalidArgument`, not `Closed` |
 | Calls | Without memory, the one call that is running the rank may be late, and a write that is given up has no ticket |
 | Calls | Under mpi4py, `sys.exit(1)` counts as closing until `MPI_Finalize` returns |

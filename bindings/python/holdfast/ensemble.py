@@ -1,4 +1,4 @@
-"""Checkpoints and the task ledger."""
+"""Checkpoints and the task ledger. Each refers to its store, as the other handles do."""
 
 from __future__ import annotations
 
@@ -13,7 +13,8 @@ from .calls import Buffer
 class Checkpoints:
     """The saved steps of one model, from `store.checkpoints`. Keep it while the model runs."""
 
-    def __init__(self, saved: _native.Checkpoints) -> None:
+    def __init__(self, store: object, saved: _native.Checkpoints) -> None:
+        self._store = store
         self._saved = saved
 
     def put(self, step: int, part: int, array: Array) -> None:
@@ -44,7 +45,8 @@ class Claim:
 
     index: int
 
-    def __init__(self, ledger: _native.Ledger, claim: _native.Claim) -> None:
+    def __init__(self, store: object, ledger: _native.Ledger, claim: _native.Claim) -> None:
+        self._store = store
         self._ledger = ledger
         self._claim = claim
         self.index = claim.index
@@ -64,7 +66,8 @@ class Claim:
 class Ledger:
     """From `store.ledger`. Iterating claims tasks until all are finished, by whichever ranks."""
 
-    def __init__(self, ledger: _native.Ledger) -> None:
+    def __init__(self, store: object, ledger: _native.Ledger) -> None:
+        self._store = store
         self._ledger = ledger
 
     def __iter__(self) -> Ledger:
@@ -74,7 +77,7 @@ class Ledger:
         claim = self._ledger.claim()
         if claim is None:
             raise StopIteration
-        return Claim(self._ledger, claim)
+        return Claim(self._store, self._ledger, claim)
 
     def result(self, index: int) -> bytes | None:
         """What the task was finished with. None until then, and once the ledger is retired."""

@@ -2,12 +2,18 @@
 
 from __future__ import annotations
 
+import atexit
+import contextlib
+import faulthandler
 import os
 import signal
 import sys
 import threading
 import traceback
 from collections.abc import Callable
+from multiprocessing import active_children
+from multiprocessing.process import BaseProcess
+from pathlib import Path
 
 from .errors import Error
 
@@ -15,12 +21,14 @@ from .errors import Error
 class Closer(threading.Thread):
     """Closes a store once the process's other threads have ended."""
 
-    def __init__(self, close: Callable[[], None]) -> None:
+    def __init__(self, close: Callable[[], None], awaits_main: bool) -> None:
         super().__init__(name="holdfast-close", daemon=False)
         self._close = close
+        self._awaits_main = awaits_main
 
     def run(self) -> None:
-        threading.main_thread().join()
+        if self._awaits_main:
+            threading.main_thread().join()
         while threads := working_threads():
             threads[0].join()
         try:
@@ -42,12 +50,36 @@ def working_threads() -> list[threading.Thread]:
     ]
 
 
+def working_children() -> tuple[list[BaseProcess], list[BaseProcess]]:
+    """Those that Python waits for before it exits: the ones that are ranks, and the others."""
+    children = [child for child in active_children() if not child.daemon]
+    ranks = [child for child in children if _is_rank(child)]
+    return ranks, [child for child in children if child not in ranks]
+
+
+def _is_rank(process: BaseProcess) -> bool:
+    for name in Path(f"/proc/{process.pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            if name.read_bytes() == b"holdfast\n":
+                return True
+    return False
+
+
+class _SignalIgnorer:
+    def __del__(self) -> None:
+        for number in signal.valid_signals() - {signal.SIGCHLD}:  # Ignoring it reaps children.
+            dumps_stacks = False
+            with contextlib.suppress(RuntimeError):  # For a fatal signal.
+                dumps_stacks = faulthandler.unregister(number)  # type: ignore[func-returns-value]
+            handler = signal.getsignal(number)
+            if dumps_stacks or (callable(handler) and handler is not signal.default_int_handler):
+                signal.signal(number, signal.SIG_IGN)
+
+
 def outlive_handled_signals() -> None:
     """Ignores the signals that the program handles, which would kill once the interpreter is gone.
 
     Ctrl-C still ends the process, unless the program has a handler of its own for it.
     """
-    for number in signal.valid_signals() - {signal.SIGCHLD}:  # Ignoring that one reaps children.
-        handler = signal.getsignal(number)
-        if callable(handler) and handler is not signal.default_int_handler:
-            signal.signal(number, signal.SIG_IGN)
+    # Exit functions may yet set handlers. Python drops their arguments once all of them have run.
+    atexit.register(id, _SignalIgnorer())

@@ -1,4 +1,4 @@
-"""Handles to work under way."""
+"""Handles to work under way. Each refers to its store, as a guest closes once nothing does."""
 
 from __future__ import annotations
 
@@ -17,7 +17,10 @@ T = TypeVar("T")
 class Task(Generic[T]):
     """Work that goes on in the background. Dropping the handle cancels only waits."""
 
-    def __init__(self, task: _native.Task, finish: Callable[[int, list[Any]], T]) -> None:
+    def __init__(
+        self, store: object, task: _native.Task, finish: Callable[[int, list[Any]], T]
+    ) -> None:
+        self._store = store
         self._task = task
         self._finish = finish
         self._results: list[Any] | None = None
@@ -55,7 +58,8 @@ def only_result(_number: int, results: list[Any]) -> Any:
 class Queue:
     """Keeps many calls in flight, and hands over whichever finish."""
 
-    def __init__(self, queue: _native.Queue) -> None:
+    def __init__(self, store: object, queue: _native.Queue) -> None:
+        self._store = store
         self._queue = queue
 
     def submit(self, calls: Iterable[Call]) -> range:
@@ -73,7 +77,8 @@ class Queue:
 class Scan(Generic[AnyStr]):
     """An iterator over keys. After it raises Unavailable, iterating again carries on."""
 
-    def __init__(self, cursor: _native.Cursor, prefix: AnyStr) -> None:
+    def __init__(self, store: object, cursor: _native.Cursor, prefix: AnyStr) -> None:
+        self._store = store
         self._cursor = cursor
         self._as_text = isinstance(prefix, str)
         self._page: deque[Any] = deque()

@@ -6,6 +6,7 @@ import json
 import os
 import sys
 import threading
+import weakref
 from collections.abc import Iterable, Mapping
 from functools import partial
 from multiprocessing import parent_process
@@ -19,7 +20,7 @@ from .arrays import Array, dense, described, read_array, whole_number
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
 from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
-from .exiting import Closer, outlive_handled_signals, working_threads
+from .exiting import Closer, outlive_handled_signals, working_children, working_threads
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 
 Path = Union[str, bytes, "os.PathLike[str]"]
@@ -45,8 +46,11 @@ class Store:
         self._capsule = store.capsule()
         self.rank = store.rank()
         self.size = store.size()
-        # Unlike atexit, this also runs in a process that multiprocessing started.
-        self._ending = Finalize(None, self._at_exit, exitpriority=0)
+        # Unlike atexit, these also run in a process that multiprocessing started.
+        if self.rank >= 0:
+            self._ending = Finalize(None, self._at_exit, exitpriority=0)
+        else:
+            self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
 
     def get(self, key: Key) -> Item | None:
         """The key's latest value and version, or None if there is no such key."""
@@ -115,7 +119,7 @@ class Store:
     def start(self, call: Call) -> Task[Any]:
         """Starts one call, and does not wait for it."""
         calls = [call]
-        return Task(self._store.start(calls, calls), only_result)
+        return Task(self, self._store.start(calls, calls), only_result)
 
     def get_async(self, key: Key) -> Task[Item | None]:
         return self.start(Call.get(key))
@@ -125,16 +129,16 @@ class Store:
         return self.start(Call.put(key, value))
 
     def batch_async(self, calls: Iterable[Call]) -> Task[list[Any]]:
-        return Task(self._store.start(calls, calls), all_results)
+        return Task(self, self._store.start(calls, calls), all_results)
 
     def get_many_async(self, keys: Iterable[Key]) -> Task[list[Item | None | Error]]:
-        return Task(self._store.start(_gets(keys), keys), all_results)
+        return Task(self, self._store.start(_gets(keys), keys), all_results)
 
     def put_many_async(self, pairs: Pairs) -> Task[list[int | Error]]:
-        return Task(self._store.start(_puts(pairs), pairs), all_results)
+        return Task(self, self._store.start(_puts(pairs), pairs), all_results)
 
     def queue(self) -> Queue:
-        return Queue(self._store.queue())
+        return Queue(self, self._store.queue())
 
     @overload
     def scan(self) -> Scan[str]: ...
@@ -142,15 +146,15 @@ class Store:
     def scan(self, prefix: AnyStr) -> Scan[AnyStr]: ...
     def scan(self, prefix: Any = "") -> Scan[Any]:
         """Every key with the prefix, once, in no set order, and of the prefix's type."""
-        return Scan(self._store.scan(prefix), prefix)
+        return Scan(self, self._store.scan(prefix), prefix)
 
     def erase_prefix(self, prefix: Key) -> Task[int]:
         """Starts erasing the keys with a prefix. The task's result is how many it erased."""
-        return Task(self._store.erase_prefix(prefix), its_number)
+        return Task(self, self._store.erase_prefix(prefix), its_number)
 
     def snapshot(self, path: Path) -> Task[int]:
         """Starts saving the store in a new directory. The task's result is how many keys it has."""
-        return Task(self._store.snapshot(encoded(path)), its_number)
+        return Task(self, self._store.snapshot(encoded(path)), its_number)
 
     def put_array(self, key: Key, array: Array) -> int:
         """Stores an array of any size with its shape, type and order. It appears all at once."""
@@ -173,7 +177,7 @@ class Store:
     def checkpoints(self, name: Key, parts: int = 1, keep: int = 2) -> Checkpoints:
         """The saved steps of one model, each in `parts` parts. With keep=0 they are only read."""
         numbers = whole_number(parts, "parts"), whole_number(keep, "keep")
-        return Checkpoints(_native.Checkpoints(self._capsule, name, *numbers))
+        return Checkpoints(self, _native.Checkpoints(self._capsule, name, *numbers))
 
     def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
         """Waits until every rank has arrived, is down or has closed. All get the same list."""
@@ -181,7 +185,9 @@ class Store:
 
     def ledger(self, name: Key, count: int, lease: float | None = 60) -> Ledger:
         """Tasks 0 to count - 1. One that is not renewed for `lease` seconds may be taken over."""
-        return Ledger(_native.Ledger(self._capsule, name, whole_number(count, "count"), lease))
+        return Ledger(
+            self, _native.Ledger(self._capsule, name, whole_number(count, "count"), lease)
+        )
 
     def status(self, interval: float = 0.1) -> dict[str, Any]:
         """What `holdfast status --json` reports, with rates over `interval` seconds."""
@@ -245,17 +251,26 @@ class Store:
         """A rank that forgets to close must not take its share of the data along."""
         error = sys.exc_info()[1] or getattr(sys, "last_value", None)
         has_ended_well = error is None or (isinstance(error, SystemExit) and not error.code)
-        if has_ended_well and parent_process() is not None and working_threads():
-            # multiprocessing runs this before it waits for the threads, which may still make calls.
-            Closer(self.close).start()
-            return
+        # Python waits for the children next. Those that are ranks wait for this one to close.
+        ranks, workers = working_children() if has_ended_well else ([], [])
         # Only an interpreter that is shutting down goes on to C's exit, which knows the status of a
         # sys.exit. Whoever else runs this, as multiprocessing does, may call os._exit next.
-        reaches_exit = parent_process() is None and not threading.main_thread().is_alive()
+        is_child = parent_process() is not None
+        reaches_exit = not (ranks or is_child or threading.main_thread().is_alive())
         # mpi4py's MPI_Finalize comes before that, and waits for ranks that may wait for this one.
         has_mpi = "mpi4py.MPI" in sys.modules
         if error is None and reaches_exit and self._store.close_at_exit(has_mpi):
             outlive_handled_signals()
+            return
+        try:
+            for worker in workers:  # They may be guests.
+                worker.join()
+        except BaseException:
+            self.leave_after_error()
+            raise
+        if has_ended_well and is_child and working_threads():
+            # multiprocessing runs this before it waits for the threads, which may still make calls.
+            Closer(self.close, awaits_main=not ranks).start()
             return
         try:
             self.__exit__(None, error, None)
@@ -266,6 +281,14 @@ class Store:
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"
+
+
+def _end_guest(guest: weakref.ref[Store], native: _native.Store) -> None:
+    """Runs at exit, or once nothing refers to the guest or to its handles."""
+    if (store := guest()) is not None:
+        store._at_exit()
+    else:
+        native.close(None)
 
 
 def encoded(text: Path) -> bytes:
