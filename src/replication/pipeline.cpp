@@ -225,7 +225,8 @@ bool Pipeline::suits_chain() const {
   const auto is_level = [&](const Link& link) {
     return link.copy == 0 && link.matched == shipped_;
   };
-  if (links_.size() < 2 || !chain_policy_.allows(context.now, context.least_round_trip) ||
+  if (direct_round_wanted_ || links_.size() < 2 ||
+      !chain_policy_.allows(context.now, context.least_round_trip) ||
       context.precedence.is_copying() || !std::ranges::all_of(links_, is_level)) {
     return false;
   }
@@ -245,7 +246,7 @@ void Pipeline::begin_round(bool as_chain) {
   }
   ++round_;
   round_answered_ = false;
-  round_wanted_ = false;
+  round_wanted_ = direct_round_wanted_ = false;
   chain_policy_.on_calls(replica_.last() - shipped_, round_began_);
   shipped_ = replica_.last();
   announced_ = replica_.committed();

@@ -51,6 +51,9 @@ class Pipeline {
   // Gives that chain up, and sends its round to each follower.
   void ask_each();
 
+  // Has the next round go to each follower. A chain would hide a cut link that it does not use.
+  void want_direct_round() { round_wanted_ = direct_round_wanted_ = true; }
+
   // The number of a round that begins after this call.
   uint64_t want_round();
   // The round that must be confirmed before a read that has just arrived is answered.
@@ -103,6 +106,7 @@ class Pipeline {
   uint64_t round_ = 0;
   Time round_began_;  // Or when it went to each follower after all.
   bool round_wanted_ = false;
+  bool direct_round_wanted_ = false;
   bool round_answered_ = false;  // By any follower.
   bool keeps_learners_ = false;
   std::optional<Lease> lease_;  // Only in a job that chose leased reads.

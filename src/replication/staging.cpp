@@ -121,6 +121,7 @@ void Staging::send(WriteId id, Pending& pending) {
 
 void Staging::doubt_followers(Pending& pending) {
   pending.doubt_at = kNever;
+  pipeline_.want_direct_round();
   for (const Pipeline::Link& link : pipeline_.links()) {
     if (!contains(pending.kept_by, link.member))
       services_.membership.doubt_path(link.member, /*is_block=*/true);

@@ -16,7 +16,7 @@ namespace holdfast::core {
 // already, which a learner or a follower of a new primary may lack.
 class Staging {
  public:
-  Staging(const Services& services, const Replica& replica, const Pipeline& pipeline, Term term)
+  Staging(const Services& services, const Replica& replica, Pipeline& pipeline, Term term)
       : services_(services), replica_(replica), pipeline_(pipeline), term_(term) {}
 
   // The followers get the block once `room` is granted.
@@ -52,7 +52,7 @@ class Staging {
 
   const Services& services_;
   const Replica& replica_;
-  const Pipeline& pipeline_;
+  Pipeline& pipeline_;
   Term term_;
   absl::btree_map<WriteId, Pending> pending_;
 };
