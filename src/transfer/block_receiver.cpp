@@ -79,7 +79,8 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
              .lot = static_cast<uint32_t>(random_()),
              .turn = std::min(claim.deadline, now + kCallDeadline),
              .deadline = claim.deadline,
-             .heard = now};
+             .heard = now,
+             .judged = now};
     sender_.on_expected(id);
     if (handle.is_referral) host_.send(handle.source, Pull{id});
   } else {
@@ -103,19 +104,50 @@ void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
     if (handle.ready <= block.progress.received) {
       return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
-    host_.count("block_source_changed");
-    host_.send(block.handle.source,
-               Release{handle.block, block.handle.series, std::exchange(block.offers, 0)});
-    block.handle.source = handle.source;
-    block.handle.ready = 0;
-    block.pulled_since = kNever;
-    rewind(block);
+    change_source(block, handle.source);
   }
   if (std::exchange(block.handle.series, handle.series) != handle.series) block.offers = 0;
   ++block.offers;
   block.handle.is_referral = false;
   block.handle.ready = std::max(block.handle.ready, std::min(handle.ready, block.handle.size));
   block.heard = host_.now();
+}
+
+void BlockReceiver::change_source(Block& block, Member source) {
+  host_.count("block_source_changed");
+  host_.send(block.handle.source,
+             Release{block.handle.block, block.handle.series, std::exchange(block.offers, 0)});
+  block.handle.source = source;
+  block.handle.ready = 0;
+  block.pulled_since = kNever;
+  rewind(block);
+}
+
+// A referred reader that would be late at its present rate cannot tell whose link is slow. It asks
+// the primary for a place, and stays with its source until it has one.
+void BlockReceiver::judge_referral(Block& block) {
+  const Time now = host_.now();
+  const BlockHandle& handle = block.handle;
+  if (!handle.is_referral || now < block.judged + kHeadStart) return;
+  const uint32_t received = block.progress.received;
+  const double pace = std::chrono::duration<double>(block.turn - kReferralSilence - now) /
+                      (now - std::exchange(block.judged, now));
+  const double to_come = pace * (received - std::exchange(block.judged_bytes, received));
+  if (received + to_come < handle.size && handle.source != handle.block.first_sender &&
+      host_.path_to(handle.source) != 0) {
+    host_.send(handle.block.first_sender, Pull{handle.block});
+  }
+}
+
+void BlockReceiver::on_second_place(Member from, const Ready& ready) {
+  const auto found = blocks_.find(ready.block);
+  if (found == blocks_.end()) return host_.send(from, Release{ready.block});
+  Block& block = found->second;
+  if (!block.handle.is_referral || block.handle.source == from || ready.ready < block.handle.size) {
+    return;
+  }
+  host_.count("slow_reader_passed");
+  change_source(block, from);
 }
 
 void BlockReceiver::review(BlockId id) {
@@ -126,6 +158,9 @@ void BlockReceiver::review(BlockId id) {
 }
 
 void BlockReceiver::on(Member from, const Ready& ready) {
+  if (from == ready.block.first_sender && ready.supply == Supply::kInterrupted) {
+    on_second_place(from, ready);
+  }
   const auto found = blocks_.find(ready.block);
   if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
@@ -134,8 +169,9 @@ void BlockReceiver::on(Member from, const Ready& ready) {
     windows_.on_empty_piece(ready.block);
     rewind(block);
   }
-  block.heard = host_.now();
-  block.pulled_since = block.pulls.empty() ? kNever : block.heard;
+  // A source that stays without more bytes is as good as silent: it may be waiting for this rank.
+  if (block.handle.is_referral || ready.ready > block.progress.received) block.heard = host_.now();
+  block.pulled_since = block.pulls.empty() ? kNever : host_.now();
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
 
@@ -466,6 +502,7 @@ void BlockReceiver::sweep() {
     if (block.has_begun && now >= block.began + kHeadStart) {
       windows_.on_still_slow(block.handle.source);
     }
+    judge_referral(block);
     const Duration silence = block.handle.is_referral ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);

@@ -94,6 +94,9 @@ class BlockReceiver {
     uint32_t asked = 0;
     Time pulled_since = kNever;  // With no word from the source, even if the link has broken.
     absl::InlinedVector<Pulled, 4> pulls;
+    // Of a referral: when its rate was last judged, and what had arrived by then.
+    Time judged;
+    uint32_t judged_bytes = 0;
     bool has_begun = false;
     Time began;
     bool is_filling = false;  // It has its memory, and its claims have been told.
@@ -115,6 +118,9 @@ class BlockReceiver {
   void leave(const Block& block);
   void promote(Block& block);
   void take_up(Block& block, const BlockHandle& handle);
+  void change_source(Block& block, Member source);
+  void judge_referral(Block& block);
+  void on_second_place(Member from, const Ready& ready);
   Block* next_block();
   Block* first_of(Priority priority);
   [[nodiscard]] bool has_room(const Block& block) const;

@@ -7,6 +7,9 @@ namespace {
 
 // A reader that was referred here waits for one to two of these for this rank's own answer.
 constexpr Duration kOfferSweep = kResendBackstop / 4;
+// Readers that trail a slow one ask to pull from here. If this rank's own link is what is slow,
+// each that may slows the others.
+constexpr size_t kMostDirectReaders = 2;
 
 }  // namespace
 
@@ -173,6 +176,10 @@ void BlockSender::on(Member from, const Pull& pull) {
     return host_.send(from, Ready{pull.block, 0, Supply::kGone});
   }
   Block& block = found->second;
+  if (block.is_shared && pull.bytes == 0 && block.receivers.size() >= kMostDirectReaders &&
+      !block.receivers.contains(from)) {
+    return;
+  }
   const auto [receiver, is_new] = block.receivers.try_emplace(from);
   if (is_new || block.state != State::kAskedFor) receiver->second.heard = host_.now();
   if (pull.bytes == 0) {

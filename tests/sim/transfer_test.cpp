@@ -161,6 +161,24 @@ TEST(Transfer, ReadersOutliveAnyOfThoseThatTheyPullFrom) {
   }
 }
 
+TEST(Transfer, ReadersPassOneOnASlowLink) {
+  Script job(slow_job(10));
+  const std::string block = block_of(size_t{8} << 20);
+  ASSERT_EQ(job.put(block).status, Status::kOk);
+  job.cluster.network().set_slowdown(job.cluster.layout().node_of(job.outsider(0)), 500);
+  Script::Pending slow;
+  for (int round = 0; round < 60; ++round) {
+    if (!slow || *slow) slow = job.start(job.outsider(0), Op::kGet);
+    job.pass(round % 7 * 30ms);
+    std::vector<Script::Pending> gets;
+    for (size_t place = 1; place < 4; ++place) {
+      gets.push_back(job.start(job.outsider(place), Op::kGet));
+      job.pass(round % 3 * 40ms);
+    }
+    for (const Script::Pending& get : gets) EXPECT_EQ(job.finish(get).status, Status::kOk) << round;
+  }
+}
+
 TEST(Transfer, ARepeatedGetGoesOnFromThePiecesThatHaveArrived) {
   Script job(slow_job(1));
   const std::string block = block_of(size_t{16} << 20);

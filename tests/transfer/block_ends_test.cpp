@@ -30,6 +30,21 @@ class BlockEnds : public testing::Test, TransferHost {
     return pulled_.back();
   }
 
+  // The source has none of it, and says so whenever it is asked. Returns how the block ended.
+  std::optional<BlockReceiver::Arrival> await_idle_source(Duration span) {
+    const auto ending = std::make_shared<std::optional<BlockReceiver::Arrival>>();
+    const BlockId id{Member{Rank{2}}, 1};
+    receiver_.fetch(
+        {.block = id, .size = 8 << 20, .source = kSource},
+        {.is_wanted = [] { return true; },
+         .on_arrival = [=](const Value&, BlockReceiver::Arrival how) { *ending = how; }});
+    for (const Time end = now_ + span; now_ < end; now_ += milliseconds(100)) {
+      receiver_.on(kSource, Ready{id, 0, Supply::kInterrupted});
+      receiver_.tick();
+    }
+    return *ending;
+  }
+
   BlockSender& sender() { return sender_; }
 
   static constexpr Member kSource{Rank{1}};
@@ -67,6 +82,10 @@ TEST_F(BlockEnds, OnceABlockHasBeenLateThoseUnderWayGoFirst) {
   offer(2, Priority::kUnderWay, milliseconds(1200));
   offer(3, Priority::kNew, {});
   EXPECT_EQ(first_pulled(), 2);
+}
+
+TEST_F(BlockEnds, ABlockWhoseSourceAnswersButNeverHasMoreIsGivenUp) {
+  EXPECT_EQ(await_idle_source(seconds(5)), BlockReceiver::Arrival::kLost);
 }
 
 TEST_F(BlockEnds, TheReleaseOfAForgottenOfferDoesNotEndALaterOne) {
