@@ -7,6 +7,10 @@ namespace {
 
 // How long a copy with no role waits to be of use in a repair.
 constexpr Duration kKeepUnlisted = std::chrono::seconds(60);
+// Writes to other ranges wait for the memory that such a copy, or one of a range that is down,
+// would free. After this long they end Full instead. It outlasts the pause between two tries at a
+// copy.
+constexpr Duration kAwaitUnused = kExpectedBack / 2;
 
 }  // namespace
 
@@ -122,7 +126,18 @@ void Range::on_link_lost(Member peer) {
   if (learner() != nullptr) learner()->on_link_lost(peer);
 }
 
+// A spare table may hold rows that were erased long ago. It is soon corrected or discarded.
+uint64_t Range::freeing_bytes() const {
+  if (is_unused() && unused_since_ <= services_.context.now - kAwaitUnused) return 0;
+  return is_spare() ? replica_.memory_bytes() : replica_.freeing_bytes();
+}
+
 Time Range::flush() {
+  if (is_unused()) {
+    unused_since_ = std::min(unused_since_, services_.context.now);
+  } else if (learner() == nullptr) {
+    unused_since_ = kNever;
+  }
   // A lease counts from when its round began. Only a flush's time is certainly later than that:
   // the time at which a message is handled may have been read before a pause.
   if (std::exchange(has_granted_lease_, false)) {

@@ -37,12 +37,16 @@ class Range {
   [[nodiscard]] const Replica& replica() const { return replica_; }
   [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
-  [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
+  [[nodiscard]] uint64_t freeing_bytes() const;  // How much of its memory is about to be freed.
   [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }
 
  private:
   void begin_generation(const RangeState& state);
   void consider_discarding();
+  [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
+  [[nodiscard]] bool is_unused() const {
+    return is_spare() || !services_.context.view->serves(id_);
+  }
   [[nodiscard]] Learner* learner() const { return follower_ ? follower_->learner() : nullptr; }
 
   const Services& services_;
@@ -57,6 +61,7 @@ class Range {
   Time leases_end_ = Time::min();   // Of all that this rank had granted by the last flush.
   bool has_granted_lease_ = false;  // Since then.
   Time discard_at_ = kNever;
+  Time unused_since_ = kNever;  // A copy that fails does not end that.
 };
 
 }  // namespace holdfast::core

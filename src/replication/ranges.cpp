@@ -148,11 +148,7 @@ uint64_t Ranges::memory_bytes() const {
 
 uint64_t Ranges::freeing_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& range : ranges_) {
-    // A spare table may hold rows that were erased long ago. It is soon corrected or discarded.
-    const Replica& replica = range->replica();
-    bytes += range->is_spare() ? replica.memory_bytes() : replica.freeing_bytes();
-  }
+  for (const auto& range : ranges_) bytes += range->freeing_bytes();
   return bytes;
 }
 

@@ -91,6 +91,12 @@ TEST(Search, AJoinThatCanNeverApplyIsNotDecidedForEver) {
   for (const uint64_t seed : {40287757, 40444635}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
 }
 
+TEST(Search, WritesDoNotWaitForRoomThatNeverComes) {
+  for (const uint64_t seed : {320110045, 320150478, 320182882}) {
+    EXPECT_EQ(run_trial(seed).violation, "") << seed;
+  }
+}
+
 TEST(Search, ASeedReplaysExactly) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     EXPECT_EQ(run_trial(seed).digest, run_trial(seed).digest) << "seed " << seed;
