@@ -1,26 +1,35 @@
-# A repeated call starves for over 30 s beside nodes that cannot carry their share
+# A repeated call starved for over 30 s beside lossy nodes, and for over 4 s in an overloaded job
 
-Rank: 2. Status: open. Tests: `cases.stress.repeated_call_starves`, `cases.stress.repeated_call_waits_in_overload`.
+Rank: 2. Status: fixed. Tests: `cases.stress.repeated_call_starves`, `cases.stress.repeated_call_waits_in_overload`, `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed`, `sim.Seeds/BadLinks.NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied`.
 
-It was a known limit ([starved-calls.md](../starved-calls.md)), and a model testing stress wrote the script. Three of a range's four nodes have 2 Mbit/s and lose 30% of their packets. Nobody is suspended, and every round of those ranges waits for TCP.
+It was a known limit ([starved-calls.md](../starved-calls.md)), and a model testing stress wrote the script. It had two causes.
 
-**Tried.** The first guess was TCP's doubling pauses. These are the longest waits of three ranks, in one run each on a busy machine, with the setting changed in the job's own namespaces.
+## Nodes that lose packets stayed in
 
-| Setting | Seconds |
-|---|---|
-| None | 30 to 46 |
-| `tcp_thin_linear_timeouts` | 22 to 36 |
-| `tcp_rto_max_ms` of 1 s | 35 to 45 |
+Three of a range's four nodes have 2 Mbit/s and lose 30% of their packets. Nobody was suspended, and every round of those ranges waited for TCP. No socket option mends that:
+the longest waits were 30 to 46 s, 22 to 36 s with `tcp_thin_linear_timeouts`, and 35 to 45 s with a `tcp_rto_max_ms` of 1 s.
 
-So no socket option mends it, and the ranges have to leave those nodes.
+**Fix.** Each rank reads TCP's count of resent packets twice a second (`LossyNodes`). It complains of a node that has lost a quarter of them for 2 s, if as many other nodes lose next to none.
+On the word of two nodes the council suspends it, even if ranges must then be copied first, as long as each keeps a sound holder. The longest wait was then 2.6 s in two runs.
+Probes were not used, as their delays do not tell loss from a starved process. With a fifth for a quarter, a machine that only queues and drops went too.
 
-**Why that is not a small change.** A primary that passes a slow holder over forgets that with its generation, so copies would go back and forth; the council has to decide. It wants complaints from two nodes, and only one sound node shares these ranges.
-It also never suspends a slow node if a range would stop serving, which the second of the three would cause. A fix needs a test of loss by an outside control, and then a handover like a drain's, one node at a time.
+**Cost.** One system call for each link in use, twice a second. A range that has two lossy holders is down while it is copied. A node that loses less stays, and is slow.
 
-**A simulated test of the same kind is at its limit.** `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed` allows a repeated call 4 s at 2.4 times a job's capacity. Seeds 1 to 8 of its run take 3.0 to 4.6 s before this round's changes,
-and 3.0 to 5.2 s after; 3 and 4 of them exceed the limit. So any change to a message can decide whether its one seed passes. Letting a call that has been refused for 2 s pass every window at its origin gave 3.0 to 4.4 s, with 4 over the limit, and was not kept.
-Letting such a call take another hop outside the budget of repeats gave 2.9 to 4.7 s, also with 4 over, and was not kept either.
+## A node's window took seconds to close
 
-After this round's changes its one seed went from 3.7 to 4.4 s, and failed. That is a regression on that seed, though the eight overlap before and after. Its cause was not traced, and the system was not mended. It now stands as an open bug. The case
-`repeated_call_waits_in_overload` has the same load and the same 4 s, demands them of seeds 1 to 8, and is expected to fail. It fails outright at 5.3 s, just above the worst seen.
-A model that checked this judged it weaker than the old test, as CI no longer holds any seed to 4 s.
+At 2.4 times a simulated job's capacity, the slowest repeated calls all began in the flood's first seconds. Each origin's window for the hottest node was 16 KB, of which it used two.
+Six rounds of halving passed before any origin sent less, while that port dropped packets and TCP backed off. Later ones waited, try after try, for the pause of a closed window.
+
+**Fix.** While a rank's other answers are slow too, a node's window shrinks from what is in use, down to four calls. And a light call that goes ahead waits only for its own rank's window once it has waited 1.6 s.
+
+| Simulated, seeds 1 to 8 | Longest repeated call | Why not |
+|---|---|---|
+| Before | 3.0 to 5.2 s | |
+| Only the second rule | 3.8 to 4.7 s | |
+| Every window shrinks from what is in use | 2.7 to 3.5 s | A cut or a silent chassis closes windows too, and ten tests failed |
+| That, only after a round with answers | 2.8 to 4.8 s | The hot node's first rounds have none |
+| That, only a node's window, after any round | 2.8 to 3.5 s | Calls went round a cut 0.4 s later |
+| Only the first rule | 3.4 to 4.5 s | |
+| **Both rules** | 2.6 to 3.7 s; seeds 9 to 16, 2.6 to 3.6 s | |
+
+The simulated test had been replaced by an expected failure when another fix moved its seed over the limit. It is back as it was, and the case holds eight seeds to the same 4 s.

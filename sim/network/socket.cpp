@@ -18,6 +18,7 @@ LinkId Socket::link() const {
 
 bool Socket::is_quiet() const { return queued_bytes() == 0 && !other().flow().is_half_received(); }
 bool Socket::is_retransmitting() const { return flow().timeouts_in_a_row() >= 2; }
+SentPackets Socket::sent_packets() const { return flow().sent_packets(); }
 size_t Socket::queued_bytes() const { return flow().queued_bytes(); }
 
 // Both processes would wake for such bytes. Here they only note that the connection moves.

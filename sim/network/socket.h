@@ -32,6 +32,7 @@ class Socket final : public Stream {
   [[nodiscard]] bool has_parted() const override { return heard_goodbye_; }
   [[nodiscard]] bool is_quiet() const override;
   [[nodiscard]] bool is_retransmitting() const override;
+  [[nodiscard]] SentPackets sent_packets() const override;
   [[nodiscard]] size_t queued_bytes() const override;
   [[nodiscard]] Time last_moved() const override { return last_moved_; }
   [[nodiscard]] Time last_heard() const override { return last_heard_; }

@@ -178,6 +178,7 @@ void TcpFlow::on_acknowledged(const Segment& segment) {
 
 void TcpFlow::mark_lost(Segment& segment) {
   in_flight_ -= segment.packets;
+  sent_.lost += segment.packets;
   --dropped_;
   if (segment.sent >= reduced_at_ && timeouts_ == 0) {
     window_ = threshold_ = std::max(window_ / 2, 2.0F);
@@ -245,6 +246,7 @@ void TcpFlow::send(Extent& source) {
   segment.sent = network_->now();
   if (flight_.first == nullptr) timer_began_ = segment.sent;
   in_flight_ += segment.packets;
+  sent_.all += segment.packets;
   const uint64_t wanted = in_flight_ + source.size() / packet_bytes;
   segment.filled_window = wanted >= static_cast<uint64_t>(window_);
   flight_.push(segment);

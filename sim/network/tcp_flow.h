@@ -1,5 +1,6 @@
 #pragma once
 
+#include "flow/sent_packets.h"
 #include "sim/network/packet.h"
 
 namespace holdfast::sim {
@@ -63,6 +64,7 @@ class TcpFlow final : public Sleeper {
   [[nodiscard]] bool is_half_received() const;
   [[nodiscard]] bool is_all_delivered() const { return undelivered_.first == nullptr; }
   [[nodiscard]] uint32_t timeouts_in_a_row() const { return timeouts_; }
+  [[nodiscard]] SentPackets sent_packets() const { return sent_; }
   // Bytes that the process still holds, as its kernel has no room for them.
   [[nodiscard]] size_t queued_bytes() const;
 
@@ -116,6 +118,7 @@ class TcpFlow final : public Sleeper {
   Instant alarm_ = Instant::max();
   Span round_trip_{};
   uint64_t unread_bytes_ = 0;
+  SentPackets sent_;
   float window_ = kFirstWindow;  // This and the next two count packets.
   float threshold_ = 1e9;
   uint32_t in_flight_ = 0;

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/memory_reserve.h"
+#include "flow/sent_packets.h"
 #include "wire/message.h"
 #include "wire/start_messages.h"
 
@@ -18,6 +19,8 @@ class Host {
   [[nodiscard]] virtual LinkState link_to(Member /*peer*/) const { return LinkState::kOpen; }
   // When a byte from the peer last came, on either lane, if only as part of a message.
   [[nodiscard]] virtual Time last_heard(Member /*peer*/) const { return Time::min(); }
+  // What the small lanes that are in use have sent since this was last called.
+  virtual SentByPeer take_sent_packets() { return {}; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;

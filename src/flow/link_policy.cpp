@@ -119,6 +119,17 @@ Time LinkPolicy::last_heard(Member peer) const {
   return last;
 }
 
+SentByPeer LinkPolicy::take_sent_packets() {
+  SentByPeer sent;
+  for (const auto& [id, link] : links_) {
+    if (id.lane == Lane::kSmall && link.is_open() && link.current->last_moved() >= counted_at_) {
+      sent[id.peer] = link.current->take_sent_packets();
+    }
+  }
+  counted_at_ = now_;
+  return sent;
+}
+
 size_t LinkPolicy::queue_limit(Lane lane) const {
   if (lane == Lane::kBulk) return kBulkQueueBytes;
   return transport_.is_short_of_memory() ? kCriticalQueueBytes : kSmallQueueBytes;

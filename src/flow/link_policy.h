@@ -49,6 +49,7 @@ class LinkPolicy {
 
   [[nodiscard]] LinkState state_of(Member peer) const;  // Of the small lane.
   [[nodiscard]] Time last_heard(Member peer) const;
+  SentByPeer take_sent_packets();  // As in Host.
 
   // Events from the transport.
   void on_opened(LinkId id);                      // Our dial.
@@ -105,6 +106,7 @@ class LinkPolicy {
   bool needs_socket_ = false;  // A dial has waited for one since the last shed().
   Time last_squeeze_;
   Time last_break_;
+  Time counted_at_;                               // By take_sent_packets.
   std::vector<std::pair<Rank, Time>> suspended_;  // Sorted, and since when this rank has known.
   DialBudget dials_;
   Timers timers_;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
+#include "flow/sent_packets.h"
 #include "wire/message.h"
 
 // What the link policy needs of a network. TCP provides it in a job, and a model in the simulator.
@@ -56,13 +58,27 @@ class Stream {
   [[nodiscard]] virtual bool is_quiet() const = 0;
   // Its data has gone unacknowledged more than once, so the next try is a while away.
   [[nodiscard]] virtual bool is_retransmitting() const = 0;
+  // Since it opened. The counts wrap round, and `lost` falls when a duplicate is reported.
+  [[nodiscard]] virtual SentPackets sent_packets() const = 0;
   [[nodiscard]] virtual size_t queued_bytes() const = 0;
   [[nodiscard]] virtual Time last_moved() const = 0;  // Any byte, either way.
   [[nodiscard]] virtual Time last_heard() const = 0;
 
+  // Since this was last called.
+  SentPackets take_sent_packets() {
+    const SentPackets total = sent_packets();
+    const SentPackets fresh{
+        total.all - taken_.all,
+        static_cast<uint32_t>(std::max(static_cast<int32_t>(total.lost - taken_.lost), 0))};
+    taken_ = {total.all, taken_.lost + fresh.lost};
+    return fresh;
+  }
+
  private:
   friend struct DropStream;
   virtual void drop() = 0;
+
+  SentPackets taken_;
 };
 
 struct DropStream {

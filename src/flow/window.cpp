@@ -212,8 +212,13 @@ void Window::retire(Time now) {
   is_silent_ = round.answers == 0;
   if (!is_silent_) distance_ = round.bases / round.answers;
   queueing_ = std::max<Duration>(round.queueing / round.samples, Duration(1));
-  const uint64_t seen = round.windows / round.samples;
+  uint64_t seen = round.windows / round.samples;
   const bool are_tiny = round.bytes <= round.samples * kPacketBytes;
+  // Room that was not used caused no delay, and taking it away step by step would take seconds.
+  const uint64_t used = std::max(round.demand, kHeadroom * round.bytes / round.samples);
+  if (is_congested_ && are_tiny && queueing_ > target_for(used, kMostDelayOfTinyCalls)) {
+    seen = std::min(seen, used);
+  }
   const std::chrono::duration<double> target =
       target_for(seen, are_tiny ? kMostDelayOfTinyCalls : kMostQueueDelay);
   // A base delay may hide a queue. So more than double the window only if the part of the delay

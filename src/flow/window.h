@@ -62,6 +62,8 @@ class Window {
   // While it carries an urgent copy's blocks, it aims for a long delay at any size. Otherwise the
   // delay that others cause would keep it small.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // Whether other answers have been slow too. An overdue flight then means a queue, and not a cut.
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
   // The silence that shrank it was a cut, and that has ended.
   void start_afresh();
   // It takes over some of the other's traffic, and must not begin by sending more.
@@ -120,6 +122,7 @@ class Window {
   uint64_t share_of_port_;
   int crossings_;
   bool is_urgent_ = false;
+  bool is_congested_ = false;
   const Lateness& lateness_;
   uint64_t size_ = 0;
   Duration target_{};

@@ -7,6 +7,7 @@
 #include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/lasting_links.h"
+#include "membership/detector/lossy_nodes.h"
 #include "membership/detector/overloaded_nodes.h"
 #include "membership/detector/path_tests.h"
 #include "membership/detector/slow_hops.h"
@@ -319,6 +320,7 @@ class Membership::Roles {
   Time tick_detector() {
     slow_hops_.tick();
     overloaded_nodes_.tick();
+    lossy_nodes_.tick();
     const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
                                 suspicions_.tick(), witness_.tick()});
     return isolation_.is_cut_off() ? next : std::min(next, lasting_links_.tick());
@@ -361,6 +363,7 @@ class Membership::Roles {
   Isolation isolation_{context_, router_};
   SlowHops slow_hops_{context_, router_};
   OverloadedNodes overloaded_nodes_{context_, council_client_};
+  LossyNodes lossy_nodes_{context_, council_client_};
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};

@@ -80,16 +80,24 @@ bool CallGate::is_scout(const Demand& demand) {
          is_ready(last_admitted_ + kScoutInterval);
 }
 
+// A light call that goes ahead, and has waited as long as a whole call in all its tries, no longer
+// waits for its node. This rank's own window still bounds them.
+bool CallGate::is_starving(const Demand& demand) const {
+  return demand.goes_ahead && !demand.must_try && limit_of(demand) == kSmallTrack &&
+         context_.now > demand.seniority + 2 * kCallDeadline;
+}
+
 // Whether the call waits for something of its own range's, which need not hold back others.
 bool CallGate::is_held(const Demand& demand) {
   if (!context_.view->serves(demand.range)) return true;
   if (is_scout(demand)) return false;
   // A read that is sent again has waited at its hop already, and a rest could outlast it.
   const bool rests = demand.is_write || !demand.was_refused;
-  return window_.is_stuck(destination_of(demand)) ||
+  const bool starves = is_starving(demand);
+  return (!starves && window_.is_stuck(destination_of(demand))) ||
          window_.has_its_share(destination_of(demand)) ||
          (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
-         (kind_of(demand) != kBlock &&
+         (!starves && kind_of(demand) != kBlock &&
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 

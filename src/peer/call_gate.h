@@ -126,6 +126,7 @@ class CallGate {
   [[nodiscard]] Window::Cost cost_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
+  [[nodiscard]] bool is_starving(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] Duration ample_time() const { return (kCallDeadline - margin_) / 2; }
   [[nodiscard]] bool has_time(const Demand& demand) const;

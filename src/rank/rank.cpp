@@ -162,6 +162,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   }
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
+  SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void log(std::string_view line) override {
     if (config_.log)

@@ -46,6 +46,7 @@ void Connection::give_up() {
 }
 
 bool Connection::is_retransmitting() const { return is_backing_off(socket_); }
+SentPackets Connection::sent_packets() const { return core::sent_packets(socket_); }
 
 void Connection::on_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) hung_up_ = true;

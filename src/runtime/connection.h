@@ -56,6 +56,7 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] bool has_parted() const override { return heard_goodbye_ && writer_.empty(); }
   [[nodiscard]] bool is_quiet() const override { return writer_.empty() && !reader_.mid_frame(); }
   [[nodiscard]] bool is_retransmitting() const override;
+  [[nodiscard]] SentPackets sent_packets() const override;
   [[nodiscard]] size_t queued_bytes() const override { return writer_.queued_bytes(); }
   [[nodiscard]] Time last_moved() const override { return last_moved_; }
   [[nodiscard]] Time last_heard() const override { return last_heard_; }

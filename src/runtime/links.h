@@ -30,6 +30,7 @@ class Links : Transport {
   void on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf member_of);
   [[nodiscard]] LinkState state_of(Member peer) const { return policy_.state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const { return policy_.last_heard(peer); }
+  SentByPeer take_sent_packets() { return policy_.take_sent_packets(); }
   bool wind_down() { return policy_.wind_down(); }
 
  private:

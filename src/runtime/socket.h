@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/errors.h"
+#include "flow/sent_packets.h"
 #include "runtime/address.h"
 #include "runtime/descriptor.h"
 
@@ -23,6 +24,7 @@ void delay_acks(const Descriptor& socket);
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
 bool has_unacknowledged_data(const Descriptor& socket);
+SentPackets sent_packets(const Descriptor& socket);
 
 // As the kernel has measured it. 0 if both ends have one IP, or it does not say.
 Duration remote_round_trip(const Descriptor& socket);

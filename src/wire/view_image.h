@@ -63,8 +63,14 @@ enum class PathFault : uint8_t {
   kCut,    // Nothing passes.
   kSlow,   // Small messages pass. Large ones are lost, or take far longer than on other paths.
   kQueue,  // All messages of one end wait in its own queue, for longer than calls can.
-  kLast = kQueue,
+  kLoss,   // One end loses so many packets at random that calls run out of time.
+  kLast = kLoss,
 };
+
+// Whether the fault slows all of a node's messages, and may go when the node has no work.
+constexpr bool slows_whole_node(PathFault fault) {
+  return fault == PathFault::kQueue || fault == PathFault::kLoss;
+}
 
 // Why a rank was suspended though it was not silent.
 struct BadPath {

@@ -31,6 +31,7 @@ struct FakeStream final : Stream {
   [[nodiscard]] bool has_parted() const override { return parted; }
   [[nodiscard]] bool is_quiet() const override { return queued == 0; }
   [[nodiscard]] bool is_retransmitting() const override { return retransmitting; }
+  [[nodiscard]] SentPackets sent_packets() const override { return {}; }
   [[nodiscard]] size_t queued_bytes() const override { return queued; }
   [[nodiscard]] Time last_moved() const override { return began; }
   [[nodiscard]] Time last_heard() const override { return began; }

@@ -76,5 +76,21 @@ TEST(Admission, ASlowNodeThatCarriesItsLoadIsNotRationed) {
   EXPECT_EQ(report["probes"]["over_2_s"], 0) << report;
 }
 
+TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
+  const Report report = run_overload({.nodes = 16,
+                                      .ranks_per_node = 8,
+                                      .link = {.gigabits = 0.1, .packets = 1000, .queue_ms = 200},
+                                      .value_bytes = 128,
+                                      .get_share = 0.8,
+                                      .skew = 1,
+                                      .light_calls = 1,
+                                      .probes = 1,
+                                      .warm_up = 5,
+                                      .rate = 12000,
+                                      .seconds = 20});
+  ASSERT_GT(report["flood"]["unavailable"], report["flood"]["done"]) << report;
+  EXPECT_LT(report["probes"]["longest_s"], 4) << report;
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -314,6 +314,24 @@ TEST_P(BadLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
+TEST_P(BadLinks, NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied) {
+  BusyJob job({.ranks_per_node = 2, .calls_per_rank = 100}, GetParam());
+  std::vector<NodeId> nodes;
+  for (const Member holder : job.cluster.view().range({GetParam()}).holders) {
+    if (nodes.size() < 3) nodes.push_back(job.cluster.layout().node_of(holder.rank));
+  }
+  const Ranks weak = job.faults.ranks_of(nodes);
+  job.pass(1s);
+  job.excuse(weak);
+  job.faults.lose_packets(weak, 0.35, 20s);
+  job.pass(20s);
+  EXPECT_LT(job.load.take_experience().stall, 10s);
+  EXPECT_THAT(job.log, Contains(HasSubstr("as many packets are lost")));
+  job.pass(60s);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
   BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
   job.put_blocks({0}, size_t{1} << 20, 200ms);

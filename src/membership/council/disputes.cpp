@@ -50,6 +50,7 @@ class Disputes {
 
   std::vector<Complaint> settle() {
     settle_cut_domains();
+    settle_lossy_nodes();
     settle_slow_nodes();
     while (settle_a_cut_node()) {
     }
@@ -201,6 +202,29 @@ class Disputes {
     if (!best || std::get<Harm>(*best) == Harm::kOutage) return;
     for (const NodeId node : std::get<Nodes>(*best))
       suspend(node, {std::get<Rank>(*best), PathFault::kCut});
+    drop_settled();
+  }
+
+  // A lossy node's ranges do not serve as it is, so it is worth a stall if each can be copied from
+  // a sound node.
+  void settle_lossy_nodes() {
+    std::map<NodeId, std::map<NodeId, Rank>> reports;
+    for (const Complaint& each : open_) {
+      if (each.fault != PathFault::kLoss) continue;
+      reports[node_of(each.suspect)][node_of(each.accuser)] = each.accuser.rank;
+    }
+    const auto has_sound_holder = [&](RangeId range) {
+      return std::ranges::any_of(view_.range(range).holders, [&](Member holder) {
+        return view_.is_current(holder) && up_[holder.rank.value] &&
+               !reports.contains(node_of(holder));
+      });
+    };
+    for (const auto& [node, accusers] : reports) {
+      if (accusers.size() >= kNodesToCallSlow && harm_of({node}) != Harm::kOutage &&
+          std::ranges::all_of(ranges_on_[node], has_sound_holder)) {
+        suspend(node, {accusers.begin()->second, PathFault::kLoss});
+      }
+    }
     drop_settled();
   }
 

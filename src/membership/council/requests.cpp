@@ -59,11 +59,11 @@ bool is_stale(const Drain& drain, const View& view) {
   return is_granted(drain, view) || !view.can_spare(drain.members);
 }
 
-// One about a queue is repeated for as long as the job cannot spare the node, which may be for
-// good.
+// One about a queue or loss is repeated for as long as the job cannot spare the node, which may be
+// for good.
 bool has_urgent_complaints(const Requests& requests) {
   return std::ranges::any_of(requests.complaints,
-                             [](const Complaint& each) { return each.fault != PathFault::kQueue; });
+                             [](const Complaint& each) { return !slows_whole_node(each.fault); });
 }
 
 void add_suspensions(Change& change, const std::vector<Accusation>& accusations, const View& view) {

@@ -45,7 +45,7 @@ Duration Readmission::next_probation() const {
                                : Duration::zero();
   // Its queue drains once it has no work, which says nothing of whether it could carry any.
   const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
-  if ((path && path->fault == PathFault::kQueue) ||
+  if ((path && slows_whole_node(path->fault)) ||
       context_.congestion.standing_queue(now) > Duration::zero()) {
     return std::clamp(doubled, kLongProbation, kLongestProbation);
   }

@@ -52,6 +52,7 @@ std::vector<Rank> with_earlier_part(std::span<const Member> members, const View&
 
 std::string_view describe_fault(PathFault fault) {
   if (fault == PathFault::kQueue) return "messages queue for too long on the way to or from";
+  if (fault == PathFault::kLoss) return "many packets are lost on the way to or from";
   return fault == PathFault::kCut ? "messages do not get through to or from"
                                   : "large packets are lost or slow to or from";
 }
@@ -195,7 +196,8 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kQueue}) {
+  for (const PathFault fault :
+       {PathFault::kCut, PathFault::kSlow, PathFault::kQueue, PathFault::kLoss}) {
     if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
       parts.push_back(std::move(part));
     }

@@ -1,7 +1,6 @@
 """A repeated call starves for tens of seconds beside machines that cannot carry their share."""
 
 # Needs: root.
-# Expected to fail: bug 110.
 
 import os
 import threading
