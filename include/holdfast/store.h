@@ -232,13 +232,14 @@ class Store {
   template <class Range, class CallOn>
   std::vector<Result> batch_over(const Range& range, const CallOn& call_on) {
     using Element = decltype(*std::begin(range));
-    if constexpr (std::is_reference_v<Element>) {
+    if constexpr (std::is_reference_v<Element> &&
+                  std::forward_iterator<decltype(std::begin(range))>) {
       std::vector<Call> calls;
       for (const auto& element : range) calls.push_back(call_on(element));
       return batch(calls);
     } else {
-      // A view makes each element on the fly, and a Call only points into it.
-      std::vector<std::remove_cv_t<Element>> kept;
+      // A view makes each element on the fly, a stream reuses one, and a Call only points into it.
+      std::vector<std::remove_cvref_t<Element>> kept;
       for (auto element : range) kept.push_back(std::move(element));
       return batch_over(kept, call_on);
     }

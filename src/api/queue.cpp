@@ -40,6 +40,19 @@ Duration time_of(holdfast_conversion conversion) {
   return checked_timeout(std::min(conversion.seconds, HOLDFAST_LONGEST_CONVERSION));
 }
 
+// Any other call is due within the promised bound.
+bool is_long_wait(const holdfast_call& call) {
+  return call.op == HOLDFAST_WAIT &&
+         call.timeout > std::chrono::duration<double>(kPromisedBound).count();
+}
+
+// From a wait's start to the moment at which its result is as urgent as that of a new call.
+Duration respite_of(const holdfast_call& wait) {
+  const Duration timeout = std::min<Duration>(checked_timeout(wait.timeout), kFarOff);
+  if (is_long_wait(wait)) return timeout;
+  return std::clamp(timeout, kCallDeadline, kLongestShortWait) - kCallDeadline;
+}
+
 const char* fault_for(const holdfast_call& call, const CallOptions& options) {
   const bool is_get = call.op == HOLDFAST_GET || call.op == HOLDFAST_GET_INTO;
   return options.is_snapshot && !is_get ? kOnlyGets : fault_in(call);
@@ -66,6 +79,7 @@ struct Queue::Member {
   Shape shape{holdfast_call{}};
   Group* group = nullptr;
   uint32_t index = 0;  // In its submit.
+  bool is_long_wait = false;
   bool started = false;
   const char* fault = nullptr;  // Why the call could not be made. A literal.
   holdfast_status fault_status = HOLDFAST_INVALID_ARGUMENT;
@@ -87,7 +101,7 @@ struct Queue::Group {
   std::optional<std::thread::id> away;
   std::optional<Session::Work> work;
   size_t uncollected = 0;
-  size_t uncollected_plain = 0;  // Those that are no waits.
+  size_t uncollected_plain = 0;  // Those that are no long waits.
   std::list<std::shared_ptr<Group>>::iterator place;
 };
 
@@ -127,7 +141,7 @@ struct Queue::Mailbox {
       first_error = error != nullptr ? error->group->began : Clock::time_point::max();
     }
     if (member.timeout) timeouts.erase(*member.timeout);
-    if (member.shape.op != HOLDFAST_WAIT && --group.uncollected_plain == 0) {
+    if (!member.is_long_wait && --group.uncollected_plain == 0) {
       uncollected.erase(uncollected.find(group.began));
     }
     if (--group.uncollected == 0) groups.erase(group.place);
@@ -135,8 +149,8 @@ struct Queue::Mailbox {
   }
 
   // A submit waits for room only until the oldest call's deadline, so that the caller can collect
-  // that call in time. A wait's time counts from its timeout. A success counts only while it can
-  // still be in time, and not for a caller that submits on and on before it collects.
+  // that call in time. A long wait's time counts from its timeout. A success counts only while it
+  // can still be in time, and not for a caller that submits on and on before it collects.
   [[nodiscard]] Duration patience(Clock::time_point began) const {
     const auto left_of = [](Clock::time_point start) { return time_until(start) + kCallDeadline; };
     const Duration strict =
@@ -150,7 +164,7 @@ struct Queue::Mailbox {
   std::mutex mutex;
   std::list<std::shared_ptr<Group>> groups;  // Those with uncollected calls.
   Times busy;                                // When the groups with unfinished calls began.
-  Times uncollected;                         // Likewise. Neither counts waits.
+  Times uncollected;                         // Likewise. That counts short waits, and `busy` none.
   Times timeouts;
   Member* first = nullptr;  // Of those that have finished.
   Member* last = nullptr;
@@ -200,14 +214,14 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   Times timeouts;
   for (uint32_t index = 0; index < calls.size(); ++index) {
     const holdfast_call& call = calls[index];
-    Member& member = group->members.emplace_back(Member{Shape(call), group.get(), index});
-    group->uncollected_plain += call.op != HOLDFAST_WAIT ? 1 : 0;
+    Member& member =
+        group->members.emplace_back(Member{Shape(call), group.get(), index, is_long_wait(call)});
+    group->uncollected_plain += member.is_long_wait ? 0 : 1;
     if (index < converted) member.fault = fault_for(call, session_->call_options());
     if (index >= converted || member.fault != nullptr) continue;
     group->valid.push_back(index);
     if (call.op == HOLDFAST_WAIT) {
-      member.timeout =
-          timeouts.insert(began + std::min<Duration>(checked_timeout(call.timeout), kFarOff));
+      member.timeout = timeouts.insert(began + respite_of(call));
     } else {
       ++group->busy;
     }
