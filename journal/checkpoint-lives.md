@@ -4,69 +4,86 @@ Supersedes the checkpoints of [ensemble-calls.md](ensemble-calls.md), which gues
 failed both ways: bugs [80](bugs/080-rollback-mixes-checkpoint.md) to [84](bugs/084-suspension-taken-for-restart.md),
 [88](bugs/088-members-resume-apart.md) and [93](bugs/093-monitor-makes-endless-restarts.md).
 
+Four things are wanted: no mixed step, `Conflict` for a replaced writer, pollers that disturb nobody, and one step for all processes of a restart.
+No rule can give all four to the calls that existed ([below](#what-no-rule-can-do)). So the recipe has changed.
+
 ## The rule
 
-A life is a set of handles that each look (call `latest`), wait for each other, and put. No call names a life. Each look takes a numbered ticket, and
-the record lists the present writers with their tickets. A ticket that no writer holds is silent.
+**The record names one life, and only handles of that life may put. `resume` with a higher number replaces the life, drops the steps that are not
+whole and fixes the step to go on from, in one conditional write.**
 
-**A step becomes whole only if the order of looks and puts leaves no room for two lives among its writers. Where it does, the one that looked earlier is replaced.**
+A part counts only once a later conditional write of the same record has found its life still there. Each save of a step has keys of its own, so a put
+that is under way cannot change a whole step. All four wishes follow from the order of writes to that one key. Numbers count within a job and between
+resets, as either may take the program's counter back.
 
-| Order | Why it shows two lives |
+| Other ways to say it | Fault |
+|---|---|
+| A handle names its parts, and a life begins once all parts are claimed | Needs no number, but the claim of a life that died before its last claim joins the next life's |
+| Any text names the life | A late process of an old life would end the new one, unless all old names are kept |
+| The library hands out the number | Two calls, and the program must still tell its other processes |
+| **A rising number** | Kept. A program that gives a number twice is refused at the first part that both starts put |
+
+## Models that name no life
+
+Their programs must keep working, so their lives are inferred. A life is a set of handles that each look (call `latest`), wait for each other, and
+put. Each look takes a numbered ticket, but for a writer's, which is only noted. A ticket that no writer holds is silent.
+
+**A step becomes whole only if what is known leaves no room for two lives among its writers. Where it does, the one that looked earlier is replaced.**
+
+| Known | Why it shows two lives |
 |---|---|
 | Two handles put the same part | A life has one writer for each |
-| One looked after another had put, and a ticket is silent | A life's looks all come before its puts, so the silent one is a fellow of either |
-| Two tickets are silent, one before a writer's look and one after an earlier writer's | If the writers are of two lives, each life has a handle that is not among them |
+| One looked after another had put, and a ticket is silent, or that other is dead, or of the same process | A life's looks all come before its puts |
+| Two handles are missing, one that looked before a writer and one after an earlier writer | Each of two lives has a handle that is not among the writers. It is a silent ticket, or a writer that looked again |
+| A writer looked and then put, and another is dead, or some process holds a handle and a silent ticket | It may be a survivor that has resumed |
+| A writer is dead, and a ticket is silent | Its successor may have been given the step before |
 | Two resumed from different saves | They do not compute the same model time |
 
-Once the writers have made a step whole they are known to be one life, and only a put of one of their parts replaces them. Each save of a step has
-keys of its own, and a save that loses a writer is renamed, so a put that is still under way cannot change a whole step.
+Ranks that went from their looks to the same barrier of the store are one life. A guest is dead if its gateway is, or has lost it before it closed its
+store. Two doubts can end by another process's next call: a monitor frees its handle, or a writer goes on. A put waits up to a second for that, and is then
+refused. Safety does not rest on that time.
 
 ## What no rule can do
 
-Four things were wanted: no mixed step, `Conflict` for a replaced writer, pollers that disturb nobody, and one step for all processes of a restart.
-With the calls as they were, these pairs of histories are the same:
+A rule sees only calls, deaths and closes. In each row they are the same in both histories, so one of the two is judged wrongly.
 
-| One history | The same calls | Decided |
+| A restart | The same calls | Decided |
 |---|---|---|
-| `a0`, `a1` look, and are replaced. `b0`, `b1` look. `a1` and `b0` put | `a1` and `b0` are one life, and the others poll once each | As a restart. Readers open with `keep=0`. A guest that closes its store withdraws its ticket |
-| `b0` looks. An old writer completes a step. `b1` looks | `b0` polls, and `b1` reads the final result | `b1` gets the new step, since the old one would be a wrong answer to a reader. If both then put, they get `Conflict` |
-| `a` puts part 0 of two and dies. `b` looks, and puts part 1 first | `b` is a slow starter in a program with no barrier | As a slow starter, which programs rely on, unless `b` has read part 0. So lives must put their parts in the same order. In a model's first step there is nothing to read, and the step is mixed until `b` puts part 0 |
-| `r0` puts. Both look again. `r1` puts | Writers that poll `latest` | As polling. To go back with no process replaced, all open new handles, or pass the store's barrier, which the marks on their parts name |
+| `a0`, `a1` look, and hang. `b0`, `b1` look. `a1` and `b0` put | `a1` and `b0` write for a model whose other processes only look | As a restart. Bug [196](bugs/196-guests-that-only-look.md) is the price |
+| `b` looks. Survivor `s` looks, and puts. `a`, which `b` replaces, lives | `b` is a monitor, and `s` polls | As a restart, unless `b` has freed its handle. Bug [194](bugs/194-read-back-restarts-model.md) is the price |
+| `b0` looks. Living old writers complete a step. `b1` looks | `b0` polls, and `b1` reads the final result | `b1` gets the new step, as the old one would be a wrong answer to a reader. If both put, they get `Conflict`. Bug [88](bugs/088-members-resume-apart.md) |
+| `a` looks, and puts part 0 of two. `b` replaces it, and puts part 1 first. `a` lives | `a` and `b` are one life | As one life. If `b` looks before `a` puts, these are the calls of every healthy model of two processes. **Mixes:** bug [189](bugs/189-first-step-in-another-order.md) |
+| `r0` puts. Both look again, and go back to a copy in memory. `r1` puts | Writers that poll, as the test of bug 84 does | As polling, or no such model could ever save. **Mixes:** bug [191](bugs/191-rollback-with-halo-mixes.md) |
+| The same with a second restart in a life's first step, in a model whose writers have polled before | The first step after one restart of such a model | As polling, unless the survivor has read its part, or the newcomer looked after its put |
+| In each of two lives one guest looks, reads nothing and closes its store. The others live | Two monitors that run once | As monitors, or each start would lose its first step ([195](bugs/195-one-shot-monitor-voids-first-step.md)) |
 
-Two assumptions are not about order. Ranks that look and never put are not doubted while the view has not changed, if all looked before the first put.
-So ranks that take over from a stuck life in its first cycle, with no rank failing, can still mix with it. And a life that is replaced before its first whole step is taken to own as many silent tickets as it lacked parts. That is exact
-with one part for each process. Otherwise it could hide a ticket of a third life that overlaps both.
+A process takes two tickets without a put and then no more, so that a monitor cannot undo every start. A standby that has polled is therefore unseen
+until it puts. So is a process that looks through one handle, frees it, and opens the next only after its fellows have put.
 
-## Options
-
-| Option | Fault |
+| Other rules for these models | Fault |
 |---|---|
-| Any look after a life's first put is a restart | Safe with a barrier. Without one, slow starters replace each other and no step is ever whole |
+| Any look after a life's first put is a restart | Without a barrier, slow starters replace each other and no step is ever whole |
+| A writer's look discards its unfinished parts | Writers that poll never save |
 | Only the newest `parts` tickets may write | One poller pushes a writer out |
 | A look fences the old writers | A poller stops the model |
-| Hold a doubtful step back until its writers have put the next | No `Conflict`, but a last or only step would never be whole, with no error |
-| Give a first look the step that an earlier silent look got | Both resume from one step, but a reader can get an old step for good |
-| Notice that a writer was paused | Rests on a clock, and misses a writer that was only slow |
-| A new call that names the life or the parts | Exact, but no existing program makes it. It remains the way to remove the first table's cases |
-| **Tickets, and doubt counts as a restart** | Kept |
+| Hold a doubtful step back until its writers have put the next | A last or only step would never be whole, with no error |
+| Give a first look the step that an earlier silent look got | A reader can get an old step for good |
+| Do not doubt ranks while no rank has failed | Mixed steps: bug [192](bugs/192-calm-ranks-mix-two-lives.md) |
+| A survivor takes a ticket when it reads its part | Missed those that read early or not at all, and made a read-back look like a restart |
+| A gateway erases a key when its guest goes | Leaves keys behind when both die. Asking the gateway keeps no state |
+
+The inferred rule did not become simpler. Each attempt at a shorter one either mixed a step or stopped a program that works.
 
 ## The check
 
-`recipes.CheckpointLives` plays every order of two lives on the real recipe: ranks and guests, one or several parts each, survivors with old or new
-handles, and a poller. It then plays random orders of three lives whose puts are interrupted and fail between plain calls. It found six faults
-in the rule as first written, of which five were mixed steps:
-
-- A survivor that looks again is its own successor, and leaves no ticket. Its stored parts are now marked when it looks.
-- A process that looked twice withdrew its first ticket, and its second came too late to count.
-- A replaced survivor had no ticket that could stay silent.
-- An ended life's share of silent tickets took one of the next life's. This showed once in 200,000 orders.
-- A new life was refused because an abandoned one had resumed from an older step.
-- Lives that split the parts differently mix. That is the third row above, and stays.
-
-A model that then tried to break it on real processes found ten more faults: bugs 189 to 198. The check's programs had followed the recipe too closely.
+`recipes.CheckpointLives` plays every order of two lives on the real recipe, and then random orders of three, whose puts are interrupted, fail and are
+killed between plain calls. Named lives must keep all four wishes with or without a barrier, with kept or new handles, any reads, any order of parts, and writers that poll.
+Unnamed lives must never mix in any of those that the table above does not rule out. Each random test was once run on 120,000 orders. The wider check found
+these mixes in the rule as first mended: a survivor that puts another of its parts first; a process that resumes through a second handle; two survivors whose
+looks fall between the same tickets; and a survivor of two restarts that reads nothing.
 
 ## Cost
 
-Opening reads two keys instead of one. A guest fetches the view when it completes a step of several parts. `latest` adds to a counter, and a guest's fetches the view, at most once a second. A writer's `latest` between
-its put and the step's end writes the record. A program that opens a handle for each put, as Tidewater does, makes each a restart: about six more small
-calls by the code, and a `Conflict` if two race. None of this was timed.
+A named life's `latest` writes nothing. For unnamed lives of several parts, a guest's put asks its gateway one more question, and a step that is in doubt one for each
+writer. Freeing a handle that has looked and not put writes a key, and so does opening the next. A program that opens a handle for each put, as Tidewater does, makes each a
+restart: about six more small calls, and a `Conflict` if two race. None of this was timed.

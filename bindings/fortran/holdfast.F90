@@ -25,8 +25,8 @@ module holdfast
   public :: holdfast_open_snapshot, holdfast_status, holdfast_put_array, holdfast_get_array, &
             holdfast_array_shape, holdfast_erase_array, holdfast_barrier, holdfast_checkpoints, &
             holdfast_checkpoints_open, holdfast_checkpoints_put, holdfast_checkpoints_latest, &
-            holdfast_checkpoints_get, holdfast_checkpoints_free, holdfast_ledger, &
-            holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
+            holdfast_checkpoints_resume, holdfast_checkpoints_get, holdfast_checkpoints_free, &
+            holdfast_ledger, holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim, holdfast_claim_renew, holdfast_claim_finish
 

@@ -12,7 +12,8 @@ module holdfast_ensemble
     type(c_ptr) :: raw = c_null_ptr
   contains
     procedure :: put => holdfast_checkpoints_put, latest => holdfast_checkpoints_latest, &
-      get => holdfast_checkpoints_get, free => holdfast_checkpoints_free
+      resume => holdfast_checkpoints_resume, get => holdfast_checkpoints_get, &
+      free => holdfast_checkpoints_free
   end type
 
   type, public :: holdfast_ledger
@@ -31,7 +32,8 @@ module holdfast_ensemble
     procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish
   end type
 
-  public :: holdfast_checkpoints_put, holdfast_checkpoints_latest, holdfast_checkpoints_get, &
+  public :: holdfast_checkpoints_resume, &
+            holdfast_checkpoints_put, holdfast_checkpoints_latest, holdfast_checkpoints_get, &
             holdfast_checkpoints_free, holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim_renew, holdfast_claim_finish
@@ -84,7 +86,13 @@ contains
     call drop_bytes(values, packed)
   end function
 
-  ! The step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
+  ! For these two the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
+  type(holdfast_result) function holdfast_checkpoints_resume(saved, life) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: life
+    call adopt(raw_checkpoints_resume(saved%raw, whole(life)), outcome)
+  end function
+
   type(holdfast_result) function holdfast_checkpoints_latest(saved) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     call adopt(raw_checkpoints_latest(saved%raw), outcome)

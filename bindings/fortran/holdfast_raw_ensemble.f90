@@ -90,6 +90,13 @@ module holdfast_raw_ensemble
       type(raw_array), intent(in) :: array
     end function
 
+    type(raw_result) function raw_checkpoints_resume(saved, life) &
+        bind(c, name="holdfast_checkpoints_resume")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: life
+    end function
+
     type(raw_result) function raw_checkpoints_latest(saved) &
         bind(c, name="holdfast_checkpoints_latest")
       import

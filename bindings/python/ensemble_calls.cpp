@@ -105,8 +105,20 @@ std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle t
 
 struct Checkpoints {
   static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
-    return {open_handle(holdfast_checkpoints_free, holdfast_checkpoints_open, store, name, parts,
-                        keep)};
+    return {open_handle(free, holdfast_checkpoints_open, store, name, parts, keep)};
+  }
+
+  static void free(holdfast_checkpoints* raw) {
+    without_gil([&] { return holdfast_checkpoints_free(raw), 0; });
+  }
+
+  static std::optional<int64_t> step_in(const holdfast_result& result) {
+    if (result.status == HOLDFAST_NOT_FOUND) return std::nullopt;
+    return checked(result).number;
+  }
+
+  [[nodiscard]] std::optional<int64_t> resume(int64_t life) const {
+    return step_in(without_gil([&] { return holdfast_checkpoints_resume(raw.get(), life); }));
   }
 
   void put(int64_t step, int64_t part, const Description& description) const {
@@ -115,9 +127,7 @@ struct Checkpoints {
   }
 
   [[nodiscard]] std::optional<int64_t> latest() const {
-    const auto result = without_gil([&] { return holdfast_checkpoints_latest(raw.get()); });
-    if (result.status == HOLDFAST_NOT_FOUND) return std::nullopt;
-    return checked(result).number;
+    return step_in(without_gil([&] { return holdfast_checkpoints_latest(raw.get()); }));
   }
 
   [[nodiscard]] py::object get(int64_t step, int64_t part, const Slices& slices,
@@ -184,6 +194,7 @@ void define_ensemble(py::module_& module) {
   py::class_<Checkpoints>(module, "Checkpoints")
       .def(py::init(&Checkpoints::open))
       .def("put", &Checkpoints::put)
+      .def("resume", &Checkpoints::resume)
       .def("latest", &Checkpoints::latest)
       .def("get", &Checkpoints::get);
   py::class_<holdfast_claim>(module, "Claim").def_readonly("index", &holdfast_claim::index);

@@ -21,8 +21,7 @@ program survive
   ranks = store%size
 
   call holdfast_check(store%checkpoints("blocks", blocks, saved))
-  latest = saved%latest()
-  call holdfast_check(store%barrier("resumed", survivors))
+  latest = saved%resume(1)  ! The model starts once in each job.
   if (latest%status == HOLDFAST_NOT_FOUND) then
     do part = rank, blocks - 1, ranks
       block = part

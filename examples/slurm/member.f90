@@ -4,6 +4,7 @@
 !
 ! Usage: member CYCLES SECONDS_PER_CYCLE
 program member
+  use, intrinsic :: iso_fortran_env, only: int64
   use holdfast
   use mpi
   implicit none
@@ -13,7 +14,7 @@ program member
   type(holdfast_checkpoints) :: saved
   type(holdfast_result) :: found
   double precision :: x(points), total
-  integer :: part, parts, cycles, seconds, done, number, highest(2), error
+  integer :: part, parts, cycles, seconds, done, number, life, error
   character(32) :: name, word
 
   call MPI_Init(error)
@@ -27,20 +28,24 @@ program member
   call holdfast_check(holdfast_attach(store))
 
   call holdfast_check(store%checkpoints("member/"//trim(name), parts, saved))
-  ! A process of the member's last life may wake and finish a step, between two processes' looks.
-  ! So all look until they agree. That also keeps any part from being put before all have resumed.
-  do
-    done = 0
-    found = saved%latest()
-    if (found%status /= HOLDFAST_NOT_FOUND) then
-      call found%check()
-      done = int(found%number)
-    end if
-    if (part == 0) print '("member ", a, " starts after cycle ", i0)', trim(name), done
+  ! Each start of the member takes a higher number, which shuts the processes of earlier ones out.
+  if (part == 0) then
+    found = store%add("member/"//trim(name)//"/lives", 1_int64)
+    call found%check()
+    life = int(found%number)
+    print '("member ", a, " begins its life ", i0)', trim(name), life
     flush (6)
-    call MPI_Allreduce([done, -done], highest, 2, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD, error)
-    if (highest(1) == -highest(2)) exit
-  end do
+  end if
+  call MPI_Barrier(MPI_COMM_WORLD, error)  ! The last life may go on saving until this one can run.
+  call MPI_Bcast(life, 1, MPI_INTEGER, 0, MPI_COMM_WORLD, error)
+  done = 0
+  found = saved%resume(life)
+  if (found%status /= HOLDFAST_NOT_FOUND) then
+    call found%check()
+    done = int(found%number)
+  end if
+  if (part == 0) print '("member ", a, " starts after cycle ", i0)', trim(name), done
+  flush (6)
   if (done == 0) then
     read (name, *) number
     x = forcing

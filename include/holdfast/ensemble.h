@@ -75,16 +75,21 @@ HOLDFAST_API holdfast_result holdfast_erase_array(holdfast_store* store, const c
 typedef struct holdfast_checkpoints holdfast_checkpoints;
 
 /* Each step has 1 to 4,096 `parts`, and the newest `keep` whole steps are kept. With `keep` 0 the
- * handle only reads, and no writer notices it. The processes of each start of the model call
- * holdfast_checkpoints_latest, get their parts, wait for each other, and then put through that
- * handle for as long as the model runs. docs/ensembles.md says how restarts are told from that. */
+ * handle only reads, and no writer notices it. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name,
                                                        size_t name_size, int64_t parts,
                                                        int64_t keep,
                                                        holdfast_checkpoints** checkpoints);
-/* Parts from before a restart never mix with those after it. So a handle from before gets CONFLICT,
- * until it has called holdfast_checkpoints_latest in order to resume too. A step that is put again
- * is replaced once it has all its parts again. */
+/* Joins a life of the model, which lasts from one start to the next. All processes of a start give
+ * the same `life`, from 0 up, and each later start in the job a higher one. The first of them ends
+ * all earlier lives, and discards the steps that are not whole. All get the same answer: OK with
+ * the step to go on from as `number`, or NOT_FOUND. CONFLICT if that life is over. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints,
+                                                         int64_t life);
+/* A whole step's parts are all of one life. So a handle of an earlier life gets CONFLICT, until it
+ * has resumed too. A step that is put again is replaced once it has all its parts again.
+ * A model may also start with holdfast_checkpoints_latest and a barrier. Its lives are then
+ * inferred, within the limits that docs/ensembles.md gives. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const holdfast_array* array);
@@ -96,6 +101,8 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* chec
                                                       int64_t step, int64_t part,
                                                       const holdfast_slice* slices,
                                                       size_t slice_count, holdfast_array* array);
+/* If the handle has called holdfast_checkpoints_latest, might have put and has not, this makes a
+ * few plain calls to say so. */
 HOLDFAST_API void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints);
 
 /* ---- A barrier of the survivors ---- */

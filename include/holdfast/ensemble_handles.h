@@ -18,7 +18,8 @@ class Checkpoints {
     const holdfast_array array = elements.raw();
     return Result(holdfast_checkpoints_put(raw_.get(), step, part, &array));
   }
-  // The step is number(); kNotFound if none is whole.
+  // For these two the step is number(); kNotFound if none is whole.
+  Result resume(std::int64_t life) { return Result(holdfast_checkpoints_resume(raw_.get(), life)); }
   Result latest() { return Result(holdfast_checkpoints_latest(raw_.get())); }
   template <class T>
   Expected<Array<T>> get(std::int64_t step, std::int64_t part, const Slices& slices = {},

@@ -1,13 +1,14 @@
-# Ranks that rolled back and also read a neighbour's part made a mixed step whole
+# Survivors that went back through their old handles made a mixed step whole
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.rollback_with_halo_mixes_checkpoint`, `cases.ensemble.survivor_without_get_mixes`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.rollback_with_halo_mixes_checkpoint`, `cases.ensemble.survivor_without_get_mixes`, `cases.ensemble.survivor_completes_paused_writers_step`, `cases.ensemble.rollback_without_get_mixes`.
 
-**Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
-code, and passes now.
+**Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
-**Cause.** A writer that read another's part after `latest` was taken to have polled.
+**Cause.** A writer that called `latest` and then read another's part, or none, was taken to have polled.
 
-**Fix.** The mark on a part names the last barrier that its writer had passed. A writer that puts the same step after a later barrier has resumed.
+**Fix.** Whatever it reads, its next step is refused if a writer is dead, or another process could be a successor. It has resumed if it reads some parts
+while a step is unfinished, or puts that step after a later barrier of the store. A model that starts with `resume` never mixes.
 
-**Cost, limits and options.** **Still open** (`--guests`): survivors that are guests, and go back to a copy in memory without a `get`, cannot be told
-from writers that poll. The manual asks for the `get` or a new handle.
+**Cost.** Such a survivor gets one `Conflict`; the second case now allows that, where it demanded success. See also bug 194.
+
+**Still open** without `resume`: if no process is replaced and none reads, the calls are those of writers that poll ([why](../checkpoint-lives.md#what-no-rule-can-do)).

@@ -1,13 +1,13 @@
 # Ranks that took a member over while no rank was down mixed two lives
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.calm_ranks_mix_two_lives`, `cases.ensemble.early_takeover_mixes_two_lives`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.calm_ranks_mix_two_lives`, `cases.ensemble.early_takeover_mixes_two_lives`.
 
-**Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
-code, and passes now.
+**Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
-**Cause.** Silent tickets of ranks were ignored while the view had not changed, even if the new ranks had looked after the old one's put.
+**Cause.** Silent tickets of ranks were ignored while the view had not changed.
 
-**Fix.** Such a late look now always counts. `survive.f90` has gained the barrier that this needs when it has more ranks than parts.
+**Fix.** They count like those of guests, unless the writers went from their looks to the same barrier of the store. If no failure explains a restart,
+the put that would complete the step is refused too, so that the model is told.
 
-**Cost, limits and options.** A program with no barrier, in which some ranks look and never put, can now get `Conflict`. **Still open:** if all four
-look before any puts, the calls are those of a model whose other ranks only read, and pass.
+**Cost.** Bug 196 now also hits ranks that wait at another kind of barrier. A model testing the clients had found that the exception failed them anyway,
+after any rank's `close` and in a second start.

@@ -1,13 +1,13 @@
-# A writer that read its own part back gave the others `Conflict`
+# A writer that called `latest` gave the others `Conflict`
 
-Rank: 2. Status: partly fixed. Tests: `cases.ensemble.writer_that_reads_back_restarts_model`, `cases.ensemble.read_back_after_monitor_restarts_model`.
+Rank: 2. Status: partly fixed. Tests: `cases.ensemble.writer_that_reads_back_restarts_model`, `cases.ensemble.read_back_after_monitor_restarts_model`, `cases.ensemble.kept_monitor_refuses_polling_writer`, `recipes.SavedModel.AWriterThatPollsIsDisturbedOnlyByAProcessThatCouldPut`.
 
-**Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
-code, and passes now.
+**Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
-**Cause.** Its own marked parts counted as a sign of a restart, though it went on with the next step.
+**Cause.** A writer's own marked parts counted as a sign of a restart, and so did the ticket of any monitor.
 
-**Fix.** A writer that goes on beyond a step that was not whole has polled.
+**Fix.** A writer that goes on beyond a step that was not whole has polled. A process that has freed its handle is no successor until it opens another.
+A model that starts with `resume` is never disturbed.
 
-**Cost, limits and options.** **Still open** (`--monitor`): if all steps are whole and another process has a silent ticket, the calls are those of a
-survivor that resumes. That process must use `keep=0`, or close its store.
+**Still open** without `resume`: a monitor that keeps a handle with which it could put makes the calls of a successor ([why](../checkpoint-lives.md#what-no-rule-can-do)). Since the fix of bug 191 that
+also holds if the writer reads nothing back. The `Conflict` names the cures.

@@ -1,15 +1,13 @@
-# A model of guests in which all call `latest` and only some put can never save a step
+# A model in which all call `latest` and only some put can never save a step
 
-Rank: 2. Status: open. Tests: `cases.ensemble.model_with_io_processes_never_saves`.
+Rank: 2. Status: partly fixed. Tests: `cases.ensemble.model_with_io_processes_never_saves`, `cases.ensemble.named_life_of_io_processes`, `recipes.SavedModel.RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier`.
 
-**Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
-code, and still does.
+**Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
-**Cause.** The guests that do not write leave silent tickets around those of the writers. Those are exactly the calls of [bug
-81](081-paused-first-cycle-joins-successor.md), whose fix brought this.
+**Cause.** The processes that do not write leave silent tickets around those of the writers. Those are exactly the calls of
+[bug 81](081-paused-first-cycle-joins-successor.md) and [bug 192](192-calm-ranks-mix-two-lives.md), whose fixes brought this.
 
-**Fix.** None is possible from the order of calls alone ([why](../checkpoint-lives.md#what-no-rule-can-do)). The writers get a `Conflict` whose
-message says to open with `keep=0` in processes that only read, and that works.
+**Fix.** Such a model works if it starts with `resume`, if those processes open with `keep=0`, or if its writers are ranks that wait at the store's barrier.
 
-**Cost, limits and options.** The fix of bug 81 was kept, as a mixed step is worse than an error. A call that names a handle's parts would remove
-both.
+**Still open** otherwise, as a mixed step is worse than an error ([why](../checkpoint-lives.md#what-no-rule-can-do)). A writer gets a `Conflict` whose message names the cures. It may come only at its next
+put, after the step was acknowledged and not saved.

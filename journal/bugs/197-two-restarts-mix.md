@@ -1,13 +1,12 @@
 # After two restarts in a row, with survivors that kept their handles, a step was mixed
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.two_restarts_mix_checkpoint`, `cases.ensemble.early_survivor_mixes_two_restarts`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.two_restarts_mix_checkpoint`, `cases.ensemble.early_survivor_mixes_two_restarts`, `recipes.CheckpointLives.LivesNeverMixWhateverTheyRead`.
 
-**Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
-code, and passes now.
+**Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
 **Cause.** A survivor's look took no ticket, so if it died before its put nothing showed that its life had existed.
 
-**Fix.** It takes one when it reads its own part back while a newcomer's ticket is silent.
+**Fix.** The record notes that a writer has looked again. Once that writer is replaced, it stands for a missing handle until the next whole step.
+The first fix, a ticket for a survivor that read its part beside a newcomer, missed those that read earlier, and is gone.
 
-**Cost, limits and options.** **Still open:** a survivor that has read its part before the newcomer looks takes none. A ticket for every look of a
-writer would make those that poll disturb the next life. Survivors that open a new handle are safe.
+**Cost and limits.** A put may wait a second to see whether a writer that looked goes on. Survivors that read nothing, in a model whose writers also poll, belong to bug 191.

@@ -13,9 +13,10 @@ namespace {
 
 class ModelLives {
  public:
-  ModelLives(uint64_t seed, std::map<std::string_view, uint64_t>& counts)
+  ModelLives(uint64_t seed, std::map<std::string_view, uint64_t>& counts, bool names_lives)
       : dice_(~seed),
         counts_(counts),
+        names_lives_(names_lives),
         cluster_({.sites = uniform_sites(kNodes, 1, 1),
                   .copies = 4,
                   .model = {.latency = dice_.magnitude(20us, 2ms)}},
@@ -51,6 +52,7 @@ class ModelLives {
     uint64_t number = 0;
     uint32_t resumed = 0;  // Of its processes.
     uint32_t finished = 0;
+    std::optional<int64_t> base;
   };
 
   [[nodiscard]] uint32_t parts() const { return processes_ * parts_each_; }
@@ -84,18 +86,24 @@ class ModelLives {
     return life;
   }
 
-  // The manual's recipe. A life that is replaced before its barrier opens never gets past it.
+  // The manual's two recipes. A life that is replaced before its barrier opens never gets past it.
   void work(Program& self, Life& life, uint32_t number) {
     const auto saved =
         surely([&] { return std::make_unique<Checkpoints>(self, "model", parts(), 2); });
-    const int64_t base = surely([&] { return saved->latest(); }).value_or(0);
-    if (&life != &lives_.back()) return;
-    for (++life.resumed; life.resumed < processes_; self.sleep(5ms)) {
-      if (&life != &lives_.back()) return;
-    }
-    // Processes that resumed from different steps write different bits too.
-    const uint64_t stamp = life.number + (static_cast<uint64_t>(base) << 32);
     try {
+      const int64_t base = surely([&] {
+                             return names_lives_ ? saved->resume(static_cast<int64_t>(life.number))
+                                                 : saved->latest();
+                           }).value_or(0);
+      if (names_lives_) {
+        require(std::exchange(life.base, base).value_or(base) == base, "lives",
+                "one is given two steps");
+        ++counts_["life_named"];
+      } else if (!passes_barrier(self, life)) {
+        return;
+      }
+      // Processes that resumed from different steps write different bits too.
+      const uint64_t stamp = life.number + (static_cast<uint64_t>(base) << 32);
       for (int64_t step = base + 1; step <= base + kStepsOfALife; ++step) {
         self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(1ms, 500ms)));
         for (uint32_t own = 0; own < parts_each_; ++own) {
@@ -108,8 +116,17 @@ class ModelLives {
       ++life.finished;
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
+      require(!names_lives_ || &life != &lives_.back(), "lives", "the newest is refused");
       ++counts_["life_refused"];
     }
+  }
+
+  bool passes_barrier(Program& self, Life& life) {
+    if (&life != &lives_.back()) return false;
+    for (++life.resumed; life.resumed < processes_; self.sleep(5ms)) {
+      if (&life != &lives_.back()) return false;
+    }
+    return true;
   }
 
   // It opens as a writer would, and so is not known to be a reader.
@@ -139,6 +156,7 @@ class ModelLives {
 
   Dice dice_;
   std::map<std::string_view, uint64_t>& counts_;
+  const bool names_lives_;
   const uint32_t processes_ = dice_.between(1, 3);
   const uint32_t parts_each_ = dice_.between(1, 2);
   harness::History history_;
@@ -154,7 +172,7 @@ class ModelLives {
 }  // namespace
 
 void try_model_lives(uint64_t seed, std::map<std::string_view, uint64_t>& counts) {
-  ModelLives(seed, counts).run();
+  for (const bool names_lives : {false, true}) ModelLives(seed, counts, names_lives).run();
 }
 
 }  // namespace holdfast::sim

@@ -23,6 +23,10 @@ namespace {
 
 static_assert(HOLDFAST_MAX_DIMENSIONS == kMaxDimensions);
 
+holdfast_result found_step(std::optional<int64_t> step) {
+  return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
+}
+
 std::string array_key(const char* key, size_t size) {
   std::string text = text_of(key, size);
   check_name(text, "an array");
@@ -187,11 +191,12 @@ holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints, int6
   });
 }
 
+holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints, int64_t life) {
+  return guarded([&] { return found_step(usable(checkpoints).checkpoints.resume(life)); });
+}
+
 holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
-  return guarded([&] {
-    const std::optional<int64_t> step = usable(checkpoints).checkpoints.latest();
-    return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
-  });
+  return guarded([&] { return found_step(usable(checkpoints).checkpoints.latest()); });
 }
 
 holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int64_t step,
@@ -204,4 +209,11 @@ holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int6
   });
 }
 
-void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) { destroy(checkpoints); }
+void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) {
+  if (checkpoints != nullptr && !checkpoints->session->forked()) {
+    const CallerState caller;
+    SessionClient once(*checkpoints->session, SessionClient::Caller::kLibrary);
+    checkpoints->checkpoints.note_freed(once);
+  }
+  destroy(checkpoints);
+}

@@ -85,11 +85,11 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
     Session& session = *session_of(store);
     const Duration limit = checked_timeout(timeout);
     if (session.client().is_guest()) {
-      // A failure only leaves a ticket silent, which is safe.
+      // After a failure checkpoints take this process for dead, which is safe.
       guarded([&] {
         session.check_not_forked();
         SessionClient once(session, SessionClient::Caller::kLibrary);
-        withdraw_idle_looks(once, session.client().idle_looks());
+        note_closing(once, session.client());
       });
     }
     session.close(limit);

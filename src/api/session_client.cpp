@@ -7,6 +7,7 @@
 #include "api/session.h"
 #include "peer/peer.h"
 #include "runtime/caller_state.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -132,6 +133,30 @@ bool SessionClient::is_guest() const {
 
 Time SessionClient::now() {
   return Time(std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch()));
+}
+
+std::optional<GuestSeat> SessionClient::seat() {
+  if (!is_guest()) return std::nullopt;
+  const Outcome got = run({.op = Op::kGuest, .argument = guest_name_, .target = kOwnGateway});
+  return GuestSeat{decode_value<Member>(got.value).value(), guest_name_};
+}
+
+// It is asked once, as a rank that is silent may stay so.
+bool SessionClient::has_any_left(std::span<const GuestSeat> seats) {
+  if (seats.empty()) return false;
+  std::vector<Call> calls;
+  for (const auto& [gateway, name] : seats) {
+    calls.push_back({.op = Op::kGuest, .argument = name, .target = gateway.rank.value});
+  }
+  SessionFlight flight(session_, /*is_users=*/false);
+  flight.start(0, std::move(calls));
+  for (size_t answered = 0; answered < seats.size();) {
+    for (const auto& [index, outcome] : flight.collect(kCallDeadline)) {
+      if (outcome.status == Status::kNotFound) return true;
+      ++answered;
+    }
+  }
+  return false;
 }
 
 uint64_t SessionClient::random() {

@@ -24,6 +24,9 @@ class SessionClient final : public Client {
   [[nodiscard]] bool is_guest() const override;
   Time now() override;
   uint64_t random() override;
+  [[nodiscard]] uint64_t guest_name() const override { return guest_name_; }
+  std::optional<GuestSeat> seat() override;
+  bool has_any_left(std::span<const GuestSeat> seats) override;
 
  private:
   Session& session_;
@@ -31,6 +34,7 @@ class SessionClient final : public Client {
   CallMutex mutex_;
   CrewPtr crew_;
   Time fetched_;  // By a guest.
+  const uint64_t guest_name_ = random();
 };
 
 }  // namespace holdfast::core

@@ -28,6 +28,7 @@ class Host {
   virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
   // The least to another machine, or 0. It is known from start-up, so no queue is part of it.
   [[nodiscard]] virtual Duration least_round_trip() const { return {}; }
+  [[nodiscard]] virtual bool has_guest(uint64_t /*name*/) const { return false; }  // Op::kGuest.
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
   // Whether the job's record said that it has ended, when it was last read. Does not block.
   virtual bool job_has_ended() { return false; }

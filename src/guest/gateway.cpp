@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/listener.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -53,6 +54,10 @@ void Gateway::adopt(ConnectionPtr connection) {
   };
 }
 
+bool Gateway::has_guest(uint64_t name) const {
+  return std::ranges::any_of(guests_, [&](const ClientPtr& guest) { return guest->name == name; });
+}
+
 void Gateway::close() {
   while (!guests_.empty()) dismiss(guests_.front());
 }
@@ -78,6 +83,10 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
 void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   if (!within_limits(request)) {
     return answer(guest, GuestOutcome{request.number, {Status::kInvalid}});
+  }
+  if (request.call.op == Op::kGuest && request.call.target == kOwnGateway) {
+    guest->name = request.call.argument;
+    return answer(guest, GuestOutcome{request.number, {.value = encode_value(self_)}});
   }
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
   const Duration longest =

@@ -35,6 +35,7 @@ class Gateway {
   bool advance();
   // When to advance again at the latest.
   [[nodiscard]] Time due() const { return due_; }
+  [[nodiscard]] bool has_guest(uint64_t name) const;
   void close();
 
  private:
@@ -51,6 +52,7 @@ class Gateway {
 
     ConnectionPtr connection;
     GuestLink link;
+    uint64_t name = 0;  // See Op::kGuest.
     bool has_transfers = false;
     Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
     std::optional<WriteIdGrant> grant;

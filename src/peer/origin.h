@@ -110,7 +110,9 @@ class Origin : private CallGate::Caller {
     [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
   };
 
-  static constexpr bool goes_to_rank(Op op) { return op == Op::kStats || op == Op::kLocate; }
+  static constexpr bool goes_to_rank(Op op) {
+    return op == Op::kStats || op == Op::kLocate || op == Op::kGuest;
+  }
   static constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
 
   [[nodiscard]] size_t pending_like(Op op) const;

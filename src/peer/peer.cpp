@@ -287,6 +287,9 @@ class Peer::Parts final : private RouterHost {
   void serve(Request&& request) {
     if (request.op == Op::kStats) {
       replier.answer(std::move(request.path), {.value = encode_value(stats())});
+    } else if (request.op == Op::kGuest) {
+      const bool is_here = context.host.has_guest(request.argument);
+      replier.answer(std::move(request.path), {is_here ? Status::kOk : Status::kNotFound});
     } else if (request.op == Op::kLocate) {
       Location location = decode_value<Location>(request.value).value_or(Location{});
       location.route = {request.path.origin.rank};

@@ -58,7 +58,7 @@ class Barrier {
       if (!std::ranges::binary_search(attendance_->absent, rank)) arrived.push_back(rank);
     }
     clean_up();
-    client_.note_barrier(prefix_);
+    client_.note_barrier(prefix_, std::ranges::binary_search(arrived, self_));
     return arrived;
   }
 

@@ -148,6 +148,13 @@ void CheckpointRecord::drop(StepId id) {
   drop_steps(*this, [&](const SavedStep& step) { return step.id == id; });
 }
 
+void CheckpointRecord::begin(NamedLife next) {
+  writers = {};
+  drop_steps(*this, [](const SavedStep& step) { return !step.is_whole; });
+  if (const SavedStep* newest = newest_whole()) next.base = newest->id;
+  life = next;
+}
+
 void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t random) {
   const std::vector<uint32_t> theirs = writers.parts_of(handles);
   writers.remove(handles, parts);
@@ -197,7 +204,7 @@ void CheckpointRecord::make_whole(StepId id, uint32_t keep) {
   SavedStep& made = *find(id);
   made.is_whole = true;
   std::erase_if(made.parts, [](const SavedStep::Part& part) { return part.save == 0; });
-  if (!writers.are_established()) writers.establish();
+  writers.note_whole_step();
 
   std::vector<int64_t> numbers;
   for (const SavedStep& step : steps) {

@@ -27,16 +27,28 @@ struct SavedStep {
   HOLDFAST_FIELDS(id, parts, is_whole, losses)
 };
 
+// A life that its processes have named by `resume`. Only they may write.
+struct NamedLife {
+  int64_t number = 0;
+  // Numbers begin afresh in a restored job, and after a reset, which may have taken their counter.
+  Generation job;
+  uint64_t losses = 0;
+  uint64_t id = 0;  // Unlike that of any other life.
+  StepId base;      // What all its processes resume from.
+  HOLDFAST_FIELDS(number, job, losses, id, base)
+};
+
 // The one record through which all handles of a model's checkpoints agree. No change that drops
 // whole saves or writers makes it longer, so those need no room.
 struct CheckpointRecord {
   // The first format began with the number of parts, which is lower.
-  static constexpr uint32_t kFormat = 8194;
+  static constexpr uint32_t kFormat = 8195;
   // As a Part's `save` in `dropped`: the part has moved to another save, and stays.
   static constexpr uint64_t kMoved = 1;
 
   uint32_t format = kFormat;
   uint32_t parts = 0;
+  std::optional<NamedLife> life;
   PartWriters writers;
   std::vector<SavedStep> steps;    // Saves of one step are in the order in which they began.
   std::vector<SavedStep> dropped;  // Their parts have yet to be erased.
@@ -51,12 +63,14 @@ struct CheckpointRecord {
   [[nodiscard]] const SavedStep* lacking(int64_t number, uint32_t part) const;
   // The save that has the part which was stored for `id`.
   [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
+  [[nodiscard]] bool is_named_in(Generation job) const { return life && life->job == job; }
   [[nodiscard]] bool has_stale_parts() const;
   [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
   // Whether the newcomer may write the part, with nothing to remove first.
   [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
 
   void drop(StepId id);
+  void begin(NamedLife next);  // Fills in its base.
   // These three rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
   void drop_stale_parts(uint64_t random);
@@ -65,7 +79,7 @@ struct CheckpointRecord {
   bool mark_stale(uint64_t handle, uint64_t mark);
   void make_whole(StepId id, uint32_t keep);
 
-  HOLDFAST_FIELDS(format, parts, writers, steps, dropped)
+  HOLDFAST_FIELDS(format, parts, life, writers, steps, dropped)
 };
 
 }  // namespace holdfast::core

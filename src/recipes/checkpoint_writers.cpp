@@ -13,11 +13,25 @@ bool differ(const ResumeLook& one, const ResumeLook& other) {
   return one.base && other.base && one.base != other.base;
 }
 
+// Whether one process has resumed through both handles.
+bool has_started_again(const PartWriter& older, const PartWriter& newer) {
+  if (!older.look.base || !newer.look.base) return false;
+  if (older.seat && newer.seat) return older.seat->name == newer.seat->name;
+  return older.owner.is_rank && newer.owner.is_rank && older.owner.member == newer.owner.member;
+}
+
 }  // namespace
 
 class PartWriters::SilentTickets {
  public:
-  explicit SilentTickets(const PartWriters& writers) : held_(writers.withdrawn_) {
+  // Guests that closed were readers, unless a writer has closed too, as when a model is stopped.
+  explicit SilentTickets(const PartWriters& writers)
+      : SilentTickets(writers, std::ranges::any_of(writers.writers_, &PartWriter::has_closed)
+                                   ? std::vector<uint64_t>{}
+                                   : writers.closed_) {}
+  SilentTickets(const PartWriters& writers, std::vector<uint64_t> excused)
+      : held_(std::move(excused)) {
+    held_.insert(held_.end(), writers.withdrawn_.begin(), writers.withdrawn_.end());
     for (const PartWriter& writer : writers.writers_) {
       if (writer.look.at.has_ticket()) held_.push_back(writer.look.at.tickets());
     }
@@ -40,6 +54,11 @@ class PartWriters::SilentTickets {
 };
 
 const PartWriter* PartWriters::find(uint64_t handle) const {
+  const auto found = std::ranges::find(writers_, handle, &PartWriter::handle);
+  return found != writers_.end() ? &*found : nullptr;
+}
+
+PartWriter* PartWriters::find_own(uint64_t handle) {
   const auto found = std::ranges::find(writers_, handle, &PartWriter::handle);
   return found != writers_.end() ? &*found : nullptr;
 }
@@ -78,13 +97,36 @@ bool PartWriters::has_silent_look(uint64_t tickets) const {
   return SilentTickets(*this).first_after(floor_) < after(tickets);
 }
 
-bool PartWriters::has_dead(const Crew& crew) const {
-  return std::ranges::any_of(writers_,
-                             [&](const PartWriter& each) { return crew.has_died(each.owner); });
+bool PartWriters::has_put_after_look() const {
+  return std::ranges::any_of(writers_, &PartWriter::has_put_after_look);
 }
 
-bool PartWriters::has_ranks() const {
-  return std::ranges::any_of(writers_, [](const PartWriter& each) { return each.owner.is_rank; });
+bool PartWriters::have_looked_in(Epoch view) const {
+  return std::ranges::all_of(writers_, [&](const PartWriter& each) {
+    return each.look.view == view && each.joined >= writers_.back().look.at;
+  });
+}
+
+bool PartWriters::has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const {
+  std::vector<uint64_t> excused = closed_;
+  excused.insert(excused.end(), freed.begin(), freed.end());
+  return SilentTickets(*this, std::move(excused)).first_after(floor_) < after(tickets);
+}
+
+PartWriters::Handles PartWriters::left_behind(uint32_t parts, uint64_t tickets) const {
+  const SilentTickets silent(*this);
+  Moment look = floor_;
+  const size_t size = established_size_ > 0 ? established_size_ : parts;
+  for (size_t seen = writers_.size(); seen <= std::max(size, writers_.size()); ++seen) {
+    look = silent.first_after(look);
+    if (look > after(tickets)) return {};
+  }
+  Handles earlier;
+  for (const PartWriter& writer : writers_) {
+    if (differ(writer.look, writers_.back().look)) earlier.push_back(writer.handle);
+  }
+  std::ranges::sort(earlier);
+  return earlier;
 }
 
 bool PartWriters::resumed_apart_from(const ResumeLook& look) const {
@@ -125,16 +167,16 @@ Moment PartWriters::life_begins_after(const PartWriter& writer) const {
   return writer.look.at > ended_puts_ ? std::max(settled_, ended_looks_) : settled_;
 }
 
-// Ranks that look and never put are common. If all looked before the first put, they are not taken
-// for another life while no rank has failed.
-bool PartWriters::are_calm_ranks(const Crew& crew) const {
-  return std::ranges::all_of(
-      writers_, [&](const PartWriter& writer) { return writer.look.view == crew.epoch(); });
+// Ranks that went from their looks to the same barrier have waited for each other.
+bool PartWriters::have_met() const {
+  return std::ranges::all_of(writers_, [&](const PartWriter& writer) {
+    return writer.barrier != 0 && writer.barrier == writers_.front().barrier;
+  });
 }
 
 // A life's handles all look before any of them puts. A program that does not see to that has slow
 // starters, which pass unless something else points to a restart.
-PartWriters::Handles PartWriters::overtaken(const Crew& crew) const {
+PartWriters::Handles PartWriters::overtaken(HasDead has_dead) const {
   if (writers_.empty()) return {};
   const PartWriter& newest = writers_.back();
   const bool is_restarted =
@@ -145,37 +187,61 @@ PartWriters::Handles PartWriters::overtaken(const Crew& crew) const {
     const bool is_of_ended_life = writer.look.at <= ended_looks_ && newest.look.at > ended_puts_;
     if (writer.joined >= newest.look.at && !is_of_ended_life) continue;
     earlier.push_back(writer.handle);
-    is_restart |= is_of_ended_life || crew.has_died(writer.owner) ||
+    is_restart |= is_of_ended_life || has_started_again(writer, newest) ||
                   (is_restarted && newest.restarts > writer.restarts);
   }
   std::ranges::sort(earlier);
-  return is_restart ? earlier : Handles{};
+  return is_restart || has_dead(earlier) ? earlier : Handles{};
 }
 
 // If the writers up to `older` are of one life and the rest of a later one, then each of the two
 // has a handle that is not among them. The earlier life's looked before `newer`. The later life's
 // looked after that one and after `older`, and before `newer` put.
-PartWriters::Handles PartWriters::doubted(const Crew& crew, bool has_looked_again,
+PartWriters::Handles PartWriters::doubted(HasDead has_dead, bool has_looked_again,
                                           uint64_t tickets) const {
-  if (Handles earlier = overtaken(crew); !earlier.empty() || are_calm_ranks(crew)) return earlier;
+  if (Handles earlier = overtaken(has_dead); !earlier.empty() || have_met()) return earlier;
+  // Guests that closed their stores may stand for one of those two handles, but not for both.
   const SilentTickets silent(*this);
+  const SilentTickets silent_or_closed(*this, {});
   // Whether a look that left no silent ticket may stand for that of the earlier life.
-  const bool has_unseen = std::ranges::any_of(writers_, [](const PartWriter& writer) {
-    return writer.look.follows_another || !writer.look.at.has_ticket();
-  });
-  for (size_t index = 1; index < writers_.size(); ++index) {
-    const PartWriter& older = writers_[index - 1];
-    const PartWriter& newer = writers_[index];
-    Moment first_silent = silent.first_after(life_begins_after(older));
+  const bool has_unseen = has_unseen_ || std::ranges::any_of(writers_, [](const PartWriter& each) {
+                            return each.look.follows_another || !each.look.at.has_ticket();
+                          });
+  const auto may_part = [&](const PartWriter& older, const PartWriter& newer,
+                            const SilentTickets& earlier, const SilentTickets& later) {
+    Moment first_silent = earlier.first_after(life_begins_after(older));
     // A writer that was replaced need not have had a ticket.
     if (older.look.at <= ended_puts_) first_silent = std::min(first_silent, floor_);
     // A ticket that was withdrawn is stood for by a later one.
     const Moment until = withdrawn_.empty() ? newer.joined : after(tickets);
-    if (older.look.at == newer.look.at || (!has_unseen && first_silent > newer.look.at)) continue;
+    if (older.look.at == newer.look.at && !newer.look.follows_another) return false;
+    if (!has_unseen && first_silent > newer.look.at) return false;
     const Moment from = has_unseen ? older.look.at : std::max(older.look.at, first_silent);
     const bool is_own_successor = has_looked_again && first_silent < newer.look.at;
+    return is_own_successor || later.first_after(from) < until;
+  };
+  for (size_t index = 1; index < writers_.size(); ++index) {
+    const PartWriter& older = writers_[index - 1];
+    const PartWriter& newer = writers_[index];
     // The others are judged again when they next have all parts.
-    if (is_own_successor || silent.first_after(from) < until) return {writers_.front().handle};
+    if (may_part(older, newer, silent_or_closed, silent) ||
+        may_part(older, newer, silent, silent_or_closed)) {
+      return {writers_.front().handle};
+    }
+  }
+  return {};
+}
+
+// A writer that was replaced may stand for the earlier life's missing handle, and one that has
+// looked since its put for the later life's. Where writers are known to poll, that is all that they
+// ever do, so another sign is needed.
+PartWriters::Handles PartWriters::awaited() const {
+  if (!has_unseen_ || have_met()) return {};
+  const PartWriter& newest = writers_.back();
+  for (const PartWriter& each : writers_) {
+    if (!each.has_looked_again || each.last_put > newest.joined || &each == &newest) continue;
+    if (each.has_read_back) return {each.handle};
+    if (!do_writers_poll_ || each.joined < newest.look.at) return all();
   }
   return {};
 }
@@ -216,7 +282,9 @@ void PartWriters::remove(const Handles& handles, uint32_t parts) {
     }
   }
   for (const PartWriter& writer : writers_) {
-    if (goes(writer)) outdate(writer.look.at);
+    if (!goes(writer)) continue;
+    outdate(writer.look.at);
+    has_unseen_ |= writer.has_looked_again;
   }
   std::erase_if(writers_, goes);
   are_established_ = false;
@@ -229,11 +297,49 @@ void PartWriters::outdate(Moment look) {
   joins_ = std::max(joins_, look.joins + 1);
 }
 
-void PartWriters::establish() {
-  are_established_ = true;
+void PartWriters::note_whole_step() {
+  do_writers_poll_ |= has_put_after_look();
+  for (PartWriter& writer : writers_) writer.has_put_after_look = false;
+  if (std::exchange(are_established_, true)) return;
+  has_unseen_ = false;
+  established_size_ = writers_.size();
   settled_ = writers_.back().look.at;
   outdate(settled_);
-  std::erase_if(withdrawn_, [&](uint64_t ticket) { return ticket <= settled_.tickets(); });
+  const auto is_settled = [&](uint64_t ticket) { return ticket <= settled_.tickets(); };
+  std::erase_if(withdrawn_, is_settled);
+  std::erase_if(closed_, is_settled);
+}
+
+bool PartWriters::note_closing(uint64_t ticket, uint64_t guest_name) {
+  bool has_changed = ticket > settled_.tickets() && closed_.size() < kMostWithdrawn;
+  if (has_changed) closed_.push_back(ticket);
+  for (PartWriter& writer : writers_) {
+    if (!writer.seat || writer.seat->name != guest_name) continue;
+    writer.seat.reset();
+    writer.has_closed = true;
+    writer.has_looked_again = false;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+bool PartWriters::note_look(uint64_t handle) {
+  PartWriter* own = find_own(handle);
+  return !std::exchange(own != nullptr ? own->has_looked_again : has_unseen_, true);
+}
+
+bool PartWriters::note_read_back(uint64_t handle) {
+  PartWriter* own = find_own(handle);
+  return own != nullptr && has_unseen_ && !are_established_ &&
+         !std::exchange(own->has_read_back, true);
+}
+
+void PartWriters::note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look) {
+  PartWriter& own = *find_own(handle);
+  own.seat = seat;
+  own.last_put = after(0);
+  own.has_read_back = false;
+  own.has_put_after_look |= follows_look;
 }
 
 bool PartWriters::withdraw(uint64_t ticket) {

@@ -1,20 +1,22 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
 #include "recipes/crew.h"
 
-// Which handles may write a model's checkpoints. A life of the model is a set of handles that each
-// look for the step to resume from, wait for each other, and then put. No call names a life, so
-// lives are told apart by the order of those looks and puts:
+// Which handles write a model's checkpoints, and for a model that does not name its lives, which of
+// them may be of another life. Such a life is a set of handles that each look for the step to
+// resume from, wait for each other, and then put:
 //
-//   A step becomes whole only if that order leaves no room for two lives among its writers.
-//   Where it does leave room, the writer that looked earlier is replaced.
+//   A step becomes whole only if the order of those calls leaves no room for two lives among its
+//   writers. Where it does leave room, the writer that looked earlier is replaced.
 //
-// Each look takes a numbered ticket. A ticket that no writer holds is "silent": it may be that of a
-// process which has yet to put, or never will as its life is over. journal/checkpoint-lives.md has
-// the argument.
+// Each look takes a numbered ticket, but for a writer's. A ticket that no writer holds is "silent":
+// it may be that of a process which has yet to put, or never will as its life is over.
+// journal/checkpoint-lives.md has the argument.
 namespace holdfast::core {
 
 // A place in the order of looks and first puts.
@@ -42,7 +44,7 @@ struct ResumeLook {
   Moment at;
   bool follows_another = false;  // Its process has looked before, perhaps in an earlier life.
   std::optional<StepId> base;    // Nothing if it has not called `latest`.
-  std::optional<Epoch> view;     // If this was a rank's first look.
+  std::optional<Epoch> view;     // Of a rank.
   HOLDFAST_FIELDS(at, follows_another, base, view)
 };
 
@@ -52,18 +54,27 @@ struct PartWriter {
   Moment joined;  // Its first put.
   Owner owner;
   uint64_t restarts = 0;  // Of the job's ranks, at that put.
+  uint64_t barrier = 0;   // The first of the store's that it passed between the look and that put.
+  std::optional<GuestSeat> seat;  // At its last put, unless it has closed its store.
+  Moment last_put;
+  bool has_closed = false;
+  bool has_looked_again = false;    // Ever since it joined.
+  bool has_put_after_look = false;  // Since the last step became whole.
+  bool has_read_back = false;       // One of its parts, after a look that followed its last put.
   std::vector<uint32_t> parts;
   std::vector<bool> read_parts;  // Of the step that it first resumed from. It is not stored.
 
   [[nodiscard]] bool has_read(uint32_t part) const {
     return part < read_parts.size() && read_parts[part];
   }
-  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, parts)
+  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, barrier, seat, last_put, has_closed,
+                  has_looked_again, has_put_after_look, has_read_back, parts)
 };
 
 class PartWriters {
  public:
   using Handles = std::vector<uint64_t>;  // Sorted.
+  using HasDead = absl::FunctionRef<bool(const Handles&)>;
 
   [[nodiscard]] const PartWriter* find(uint64_t handle) const;
   [[nodiscard]] const PartWriter* writer_of(uint32_t part) const;
@@ -79,34 +90,49 @@ class PartWriters {
   // Whether a handle that is no writer, and looked then, has been replaced.
   [[nodiscard]] bool is_outdated(Moment look) const { return look <= floor_; }
   [[nodiscard]] bool has_silent_look(uint64_t tickets) const;
-  [[nodiscard]] bool has_dead(const Crew& crew) const;
-  [[nodiscard]] bool has_ranks() const;
+  // The same, but for the tickets in `freed`.
+  [[nodiscard]] bool has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const;
+  [[nodiscard]] bool has_put_after_look() const;
+  // Whether all are ranks that looked in that view, and before any had put.
+  [[nodiscard]] bool have_looked_in(Epoch view) const;
   [[nodiscard]] bool resumed_apart_from(const ResumeLook& look) const;
 
   // Those that must go before `newcomer` may write `part`. Nothing if it is the one to go.
   [[nodiscard]] std::optional<Handles> in_the_way(const PartWriter& newcomer, uint32_t part) const;
   // Those that may be of an earlier life than the others. Ask once every part has a writer.
   // A writer that `has_looked_again` since its put may be its own successor.
-  [[nodiscard]] Handles doubted(const Crew& crew, bool has_looked_again, uint64_t tickets) const;
+  [[nodiscard]] Handles doubted(HasDead has_dead, bool has_looked_again, uint64_t tickets) const;
   // The same for those that had put before another looked. It may be asked at any time.
-  [[nodiscard]] Handles overtaken(const Crew& crew) const;
+  [[nodiscard]] Handles overtaken(HasDead has_dead) const;
+  // The same if one may have gone back since its put, in a life that left no silent ticket. That
+  // doubt ends if it goes on to put.
+  [[nodiscard]] Handles awaited() const;
+  // Those that resumed from another save than the last to look did, if more handles have looked
+  // than one life has.
+  [[nodiscard]] Handles left_behind(uint32_t parts, uint64_t tickets) const;
 
   void add(const PartWriter& newcomer, uint32_t part);
   void remove(const Handles& handles, uint32_t parts);
   void outdate(Moment look);
-  void establish();
   // For the ticket of a look that has been repeated. False if there is nothing to note.
   bool withdraw(uint64_t ticket);
+  // These return the same. The first is for a guest that closes its store.
+  bool note_closing(uint64_t ticket, uint64_t guest_name);
+  bool note_look(uint64_t handle);  // Of a handle that has put.
+  bool note_read_back(uint64_t handle);
+  void note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look);
+  void note_whole_step();
 
   HOLDFAST_FIELDS(writers_, are_established_, floor_, settled_, ended_looks_, ended_puts_, tickets_,
-                  joins_, withdrawn_)
+                  joins_, withdrawn_, closed_, has_unseen_, do_writers_poll_, established_size_)
 
  private:
   class SilentTickets;
 
   // No handle of this writer's life looked before the result.
   [[nodiscard]] Moment life_begins_after(const PartWriter& writer) const;
-  [[nodiscard]] bool are_calm_ranks(const Crew& crew) const;
+  [[nodiscard]] bool have_met() const;
+  PartWriter* find_own(uint64_t handle);
 
   std::vector<PartWriter> writers_;  // By the moment of their looks.
   bool are_established_ = false;
@@ -119,6 +145,11 @@ class PartWriters {
   uint64_t tickets_ = 0;
   uint64_t joins_ = 0;
   std::vector<uint64_t> withdrawn_;
+  std::vector<uint64_t> closed_;  // The tickets of guests that closed without a get or a put.
+  // Whether a writer that has been replaced had looked again, which took no ticket.
+  bool has_unseen_ = false;
+  bool do_writers_poll_ = false;   // A step has become whole after a writer's look.
+  uint32_t established_size_ = 0;  // How many the last established writers were.
 };
 
 }  // namespace holdfast::core

@@ -1,26 +1,36 @@
-// Opening and reading checkpoints. checkpoints_put.cpp has the writing.
+// Opening, resuming and reading checkpoints. checkpoints_put.cpp has the writing.
 #include "recipes/checkpoints.h"
 
-#include <endian.h>
-
 #include <algorithm>
-#include <cstring>
 
 #include "recipes/hidden_keys.h"
 
 namespace holdfast::core {
 namespace {
 
-// A process that looks more often than this without a put takes no more tickets.
-constexpr uint32_t kMostLooksWithTicket = 2;
-
 uint32_t in_range(int64_t number, uint32_t least, uint32_t most, std::string_view what) {
   if (number >= least && number <= most) return static_cast<uint32_t>(number);
   throw std::invalid_argument(fmt::format("{} is {}; give {} to {}", what, number, least, most));
 }
 
-// For a write that only spares others a restart, so that a full store can still be read.
-bool unless_full(absl::FunctionRef<void()> write) {
+}  // namespace
+
+Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep)
+    : client_(client),
+      name_(std::move(name)),
+      parts_(in_range(parts, 1, kMostParts, "parts")),
+      keep_(in_range(keep, 0, kMostParts, "keep")) {
+  check_name(name_, "checkpoints");
+  const Record record = read();
+  if (may_write()) note_opened(record);
+}
+
+Checkpoints::~Checkpoints() {
+  if (may_write()) client_.idle_looks().note_gone(name_);
+  if (!has_joined_ && !is_refused_) client_.idle_looks().leave(name_, idle_);
+}
+
+bool Checkpoints::unless_full(absl::FunctionRef<void()> write) {
   try {
     write();
     return true;
@@ -30,33 +40,10 @@ bool unless_full(absl::FunctionRef<void()> write) {
   }
 }
 
-void withdraw_ticket(Client& client, const std::string& name, uint64_t ticket) {
-  SharedRecord<CheckpointRecord> record(client, hidden_key(name, "steps"));
-  record.read();
-  unless_full([&] {
-    record.update([&](CheckpointRecord& state) { return state.writers.withdraw(ticket); });
-  });
-}
-
-}  // namespace
-
-void withdraw_idle_looks(Client& client, IdleLooks& looks) {
-  for (const auto& [name, ticket] : looks.take_held()) withdraw_ticket(client, name, ticket);
-}
-
-Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep)
-    : client_(client),
-      name_(std::move(name)),
-      parts_(in_range(parts, 1, kMostParts, "parts")),
-      keep_(in_range(keep, 0, kMostParts, "keep")) {
-  check_name(name_, "checkpoints");
-  const Record record = read();
-  // For a handle that puts without a call of `latest`, opening is its look.
-  if (keep_ > 0 && !client_.is_snapshot()) look_.at = record->writers.after(read_tickets());
-}
-
-Checkpoints::~Checkpoints() {
-  if (!has_joined_ && !is_refused_) client_.idle_looks().leave(name_, idle_);
+void Checkpoints::check_may_write() const {
+  if (may_write()) return;
+  throw std::invalid_argument(
+      "checkpoints that are opened with keep 0, or in a snapshot, can only be read");
 }
 
 Checkpoints::Record Checkpoints::read() {
@@ -68,13 +55,6 @@ Checkpoints::Record Checkpoints::read() {
   return record;
 }
 
-uint64_t Checkpoints::read_tickets() {
-  const Value counter = client_.get(hidden_key(name_, "looks")).value;
-  uint64_t count = 0;
-  if (counter.size() == sizeof count) std::memcpy(&count, counter.bytes().data(), sizeof count);
-  return le64toh(count);
-}
-
 uint32_t Checkpoints::checked(int64_t part) const {
   if (part >= 0 && part < parts_) return static_cast<uint32_t>(part);
   throw std::invalid_argument(fmt::format("the part is {}; give 0 to {}", part, parts_ - 1));
@@ -84,11 +64,41 @@ std::string Checkpoints::key_of(StepId id, uint32_t part) const {
   return hidden_key(name_, fmt::format("part/{}/{}/{}", id.save, id.number, part));
 }
 
+// One write ends the earlier lives and fixes the step. So no put of theirs can come between the
+// calls of two of this life's processes.
+std::optional<int64_t> Checkpoints::resume(int64_t life) {
+  check_may_write();
+  if (life < 0) throw std::invalid_argument(fmt::format("the life is {}; give 0 or more", life));
+  const std::scoped_lock lock(mutex_);
+  Record record = read();
+  drop_broken_steps(record);
+  const NamedLife next{life, client_.crew()->job(), *losses_, client_.random()};
+  record.update([&](CheckpointRecord& state) {
+    if (state.is_named_in(next.job) && state.life->losses >= next.losses &&
+        state.life->number >= life) {
+      return false;
+    }
+    state.begin(next);
+    return true;
+  });
+  const NamedLife present = *record->life;
+  if (present.number != life || (present.base.save != 0 && record->find(present.base) == nullptr)) {
+    throw CallFailed({Status::kConflict},
+                     fmt::format("the checkpoints {:?} cannot resume life {}, as life {} has gone "
+                                 "further; give each start of the model a higher number",
+                                 name_, life, present.number));
+  }
+  if (std::exchange(life_, present.id) != present.id) resume_as({}, nullptr);
+  is_refused_ = false;
+  erase_dropped(record);
+  return present.base.save != 0 ? std::optional(present.base.number) : std::nullopt;
+}
+
 std::optional<int64_t> Checkpoints::latest() {
   const std::scoped_lock lock(mutex_);
   Record record = read();
   const StepId base = newest_intact(record);
-  if (keep_ > 0 && !client_.is_snapshot()) look(record, base);
+  if (may_write() && life_ == 0 && !record->is_named_in(client_.crew()->job())) look(record, base);
   return base.save != 0 ? std::optional(base.number) : std::nullopt;
 }
 
@@ -133,56 +143,11 @@ bool Checkpoints::has_all_parts(const SavedStep& step) {
   return true;
 }
 
-void Checkpoints::look(Record& record, StepId base) {
-  if (has_joined_ && !is_refused_) {
-    give_back_ticket();
-    const uint64_t mark = client_.last_barrier();
-    const auto write_marks = [&](uint64_t with) {
-      record.update([&](CheckpointRecord& state) { return state.mark_stale(handle_, with); });
-    };
-    if (!unless_full([&] { write_marks(mark); })) write_marks(1);  // That takes no room.
-    revisit_ = {{record->writers.after(read_tickets()), true, base}, mark};
-    read_parts_.clear();
-    return;
-  }
-  if (is_refused_) idle_ = {};
-  const bool is_first = client_.idle_looks().take_over(name_, idle_);
-  ResumeLook look{.follows_another = idle_.count > 0 || is_refused_, .base = base};
-  if (idle_.count >= kMostLooksWithTicket || !unless_full([&] { look.at = take_ticket(record); })) {
-    look.at = record->writers.after(read_tickets());
-  }
-  // Without a new ticket this process keeps its last, as it may yet turn out to be a successor.
-  if (look.at.has_ticket()) {
-    client_.idle_looks().hold(name_, look.at.tickets());
-    if (idle_.ticket != 0) withdraw_ticket(client_, name_, idle_.ticket);
-    idle_.ticket = look.at.tickets();
-  }
-  if (is_first && client_.member()) look.view = client_.crew()->epoch();
-  idle_.count = std::min(idle_.count + 1, kMostLooksWithTicket);
-  resume_as(look);
-}
-
-Moment Checkpoints::take_ticket(const Record& record) {
-  const uint64_t taken = record->writers.tickets();
-  for (uint64_t amount = 1;;) {
-    const auto ticket = static_cast<uint64_t>(
-        client_.run({Op::kAdd, hidden_key(name_, "looks"), {}, amount}).number);
-    if (ticket > taken) return Moment::of_ticket(ticket);
-    amount = taken + 1 - ticket;  // A reset has emptied the counter.
-  }
-}
-
-// For a writer's look that has turned out not to be a plain resume.
-void Checkpoints::give_back_ticket() {
-  if (!revisit_ || !revisit_->look.at.has_ticket()) return;
-  withdraw_ticket(client_, name_, revisit_->look.at.tickets());
-  ++revisit_->look.at.half_tickets;
-}
-
-void Checkpoints::resume_as(const ResumeLook& look) {
+void Checkpoints::resume_as(const ResumeLook& look, Client::NextBarrier next_barrier) {
   look_ = look;
+  next_barrier_ = std::move(next_barrier);
   handle_ = client_.random();
-  has_joined_ = is_refused_ = false;
+  has_joined_ = is_refused_ = follows_look_ = false;
   read_parts_.clear();
   revisit_.reset();
   highest_put_.clear();
@@ -192,45 +157,23 @@ Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
   const uint32_t index = checked(part);
   // The step may be dropped, or saved again, between the two reads.
   for (StepId tried;;) {
-    const Record record = read();
-    const SavedStep* found = record->whole(step);
-    if (found == nullptr) return 0;
-    if (found->id == tried) {
+    Record record = read();
+    if (record->whole(step) == nullptr) return 0;
+    const SavedStep found = *record->whole(step);
+    if (found.id == tried) {
       throw_missing(fmt::format("part {} of step {} of the checkpoints {:?}", part, step, name_));
     }
-    tried = found->id;
+    tried = found.id;
     try {
       const Version version =
-          get_array(client_, key_of({step, found->save_of(index)}, index), array);
+          get_array(client_, key_of({step, found.save_of(index)}, index), array);
       if (version == 0) continue;
-      note_read(record, *found, index);
+      note_read(record, found, index);
       return version;
     } catch (const CallFailed& failed) {
       if (!failed.outcome.is_lost || read()->find(tried) != nullptr) throw;
     }
   }
-}
-
-// What a handle has read is what it resumes from.
-void Checkpoints::note_read(const Record& record, const SavedStep& step, uint32_t part) {
-  const std::scoped_lock lock(mutex_);
-  std::optional<StepId>& base = revisit_ ? revisit_->look.base : look_.base;
-  if (revisit_) {
-    (highest_put_.contains(part) ? revisit_->has_read_own_part : revisit_->has_read_other_part) =
-        true;
-  }
-  // A survivor that resumes beside a newcomer takes a ticket, in case it dies before its put.
-  if (revisit_ && revisit_->has_read_other_part) {
-    give_back_ticket();
-  } else if (revisit_ && !revisit_->look.at.has_ticket() && record->writers.are_established() &&
-             record->writers.has_silent_look(read_tickets())) {
-    unless_full([&] { revisit_->look.at = take_ticket(record); });
-  }
-  if (!base || base->save == 0 || base->number != step.id.number) return;
-  // Parts of two saves agree with no other handle.
-  base->save = !read_parts_.empty() && base->save != step.id.save ? client_.random() : step.id.save;
-  read_parts_.resize(parts_);
-  read_parts_[part] = true;
 }
 
 }  // namespace holdfast::core

@@ -8,9 +8,6 @@ namespace {
 
 constexpr size_t kMostFailedPuts = 2 * size_t{Checkpoints::kMostParts};
 
-constexpr std::string_view kReplaced = "another process has restarted the model";
-constexpr std::string_view kResumedApart = "the model's processes resumed from different steps";
-
 size_t hash_of_elements(std::string_view elements) {
   return std::hash<std::string_view>()(elements);
 }
@@ -20,10 +17,7 @@ size_t hash_of_elements(std::string_view elements) {
 void Checkpoints::put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements) {
   const uint32_t index = checked(part);
   const std::string_view bytes(elements, shape.bytes());
-  if (keep_ == 0 || client_.is_snapshot()) {
-    throw std::invalid_argument(
-        "checkpoints that are opened with keep 0, or in a snapshot, can only be read");
-  }
+  check_may_write();
   if (has_saved_before(step, index, bytes)) return;
   StepId id;
   try {
@@ -71,15 +65,17 @@ void Checkpoints::save(int64_t step, uint32_t part, const ArrayShape& shape, con
     Record record = read();  // Under the lock, or it could lack what another thread has just done.
     id = announce(record, step, part);
     const uint64_t handle = handle_;
+    const bool follows_look = follows_look_;
     lock.unlock();
     const std::string key = key_of(id, part);
     put_array(client_, key, shape, elements);
-    const bool is_stored = note_stored(record, handle, id, part);
+    const bool is_stored = note_stored(record, handle, id, part, follows_look);
     // Whoever dropped the save may have erased its parts before this one was stored.
     if (!is_stored) erase_arrays(client_, {&key, 1});
     erase_dropped(record);
     lock.lock();
     if (is_stored) return note_put(step, part);
+    check_life(*record, part);
     if (record->writers.find(handle) == nullptr) refuse(kReplaced);
   }
 }
@@ -87,23 +83,28 @@ void Checkpoints::save(int64_t step, uint32_t part, const ArrayShape& shape, con
 void Checkpoints::note_put(int64_t step, uint32_t part) {
   int64_t& highest = highest_put_.try_emplace(part, step).first->second;
   highest = std::max(highest, step);
+  follows_look_ = false;
 }
 
 // Makes this handle the part's writer. Lists the save before any part of it is stored, so that it
 // can be erased whoever dies.
 StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
-  if (is_refused_) refuse(kReplaced);
+  check_life(*record, part);
+  if (is_refused_ && life_ == 0) refuse(kReplaced);
   if (revisit_) judge_revisit(record, step, part);
   if (!losses_) losses_ = client_.crew()->losses();
-  client_.idle_looks().hold(name_, 0);
+  if (life_ == 0 && (parts_ > 1 || idle_.ticket != 0)) client_.idle_looks().hold(name_, 0);
   // A part that is put again before its step is whole takes the place of the first.
   record.update([&](CheckpointRecord& state) {
     return writes(state, part) && state.drop_unfinished_part(step, part, client_.random());
   });
   while (!writes(*record, part) || record->lacking(step, part) == nullptr) {
+    check_life(*record, part);
     if (is_replaced(*record)) refuse(kReplaced);
     std::optional<PartWriter> newcomer;
-    if (!writes(*record, part)) {
+    if (life_ != 0) {
+      newcomer = {.handle = handle_, .owner = client_.self()};
+    } else if (!writes(*record, part)) {
       revoke_if_mixed(record, step, part);
       newcomer = as_newcomer(record);
       if (!clear_way(record, *newcomer, part)) continue;
@@ -111,31 +112,27 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
     record.update([&](CheckpointRecord& state) { return enter(state, newcomer, step, part); });
   }
   has_joined_ = true;
-  // They stay the writers of their parts. Otherwise the next life could fill the gaps of this one.
-  if (record->writers.resumed_apart_from(record->writers.find(handle_)->look))
-    refuse(kResumedApart);
-  return record->lacking(step, part)->id;
+  const StepId id = record->lacking(step, part)->id;
+  if (life_ == 0) check_bases(record);
+  return id;
 }
 
-// A restart in a model's first step can pass for a slow starter, if it begins with the parts that
-// the last life had left. It shows when it goes on to put one that the last life had put.
-void Checkpoints::revoke_if_mixed(Record& record, int64_t step, uint32_t part) {
-  record.update([&](CheckpointRecord& state) {
-    const PartWriter* rival = state.writers.writer_of(part);
-    const SavedStep* whole = state.whole(step);
-    if (whole == nullptr || rival == nullptr || rival->joined >= look_.at ||
-        state.writers.find(handle_) == nullptr || !state.writers.are_established() ||
-        std::ranges::count_if(state.steps, &SavedStep::is_whole) > 1 || look_.base != StepId{}) {
-      return false;
-    }
-    SavedStep& mixed = *state.find(whole->id);
-    mixed.is_whole = false;
-    for (uint32_t index = 0; index < parts_; ++index) {
-      if (mixed.find(index) == nullptr) mixed.parts.push_back({index});
-    }
-    state.replace(state.writers.joined_before(look_.at), client_.random());
-    return true;
-  });
+// Once a life has a name, no other handle may write.
+void Checkpoints::check_life(const CheckpointRecord& state, uint32_t part) {
+  if (life_ == 0) {
+    if (!state.life || !state.is_named_in(client_.crew()->job())) return;
+    refuse(fmt::format("the model is in its life {}, and this handle has not called resume()",
+                       state.life->number));
+  }
+  if (!state.life || state.life->id != life_) {
+    refuse("its life of the model is over; to join the present one, call resume() with its number");
+  }
+  if (state.writers.writer_of(part) != nullptr && !writes(state, part)) {
+    refuse(
+        fmt::format("another handle puts part {} in life {}; give each start of the model a "
+                    "higher number",
+                    part, state.life->number));
+  }
 }
 
 bool Checkpoints::writes(const CheckpointRecord& state, uint32_t part) const {
@@ -150,9 +147,14 @@ bool Checkpoints::is_replaced(const CheckpointRecord& state) const {
 // Returns false if there is nothing to add, or if something is in the way again.
 bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newcomer, int64_t step,
                         uint32_t part) {
+  check_life(state, part);
   const bool joins = !writes(state, part);
   if (joins) {
-    if (!newcomer || is_replaced(state) || !state.admits(*newcomer, part)) return false;
+    if (!newcomer || is_replaced(state)) return false;
+    if (life_ == 0) {
+      if (!state.admits(*newcomer, part)) return false;
+      state.life.reset();  // Of the job that saved a snapshot.
+    }
     newcomer->joined = state.writers.after(newcomer->joined.tickets());
     state.writers.add(*newcomer, part);
     if (!look_.at.has_ticket() && idle_.ticket != 0) state.writers.withdraw(idle_.ticket);
@@ -163,103 +165,46 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
   return true;
 }
 
-// A writer may poll `latest`, or call it to resume as a survivor of a restart. It has polled if it
-// goes on beyond a step that was not whole, and has resumed if it puts such a step again. So it has
-// if another put this step before a barrier that both have passed since their looks, or if it read
-// its own parts and no others while there is a sign of a restart. If it read others too, it may
-// have done either, and the life ends.
-void Checkpoints::judge_revisit(Record& record, int64_t step, uint32_t part) {
-  const Revisit revisit = *revisit_;
-  const StepId base = revisit.look.base.value();
-  const auto highest = highest_put_.find(part);
-  if (highest != highest_put_.end() && (base.save == 0 || highest->second > base.number)) {
-    if (step > highest->second) {
-      give_back_ticket();
-      return revisit_.reset();
-    }
-    if (base.save == 0 || step > base.number) return resume_as(revisit.look);
-  }
-  const bool has_met = client_.last_barrier() != revisit.last_barrier;
-  if (has_met && (record->has_stale_part(step, revisit.last_barrier) ||
-                  (revisit.has_read_own_part && is_replaced(*record)))) {
-    return resume_as(revisit.look);
-  }
-  if (revisit.has_read_own_part) {
-    const PartWriters& writers = record->writers;
-    const bool has_rival =
-        writers.are_established() && (writers.has_silent_look(read_tickets()) ||
-                                      (writers.has_ranks() && writers.has_dead(*client_.crew())));
-    const bool is_out = is_replaced(*record);
-    if (!revisit.has_read_other_part && (has_rival || is_out || record->has_stale_parts())) {
-      return resume_as(revisit.look);
-    }
-    if (has_rival && !is_out && writers.all().size() > 1) {
-      end_life(record);
-      refuse(kReplaced);
-    }
-  }
-  revisit_.reset();
-}
-
-PartWriter Checkpoints::as_newcomer(const Record& record) {
-  PartWriter self{handle_, look_, record->writers.after(read_tickets()), client_.self(),
-                  client_.crew()->restarts()};
-  if (!look_.follows_another && !has_joined_) self.read_parts = read_parts_;
-  return self;
-}
-
-// Removes what keeps the newcomer from joining, and erases it. That is a write of its own, as it
-// needs no room and makes some. Returns whether there was nothing to remove.
-bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t part) {
-  bool is_refused = false;
-  const bool has_removed = record.update([&](CheckpointRecord& state) {
-    is_refused = false;
-    if (state.admits(newcomer, part)) return false;
-    const std::optional<PartWriters::Handles> earlier = state.writers.in_the_way(newcomer, part);
-    if (!earlier) {
-      is_refused = true;
-      return false;
-    }
-    if (!earlier->empty()) {
-      state.replace(*earlier, client_.random());
-    } else {
-      state.drop_stale_parts(client_.random());
-    }
-    return true;
-  });
-  if (is_refused) refuse(kReplaced);
-  erase_dropped(record);
-  return !has_removed;
-}
-
 // Returns false if the save no longer takes the part.
-bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32_t part) {
+bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32_t part,
+                              bool follows_look) {
+  const std::optional<GuestSeat> seat = record->life || parts_ == 1 ? std::nullopt : client_.seat();
   bool is_stored = false;
-  record.read();
-  record.update([&](CheckpointRecord& state) {
+  bool must_wait = false;
+  uint32_t waits = 0;
+  const auto note = [&](CheckpointRecord& state) {
     SavedStep* step = state.find(id);
+    must_wait = false;
     is_stored = state.holder_of(id, part) != nullptr;  // By another thread.
     if (is_stored || step == nullptr || step->is_whole || step->find(part) != nullptr ||
         state.writers.find(handle) == nullptr) {
       return false;
     }
     step->parts.push_back({part});
+    state.writers.note_put(handle, seat, follows_look);
     is_stored = true;
     if (step->parts.size() < parts_) return true;
     if (!survived_resets(*step)) {
       state.drop(id);  // Made whole, it would push out a step that can be read.
       return true;
     }
-    const PartWriters::Handles doubted = doubted_in(state);
-    if (doubted.empty()) {
+    const Doubt doubt = state.life ? Doubt{} : doubt_in(state);
+    must_wait = doubt.may_pass && waits < kMostWaits;
+    if (must_wait) return false;
+    if (doubt.writers.empty()) {
       state.make_whole(id, keep_);
     } else {
-      state.replace(doubted, client_.random());
-      is_stored = !std::ranges::binary_search(doubted, handle);
+      state.replace(doubt.writers, client_.random());
+      is_stored = !std::ranges::binary_search(doubt.writers, handle);
     }
     return true;
-  });
-  return is_stored;
+  };
+  while (true) {
+    record.read();
+    record.update(note);
+    if (!must_wait) return is_stored;
+    client_.sleep(milliseconds(1 << waits++));
+  }
 }
 
 bool Checkpoints::survived_resets(SavedStep& step) {
@@ -273,42 +218,14 @@ bool Checkpoints::survived_resets(SavedStep& step) {
   return has_all_parts(step);
 }
 
-// Established writers are doubted only if one is dead and its successor may have resumed already.
-PartWriters::Handles Checkpoints::doubted_in(const CheckpointRecord& state) {
-  const PartWriters& writers = state.writers;
-  if (writers.all().size() == 1) return {};
-  if (!writers.are_established()) {
-    return writers.doubted(*client_.crew(), state.has_stale_parts(), read_tickets());
-  }
-  const bool is_over = writers.has_ranks() && writers.has_dead(*client_.crew()) &&
-                       writers.has_silent_look(read_tickets());
-  return is_over ? writers.all() : PartWriters::Handles{};
-}
-
 // Steps that can never be whole may be what fills the store. Returns whether there were any.
 bool Checkpoints::make_room() {
   const std::scoped_lock lock(mutex_);
   Record record = read();
-  const PartWriter self = as_newcomer(record);
-  record.update([&](CheckpointRecord& state) {
-    if (state.writers.are_established()) return false;
-    PartWriters with_self = state.writers;
-    if (with_self.find(handle_) == nullptr) with_self.add(self, 0);
-    const PartWriters::Handles earlier = with_self.overtaken(*client_.crew());
-    if (!earlier.empty()) state.replace(earlier, client_.random());
-    return !earlier.empty();
-  });
+  if (life_ == 0) replace_overtaken(record);
   if (record->dropped.empty()) return false;
   erase_dropped(record);
   return true;
-}
-
-void Checkpoints::end_life(Record& record) {
-  record.update([&](CheckpointRecord& state) {
-    if (state.writers.find(handle_) == nullptr) return false;
-    state.replace(state.writers.all(), client_.random());
-    return true;
-  });
 }
 
 void Checkpoints::erase_dropped(Record& record) {
@@ -333,9 +250,7 @@ void Checkpoints::refuse(std::string_view cause) {
   is_refused_ = true;
   throw CallFailed(
       {Status::kConflict},
-      fmt::format("this part of the checkpoints {:?} was not saved, as {}; to join in, resume from "
-                  "the step that latest() gives. Processes that only read must open with keep 0",
-                  name_, cause));
+      fmt::format("this part of the checkpoints {:?} was not saved, as {}", name_, cause));
 }
 
 }  // namespace holdfast::core

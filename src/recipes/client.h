@@ -69,6 +69,11 @@ class Client {
   [[nodiscard]] virtual bool is_guest() const = 0;
   virtual Time now() = 0;
   virtual uint64_t random() = 0;  // Not 0, and unlike that of any other process.
+  // Only a guest has a name and a seat.
+  [[nodiscard]] virtual uint64_t guest_name() const { return 0; }
+  virtual std::optional<GuestSeat> seat() { return std::nullopt; }
+  // Whether any of their gateways says that the guest is connected no more.
+  virtual bool has_any_left(std::span<const GuestSeat> /*seats*/) { return false; }
 
   // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
   // `fate` is filled in even if this throws.
@@ -100,7 +105,10 @@ class Client {
   }
   // Names the barrier that this process passed last. It is never 0.
   [[nodiscard]] uint64_t last_barrier() const { return last_barrier_; }
-  void note_barrier(std::string_view name) { last_barrier_ = hash_of(name) | 2; }
+  // Holds 0 until this process passes a barrier, and then names that if it was among the arrived.
+  using NextBarrier = std::shared_ptr<std::atomic<uint64_t>>;
+  NextBarrier next_barrier();
+  void note_barrier(std::string_view name, bool was_in_time);
   IdleLooks& idle_looks() { return idle_looks_; }
 
  private:
@@ -117,6 +125,8 @@ class Client {
   IdleLooks idle_looks_;
   std::atomic<uint64_t> last_barrier_ = 1;
   std::array<CallMutex, 16> key_mutexes_;
+  std::mutex barrier_mutex_;
+  NextBarrier next_barrier_;
 };
 
 inline constexpr size_t kSmallCallWindow = 1024;

@@ -16,6 +16,13 @@ struct Owner {
   HOLDFAST_FIELDS(job, is_rank, member)
 };
 
+// Where a guest is connected, and under which name. No view says whether a guest lives.
+struct GuestSeat {
+  Member gateway;
+  uint64_t name = 0;
+  HOLDFAST_FIELDS(gateway, name)
+};
+
 // What one view says about who still works.
 class Crew {
  public:

@@ -2,8 +2,11 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <utility>
+
+#include "recipes/call_mutex.h"
 
 namespace holdfast::core {
 
@@ -17,13 +20,11 @@ struct IdleLook {
 // new handle each time is still one reader. Thread-safe.
 class IdleLooks {
  public:
-  // Returns whether this is the process's first look at the name.
-  bool take_over(const std::string& name, IdleLook& into) {
+  void take_over(const std::string& name, IdleLook& into) {
     const std::scoped_lock lock(mutex_);
-    if (by_name_.size() >= kMostNames && !by_name_.contains(name)) return false;
-    const auto [entry, is_first] = by_name_.try_emplace(name);
-    if (into.count == 0) into = std::exchange(entry->second, {});
-    return is_first;
+    if (by_name_.size() >= kMostNames && !by_name_.contains(name)) return;
+    IdleLook& left = by_name_[name];
+    if (into.count == 0) into = std::exchange(left, {});
   }
 
   void leave(const std::string& name, IdleLook look) {
@@ -32,24 +33,73 @@ class IdleLooks {
     if (entry != by_name_.end() && look.count > entry->second.count) entry->second = look;
   }
 
-  // The last ticket for each name on which this process has not gone on to put. 0 forgets it.
+  // The last ticket for each name on which this process has not gone on to put, or else 0.
   void hold(const std::string& name, uint64_t ticket) {
     const std::scoped_lock lock(mutex_);
-    held_.erase(name);
-    if (ticket != 0 && by_name_.contains(name)) held_[name] = ticket;
+    if (held_.size() < kMostNames || held_.contains(name)) held_[name] = ticket;
   }
 
+  // This process may be one of the model's, even if it closes its store.
+  void note_read(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    if (held_.contains(name)) read_.insert(name);
+  }
+
+  uint64_t held(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = held_.find(name);
+    return found != held_.end() ? found->second : 0;
+  }
+
+  // For the calls that say whether this process has a handle.
+  CallMutex& freeing() { return freeing_; }
+
+  // The ticket that is on record as that of a freed handle, or 0.
+  uint64_t freed(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = freed_.find(name);
+    return found != freed_.end() ? found->second : 0;
+  }
+
+  void set_freed(const std::string& name, uint64_t ticket) {
+    const std::scoped_lock lock(mutex_);
+    freed_.erase(name);
+    if (ticket != 0) freed_[name] = ticket;
+  }
+
+  // Counts the process's handles that may put.
+  void note_opened(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    ++handles_[name];
+  }
+
+  void note_gone(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    if (--handles_[name] == 0) handles_.erase(name);
+  }
+
+  [[nodiscard]] bool has_one_handle(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    return handles_[name] == 1;
+  }
+
+  // The ticket is 0 where this process has read a part.
   std::map<std::string, uint64_t> take_held() {
     const std::scoped_lock lock(mutex_);
+    for (const std::string& name : std::exchange(read_, {})) held_[name] = 0;
     return std::exchange(held_, {});
   }
 
  private:
   static constexpr size_t kMostNames = 65536;
 
+  CallMutex freeing_;
   std::mutex mutex_;
   std::map<std::string, IdleLook> by_name_;
   std::map<std::string, uint64_t> held_;
+  std::set<std::string> read_;
+  std::map<std::string, uint64_t> freed_;
+  std::map<std::string, size_t> handles_;
 };
 
 }  // namespace holdfast::core

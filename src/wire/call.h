@@ -44,6 +44,9 @@ enum class Op : uint8_t {
   kView,    // The ViewImage that this rank holds.
   kHome,    // The rank that a guest had best use; see guest/home_rank.h.
   kLocate,  // The Location of `key`.
+  // With `target` kOwnGateway, a guest takes the name in `argument`, and learns its gateway's
+  // Member. Otherwise kNotFound unless a guest of that name is connected to rank `target`.
+  kGuest,
   // Membership.
   kJoin,     // `value` is a Join; see Joins for the answer.
   kRecover,  // `value` is a Recovery; returns once a view includes it.
@@ -60,6 +63,7 @@ enum class Op : uint8_t {
 };
 
 inline constexpr uint64_t kAfterError = 1;
+inline constexpr uint32_t kOwnGateway = UINT32_MAX;
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }
 constexpr bool is_of_cut(Op op) { return op == Op::kCut || op == Op::kCheckCut; }

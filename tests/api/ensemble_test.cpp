@@ -46,12 +46,14 @@ TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   std::atomic<int> finished = 0;
   on_all_ranks([&](Store& store) {
     Checkpoints saved = store.checkpoints("model", store.size()).value();
+    EXPECT_EQ(saved.resume(1).status(), Status::kNotFound);
     Ledger ledger = store.ledger("tasks", 500).value();
     for (Claim& task : ledger) finished += task.finish(std::to_string(task.index())).value();
     const std::array part{store.rank()};
     EXPECT_TRUE(saved.put(3, store.rank(), ArrayView(part)));
     EXPECT_THAT(store.barrier("saved").value(), ElementsAre(0, 1, 2, 3));
     EXPECT_EQ(saved.latest().number(), 3);
+    EXPECT_EQ(saved.resume(2).number(), 3);
     EXPECT_THAT(saved.get<int>(3, 2)->elements(), ElementsAre(2));
     EXPECT_EQ(ledger.result(499).value(), "499");
   });

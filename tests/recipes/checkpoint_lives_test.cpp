@@ -13,6 +13,9 @@
 namespace holdfast::core {
 namespace {
 
+// What a process reads of the step that it has looked at.
+enum class Reads : uint8_t { kOwnParts, kNothing, kHalo, kAll };
+
 struct Cast {
   // For each life, who writes each part. A process that is in two lives survives the restart.
   std::vector<std::vector<uint32_t>> lives;
@@ -21,6 +24,14 @@ struct Cast {
   bool are_ranks = false;
   bool has_start = true;  // Whether the first life begins with a whole step of its own.
   bool reopens = false;   // Whether a survivor resumes through a new handle.
+  // The rest depart from the recipe that starts with `latest`.
+  bool names_lives = false;
+  bool has_barrier = true;
+  bool are_killed = false;   // Else a process that is replaced may go on.
+  bool turns_order = false;  // Every other life puts its parts in reverse.
+  Reads reads = Reads::kOwnParts;
+  std::optional<Reads> writers_poll;  // After each step.
+  bool poller_keeps_handle = false;
 };
 
 class Play {
@@ -31,16 +42,7 @@ class Play {
         reader_(job_, parts_, {}, 0),
         poller_(job_, parts_),
         polls_left_(cast.polls) {
-    for (const auto& writers : cast.lives) {
-      const uint32_t life = roles_.empty() ? 1 : roles_.back().life + 1;
-      for (const uint32_t actor : std::set(writers.begin(), writers.end())) {
-        while (actors_.size() <= actor) add_actor();
-        Role& role = roles_.emplace_back(Role{life, actor});
-        for (uint32_t part = 0; part < parts_; ++part) {
-          if (writers[part] == actor) role.parts.push_back(part);
-        }
-      }
-    }
+    for (const auto& writers : cast.lives) add_life(writers);
     if (!cast.has_start) return;
     for (Role& role : roles_) {
       if (role.life == 1) look(role);
@@ -66,7 +68,7 @@ class Play {
       --polls_left_;
       story += " poll";
       poller_.latest();
-      poller_.free_handle();
+      if (!cast_.poller_keeps_handle) poller_.free_handle();
     } else if (Role& role = roles_[choice]; role.has_looked) {
       put(role);
     } else {
@@ -79,28 +81,19 @@ class Play {
   FakeProcess& process_of(size_t choice) {
     return choice == roles_.size() ? poller_.process : actors_[roles_[choice].actor].process;
   }
+  [[nodiscard]] bool is_dead(size_t choice) const { return dead_.contains(roles_[choice].actor); }
   [[nodiscard]] bool is_put(size_t choice) const {
     return choice < roles_.size() && roles_[choice].has_looked;
   }
 
   // New processes that follow the manual get on, whatever has happened.
   void check_progress() {
-    // A life whose processes resumed from an older step may cost the next one a refusal.
-    if (std::ranges::any_of(roles_, [&](const Role& role) {
-          return role.puts > 0 && role.base < latest_ && role.life > newest_saver_;
-        })) {
-      ModelProcess first(job_, parts_);
-      const int64_t from = first.latest();
-      for (uint32_t part = parts_; part-- > 0;) {
-        const Status status = first.put(from + 1, part, {98, from});
-        require(status == Status::kOk || status == Status::kConflict, "a new life fails");
-      }
-      const std::vector<int64_t> lives = reader_.lives_in(from + 1);
-      require(std::ranges::count(lives, 98) % parts_ == 0, "a refused life is mixed in");
-    }
     std::deque<ModelProcess> fresh;
     int64_t base = 0;
-    for (uint32_t part = 0; part < parts_; ++part) base = fresh.emplace_back(job_, parts_).latest();
+    for (uint32_t part = 0; part < parts_; ++part) {
+      ModelProcess& process = fresh.emplace_back(job_, parts_);
+      base = cast_.names_lives ? process.resume(99) : process.latest();
+    }
     for (int64_t step = base + 1; step <= base + 2; ++step) {
       for (uint32_t part = parts_; part-- > 0;) {
         require(fresh[part].put(step, part, {99, base}) == Status::kOk, "a new life is refused");
@@ -108,7 +101,9 @@ class Play {
       require(reader_.lives_in(step) == std::vector<int64_t>(parts_, 99),
               "a new life saves nothing");
     }
-    require(job_.keys_with("part/").size() == size_t{2} * parts_, "parts are left over");
+    // A put that is killed may just have stored a part for a save that had been erased.
+    const size_t stored = job_.keys_with("part/").size();
+    require(stored - size_t{2} * parts_ <= killed_puts_, "parts are left over");
   }
 
   std::string story;
@@ -127,6 +122,18 @@ class Play {
     int limit = 0;  // Steps beyond the cast's.
   };
 
+  void add_life(const std::vector<uint32_t>& writers) {
+    const uint32_t life = roles_.empty() ? 1 : roles_.back().life + 1;
+    for (const uint32_t actor : std::set(writers.begin(), writers.end())) {
+      while (actors_.size() <= actor) add_actor();
+      Role& role = roles_.emplace_back(Role{life, actor});
+      for (uint32_t part = 0; part < parts_; ++part) {
+        if (writers[part] == actor) role.parts.push_back(part);
+      }
+      if (cast_.turns_order && life % 2 == 0) std::ranges::reverse(role.parts);
+    }
+  }
+
   void add_actor() {
     const Rank rank{static_cast<uint32_t>(actors_.size())};
     actors_.emplace_back(job_, parts_,
@@ -134,47 +141,87 @@ class Play {
   }
 
   [[nodiscard]] bool can_act(const Role& role) const {
-    if (actors_busy_.contains(role.actor)) return false;
+    if (actors_busy_.contains(role.actor) || dead_.contains(role.actor)) return false;
+    const auto is_next = [&](const Role& other) {
+      return other.actor == role.actor && other.life > role.life && other.has_looked;
+    };
+    if (std::ranges::any_of(roles_, is_next)) return false;
     // A life that has yet to look when the next one does never gets past its barrier.
-    if (!role.has_looked) return role.life >= last_to_look_;
+    if (!role.has_looked) return cast_.names_lives || role.life >= last_to_look_;
     const auto holds_up = [&](const Role& other) {
-      return (other.life == role.life && !other.has_looked) ||
-             (other.actor == role.actor && other.life > role.life && other.has_looked);
+      return cast_.has_barrier && other.life == role.life && !other.has_looked;
     };
     return !role.is_refused && role.puts < (cast_.steps + role.limit) * role.parts.size() &&
            std::ranges::none_of(roles_, holds_up);
   }
 
-  void look(Role& role) {
-    // The restart's cause: a rank was silent for a while.
-    if (std::exchange(last_to_look_, role.life) != role.life && role.life > 1) {
+  // The cause of a restart: a rank was silent for a while, or the replaced processes were killed.
+  void begin_life(uint32_t life) {
+    last_to_look_ = life;
+    if (life > 1 && !cast_.are_killed) {
       job_.change_view({.silent = {Member{}}});
       job_.change_view({.resumed = {Member{}}});
     }
+    for (const Role& role : roles_) {
+      const bool goes_on = std::ranges::any_of(roles_, [&](const Role& other) {
+        return other.actor == role.actor && other.life >= life;
+      });
+      if (!cast_.are_killed || goes_on) continue;
+      if (!dead_.insert(role.actor).second) continue;
+      actors_[role.actor].process.die();
+      killed_puts_ += actors_busy_.count(role.actor);
+    }
+  }
+
+  void read(const Role& role, int64_t step, Reads reads) {
+    std::set<uint32_t> parts;
+    if (reads != Reads::kNothing) parts.insert(role.parts.begin(), role.parts.end());
+    if (reads == Reads::kHalo) parts.insert((*parts.rbegin() + 1) % parts_);
+    for (uint32_t part = 0; reads == Reads::kAll && part < parts_; ++part) parts.insert(part);
+    for (const uint32_t part : parts) actors_[role.actor].get(step, part);
+  }
+
+  void look(Role& role) {
+    if (role.life > last_to_look_) begin_life(role.life);
     ModelProcess& actor = actors_[role.actor];
     if (cast_.reopens) actor.free_handle();
-    role.base = actor.latest();
-    for (const uint32_t part : role.parts) actor.get(role.base, part);
+    role.is_refused = status_of([&] {
+                        role.base = cast_.names_lives ? actor.resume(role.life) : actor.latest();
+                      }) != Status::kOk;
     role.has_looked = true;
     story += fmt::format(" {}.{}:look={}", role.life, role.actor, role.base);
+    require(role.is_refused == (role.life < last_to_look_), "the wrong life may resume");
+    if (role.is_refused) return;
+    read(role, role.base, cast_.reads);
+    const bool agrees = bases_.try_emplace(role.life, role.base).first->second == role.base;
+    require(agrees || !cast_.names_lives, "one life is given two steps");
   }
 
   void put(Role& role) {
     const auto step = role.base + 1 + static_cast<int64_t>(role.puts / role.parts.size());
     const uint32_t part = role.parts[role.puts % role.parts.size()];
-    const bool is_replaced = role.life < newest_saver_;
+    const bool is_replaced = role.life < (cast_.names_lives ? last_to_look_ : newest_saver_);
     story += fmt::format(" {}.{}:put({},{})", role.life, role.actor, step, part);
     actors_busy_.insert(role.actor);
     Status status = Status::kUnknown;
     while (status == Status::kUnknown || status == Status::kUnavailable) {
+      if (dead_.contains(role.actor)) return;
       status = actors_[role.actor].put(step, part, {role.life, role.base});
     }
+    actors_[role.actor].process.before_call = nullptr;
+    if (++role.puts % role.parts.size() == 0 && cast_.writers_poll && status == Status::kOk) {
+      read(role, actors_[role.actor].latest(), *cast_.writers_poll);
+    }
     actors_busy_.erase(role.actor);
-    ++role.puts;
     role.is_refused = status == Status::kConflict;
     story += role.is_refused ? "=refused;" : ";";
-    require(role.is_refused || (status == Status::kOk && !is_replaced),
+    // One that has read its parts of the latest step back has done all that a survivor does.
+    const bool may_resume =
+        !cast_.names_lives && cast_.writers_poll.value_or(Reads::kNothing) != Reads::kNothing;
+    require(role.is_refused || (status == Status::kOk && (!is_replaced || may_resume)),
             "a replaced writer goes on");
+    require(!role.is_refused || !cast_.names_lives || role.life < last_to_look_,
+            "the newest life is refused");
     require(!role.is_refused || cast_.lives.size() > 1, "a model with one life is refused");
   }
 
@@ -203,6 +250,9 @@ class Play {
   FakeJob job_;
   std::deque<ModelProcess> actors_;
   std::set<uint32_t> actors_busy_;
+  std::set<uint32_t> dead_;
+  size_t killed_puts_ = 0;
+  std::map<uint32_t, int64_t> bases_;  // By life.
   std::vector<Role> roles_;
   ModelProcess reader_;
   ModelProcess poller_;
@@ -260,15 +310,49 @@ TEST(CheckpointLives, SurvivorsResumeWithTheirHandlesOrWithNewOnes) {
   }
 }
 
+TEST(CheckpointLives, NamedLivesNeedNoBarrierAndNoOrder) {
+  for (const Cast& shape : {Cast{{{0, 1}, {2, 3}}, 1, 1}, Cast{{{0, 1}, {0, 2}}, 1, 1},
+                            Cast{{{0, 0}, {1, 1}, {2, 2}}, 1, 0}}) {
+    for (const bool has_start : {false, true}) {
+      Cast cast = shape;
+      cast.has_start = has_start;
+      cast.names_lives = cast.turns_order = true;
+      cast.has_barrier = false;
+      cast.reads = Reads::kNothing;
+      EXPECT_GT(play_every_order(cast), 50);
+    }
+  }
+}
+
+void act_at_random(Play& play, std::mt19937& dice, int depth) {
+  const std::vector<size_t> able = play.choices();
+  if (able.empty()) return;
+  // Earlier lives go first more often, or few would get past their barriers.
+  const size_t choice = able[std::min(dice() % able.size(), dice() % able.size())];
+  FakeProcess& process = play.process_of(choice);
+  if (play.is_put(choice)) {
+    process.before_call = [&, depth, choice](const Call&) {
+      while (depth < 2 && dice() % 12 == 0) act_at_random(play, dice, depth + 1);
+      if (play.is_dead(choice)) return FakeProcess::Fault::kUnavailable;
+      return dice() % 16 == 0 ? static_cast<FakeProcess::Fault>(dice() % 4)
+                              : FakeProcess::Fault::kNone;
+    };
+  }
+  play.act(choice);
+}
+
 // Larger models, whose puts are also interrupted between their plain calls, and fail there.
-TEST(CheckpointLives, RandomOrdersOfThreeLivesNeverMix) {
+// `depart` changes a cast that follows the recipe.
+void play_random_orders(const std::function<void(Cast&, std::mt19937&)>& depart) {
   const std::vector<std::vector<std::vector<uint32_t>>> shapes{{{0}, {1}, {2}},
                                                                {{0, 1}, {2, 3}, {4, 5}},
                                                                {{0, 1, 2}, {3, 4, 5}},
                                                                {{0, 1, 2}, {0, 1, 3}, {0, 4, 3}},
                                                                {{0, 1, 2}, {3, 1, 4}, {5, 1, 4}},
                                                                {{0, 0, 1, 1}, {2, 2, 3, 3}},
-                                                               {{0, 0, 1, 1}, {0, 0, 2, 2}}};
+                                                               {{0, 0, 1, 1}, {0, 0, 2, 2}},
+                                                               {{0, 1}, {2, 1}, {2, 3}},
+                                                               {{0, 0}, {1, 1}, {2, 2}}};
   // For a longer search, run with --gtest_repeat and --gtest_shuffle.
   const uint32_t first =
       testing::GTEST_FLAG(shuffle) ? 4000 * testing::UnitTest::GetInstance()->random_seed() : 0;
@@ -276,31 +360,74 @@ TEST(CheckpointLives, RandomOrdersOfThreeLivesNeverMix) {
   for (uint32_t seed = first; seed < first + 4000; ++seed) {
     std::mt19937 dice(seed);
     const auto coin = [&] { return dice() % 2 == 0; };
-    const Cast cast{
+    Cast cast{
         shapes[seed % shapes.size()], 2, static_cast<int>(dice() % 4), coin(), coin(), coin()};
+    depart(cast, dice);
     Play play(cast);
-    std::function<void(int)> act_once = [&](int depth) {
-      const std::vector<size_t> able = play.choices();
-      if (able.empty()) return;
-      // Earlier lives go first more often, or few would get past their barriers.
-      const size_t choice = able[std::min(dice() % able.size(), dice() % able.size())];
-      FakeProcess& process = play.process_of(choice);
-      if (play.is_put(choice)) {
-        process.before_call = [&, depth](const Call&) {
-          while (depth < 2 && dice() % 12 == 0) act_once(depth + 1);
-          return dice() % 16 == 0 ? static_cast<FakeProcess::Fault>(dice() % 4)
-                                  : FakeProcess::Fault::kNone;
-        };
-      }
-      play.act(choice);
-      process.before_call = nullptr;
-    };
-    while (!play.choices().empty()) act_once(0);
+    while (!play.choices().empty()) act_at_random(play, dice, 0);
     play.check_progress();
     ASSERT_EQ(play.fault, "") << "seed " << seed;
     whole_steps += play.whole_steps;
   }
   EXPECT_GT(whole_steps, 2000);
+}
+
+void vary_reads(Cast& cast, std::mt19937& dice) {
+  cast.reads = static_cast<Reads>(dice() % 4);
+  cast.poller_keeps_handle = dice() % 2 == 0;
+}
+
+void vary_polls(Cast& cast, std::mt19937& dice) {
+  if (dice() % 2 == 0) cast.writers_poll = static_cast<Reads>(dice() % 4);
+}
+
+TEST(CheckpointLives, RandomOrdersOfThreeLivesNeverMix) {
+  play_random_orders([](Cast& cast, std::mt19937& dice) { cast.are_killed = dice() % 2 == 0; });
+}
+
+TEST(CheckpointLives, NamedLivesKeepEveryPromiseWhateverTheProgramDoes) {
+  play_random_orders([](Cast& cast, std::mt19937& dice) {
+    cast.names_lives = true;
+    cast.has_barrier = dice() % 2 == 0;
+    cast.are_killed = dice() % 2 == 0;
+    cast.turns_order = dice() % 2 == 0;
+    vary_reads(cast, dice);
+    vary_polls(cast, dice);
+  });
+}
+
+// Lives that have no name. journal/checkpoint-lives.md shows why no rule passes the combinations
+// that are left out.
+TEST(CheckpointLives, LivesNeverMixWhateverTheyRead) {
+  play_random_orders([](Cast& cast, std::mt19937& dice) {
+    cast.are_killed = dice() % 2 == 0;
+    cast.turns_order = cast.are_killed && dice() % 2 == 0;
+    vary_reads(cast, dice);
+  });
+}
+
+TEST(CheckpointLives, LivesWhoseWritersPollNeverMix) {
+  play_random_orders([](Cast& cast, std::mt19937& dice) {
+    cast.are_killed = dice() % 2 == 0;
+    cast.poller_keeps_handle = dice() % 2 == 0;
+    cast.writers_poll = dice() % 2 == 0 ? Reads::kNothing : Reads::kAll;
+    if (cast.are_killed) vary_polls(cast, dice);
+  });
+}
+
+TEST(CheckpointLives, GuestsThatAreAllKilledNeverMixWithoutABarrier) {
+  play_random_orders([](Cast& cast, std::mt19937& dice) {
+    uint32_t first_actor = 0;
+    for (std::vector<uint32_t>& writers : cast.lives) {
+      for (uint32_t& actor : writers) actor += first_actor;
+      first_actor = std::ranges::max(writers) + 1;
+    }
+    cast.are_ranks = cast.has_barrier = false;
+    cast.are_killed = true;
+    cast.turns_order = dice() % 2 == 0;
+    vary_reads(cast, dice);
+    vary_polls(cast, dice);
+  });
 }
 
 }  // namespace

@@ -52,12 +52,94 @@ TEST_F(SavedModel, ADeadWriterIsNotJoinedByOneThatLookedAfterItsPut) {
   EXPECT_EQ(reader_.latest(), 0);
 }
 
-TEST_F(SavedModel, RanksThatLookAndNeverPutDisturbNobodyInACalmJob) {
-  const auto before = start(0);
-  auto model = start(2);
-  const auto after = start(4);
+TEST_F(SavedModel, RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier) {
+  for (const bool is_in_time : {false, true}) {
+    job_.table.clear();
+    const auto before = start(0);
+    auto model = start(2);
+    const auto after = start(4);
+    model[0].process.note_barrier("resumed", is_in_time);
+    model[1].process.note_barrier("resumed", true);
+    EXPECT_EQ(model[0].put(1, 0, {1}), Status::kOk);
+    EXPECT_EQ(model[1].put(1, 1, {1}), is_in_time ? Status::kOk : Status::kConflict);
+    EXPECT_EQ(reader_.latest(), is_in_time ? 1 : 0);
+  }
+}
+
+TEST_F(SavedModel, AWriterThatPollsIsDisturbedOnlyByAProcessThatCouldPut) {
+  auto model = start();
   save(model, 1, 1);
+  ModelProcess monitor(job_, 2);
+  for (int64_t step = 2; step < 6; ++step) {
+    monitor.latest();
+    monitor.free_handle();
+    model[0].get(model[0].latest(), 0);
+    save(model, step, 1);
+  }
+  monitor.saved();
+  model[0].latest();
+  EXPECT_EQ(model[1].put(6, 1, {1}), Status::kOk);
+  EXPECT_EQ(model[0].put(6, 0, {2}), Status::kConflict);
+  EXPECT_EQ(reader_.latest(), 5);
+}
+
+TEST_F(SavedModel, AGuestThatClosedAndOneThatIsStillToPutShowTwoLives) {
+  auto old = start();
+  note_closing(old[0].process, old[0].process);
+  auto model = start();
+  old[1].put(1, 1, {1});
+  model[0].put(1, 0, {2});
+  EXPECT_EQ(reader_.latest(), 0);
+}
+
+TEST_F(SavedModel, AGuestThatClosedAfterItsPutHasNotDied) {
+  for (uint32_t part = 0; part < 2; ++part) {
+    ModelProcess guest(job_, 2);
+    EXPECT_EQ(guest.put(guest.latest() + 1, part, {1}), Status::kOk);
+    note_closing(guest.process, guest.process);
+    guest.process.die();
+  }
   EXPECT_EQ(reader_.latest(), 1);
+}
+
+TEST_F(SavedModel, ANamedLifeHasOneWriterForEachPartAndNoOthers) {
+  ModelProcess unnamed(job_, 2);
+  ModelProcess first(job_, 2);
+  ModelProcess second(job_, 2);
+  unnamed.latest();
+  first.resume(3);
+  second.resume(3);
+  EXPECT_EQ(first.put(1, 0, {3}), Status::kOk);
+  EXPECT_EQ(second.put(1, 0, {4}), Status::kConflict);
+  unnamed.latest();
+  EXPECT_EQ(unnamed.put(1, 1, {0}), Status::kConflict);
+  EXPECT_EQ(status_of([&] { second.resume(2); }), Status::kConflict);
+  EXPECT_THROW(second.resume(-1), std::invalid_argument);
+  EXPECT_THROW(reader_.resume(4), std::invalid_argument);
+  EXPECT_EQ(first.put(1, 1, {3}), Status::kOk);
+  EXPECT_THAT(reader_.lives_in(1), ElementsAre(3, 3));
+}
+
+TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreOrAReset) {
+  for (int64_t step = 1; step < 5; ++step) {
+    ModelProcess process(job_, 2);
+    EXPECT_EQ(step == 4 ? process.latest() : process.resume(1), step - 1);
+    for (const uint32_t part : {1, 0}) EXPECT_EQ(process.put(step, part, {step}), Status::kOk);
+    EXPECT_THAT(reader_.lives_in(step), ElementsAre(step, step));
+    process.put(step + 1, 0, {step});
+    step == 2 ? job_.reset([](const std::string&) { return false; }) : job_.restore();
+  }
+}
+
+TEST_F(SavedModel, ANamedLifeBeginsInAStoreThatUnfinishedStepsHaveFilled) {
+  job_.room = 4000;
+  ModelProcess old(job_, 2);
+  old.resume(1);
+  for (int64_t step = 1; old.put(step, 0, {1}) == Status::kOk;) ++step;
+  job_.room = job_.bytes() - 100;
+  ModelProcess next(job_, 2);
+  EXPECT_EQ(next.resume(INT64_MAX), 0);
+  for (const uint32_t part : {0, 1}) EXPECT_EQ(next.put(1, part, {2}), Status::kOk);
 }
 
 TEST_F(SavedModel, ReadersThatOpenWithKeep0DisturbNobody) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "recipes/client.h"
 
@@ -24,6 +25,7 @@ class FakeJob {
 
   size_t room = SIZE_MAX;  // Writes that make the table larger than this end Full.
   std::map<std::string, Outcome> table;
+  std::set<uint64_t> dead_guests;  // Their names.
   CrewPtr crew;
   Time time;
   uint64_t last_number = 0;
@@ -40,7 +42,7 @@ class FakeProcess final : public Client {
   enum class Fault : uint8_t { kNone, kUnavailable, kUnknownButDone, kUnknownAndNotDone };
 
   explicit FakeProcess(FakeJob& job, std::optional<Member> member = {})
-      : job_(job), member_(member) {}
+      : job_(job), member_(member), name_(++job.last_number) {}
 
   // Runs before each plain call. Whatever it does happens while this process is paused.
   std::function<Fault(const Call&)> before_call;
@@ -56,6 +58,16 @@ class FakeProcess final : public Client {
   [[nodiscard]] bool is_guest() const override { return !member_; }
   Time now() override { return job_.time; }
   uint64_t random() override;
+  [[nodiscard]] uint64_t guest_name() const override { return name_; }
+  std::optional<GuestSeat> seat() override {
+    return member_ ? std::nullopt : std::optional(GuestSeat{{{FakeJob::kRanks - 1}}, name_});
+  }
+  bool has_any_left(std::span<const GuestSeat> seats) override {
+    return std::ranges::any_of(seats, [&](auto& at) { return job_.dead_guests.contains(at.name); });
+  }
+  void die() {
+    member_ ? job_.change_view({.dead = {*member_}}) : void(job_.dead_guests.insert(name_));
+  }
 
  private:
   class Calls;
@@ -64,6 +76,7 @@ class FakeProcess final : public Client {
 
   FakeJob& job_;
   std::optional<Member> member_;
+  uint64_t name_;
   std::map<uint64_t, Outcome> settled_;
 };
 

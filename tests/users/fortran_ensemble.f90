@@ -40,6 +40,10 @@ program fortran_ensemble
   call holdfast_check(saved%put(7, 0, grid))
   got = saved%latest()
   if (got%number /= 7) error stop "wrong step"
+  got = saved%resume(2)
+  if (got%number /= 7) error stop "wrong step to resume from"
+  got = saved%resume(1)
+  if (got%status /= HOLDFAST_CONFLICT) error stop "an earlier life resumed"
   call holdfast_check(saved%get(7, 0, corner, start=[1, 1]))
   if (any(nint(corner) /= nint(grid(:2, :2)))) error stop "wrong checkpoint"
   call saved%free()

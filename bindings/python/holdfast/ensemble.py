@@ -17,6 +17,14 @@ class Checkpoints:
         self._store = store
         self._saved = saved
 
+    def resume(self, life: int) -> int | None:
+        """Joins a life of the model, ends all earlier ones, and gives the step to go on from.
+
+        All processes of one start give the same number, and get the same step. Each later start in
+        the job gives a higher one. Raises Conflict if that life is over.
+        """
+        return self._saved.resume(whole_number(life, "life"))
+
     def put(self, step: int, part: int, array: Array) -> None:
         """Saves one part. Raises Conflict if the model was restarted without this process."""
         kept = dense(array)

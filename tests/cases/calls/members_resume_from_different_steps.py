@@ -32,24 +32,13 @@ def scenario(job):
         old[1].answer()
     old[1].kill()
     print("the new processes resume from the steps", steps)
-    # The barrier is here. No order of calls tells the first look from a reader's, so the steps may
-    # differ. The model must then be told before it has saved anything, and get on once it resumes.
-    answers = [new[part](put(steps[part] + 1, part, 1)) for part in (0, 1)]
-    print("their first puts:", answers)
-    if steps[0] != steps[1]:
-        if "Conflict" not in answers:
-            return f"one restart resumed from the steps {steps}, and none got an error"
-        if (latest := new[0]("saved.latest()")) != max(steps):
-            return f"processes that resumed apart have made step {latest} whole"
-        steps = [
-            new[part](f"step = saved.latest(); saved.get(step, {part}); step") for part in (0, 1)
-        ]
-        answers = [new[part](put(steps[part] + 1, part, 2)) for part in (0, 1)]
-    else:
-        answers += [new[part](put(steps[part] + 2, part, 2)) for part in (0, 1)]
+    # The barrier is here. Then both go through the same two cycles of the coupled model.
+    for cycle in (1, 2):
+        for part in (0, 1):
+            new[part].must(put(steps[part] + cycle, part, cycle))
     saved = new[0]("[int(saved.get(saved.latest(), part)[0]) for part in (0, 1)]")
-    print("after resuming from", steps, "the puts give", answers, "and the parts hold", saved)
-    return (any(answers) or saved != [2, 2]) and "the restart does not get on, or mixes its cycles"
+    print("the latest step's parts are from the cycles", saved)
+    return (steps[0] != steps[1] or saved != [2, 2]) and f"one restart resumed from {steps}"
 
 
 run(scenario)

@@ -1,7 +1,5 @@
 """A life that resumed from an outdated step, and died in its first, costs the next a Conflict."""
 
-# Expected to fail: bug 199.
-
 from procs import CONTROL, run, together
 
 OPEN = "saved = store.checkpoints('model', 2); saved.latest()"

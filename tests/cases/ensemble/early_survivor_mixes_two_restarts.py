@@ -2,8 +2,6 @@
 before the newcomer called latest().
 """
 
-# Expected to fail: bug 197.
-
 from procs import CONTROL, run
 
 READ = """

@@ -2,8 +2,6 @@
 with parts of both lives.
 """
 
-# Expected to fail: bug 192.
-
 from procs import CONTROL, run
 
 LOOK = "saved = store.checkpoints('member/7', 2); saved.latest()"

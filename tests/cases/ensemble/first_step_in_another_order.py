@@ -1,7 +1,5 @@
 """A guest that is restarted in a model's first step, and begins with another part, mixes it."""
 
-# Expected to fail: bug 189.
-
 from procs import CONTROL, run
 
 

@@ -2,8 +2,6 @@
 the other writers get Conflict.
 """
 
-# Expected to fail: bug 194.
-
 from procs import CONTROL, run, together
 
 

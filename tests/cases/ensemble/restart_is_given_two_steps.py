@@ -1,7 +1,5 @@
 """The processes of one restart are given different steps to resume from."""
 
-# Expected to fail: bug 88.
-
 from procs import CONTROL, run, together
 
 LOOK = "saved = store.checkpoints('member/7', 2); saved.latest()"

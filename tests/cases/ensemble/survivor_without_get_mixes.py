@@ -1,7 +1,5 @@
 """Guests that resume through their old handles, without a get, complete a dead one's step."""
 
-# Expected to fail: bug 191.
-
 from procs import CONTROL, run
 
 OPEN = "saved = store.checkpoints('model', 2); saved.latest()"
@@ -15,7 +13,7 @@ def scenario(job):
     killed.must("saved.put(1, 1, [1]); saved.put(2, 1, [1])")
     killed.kill()
     assert [successor(OPEN), survivor(OPEN if CONTROL else "saved.latest()")] == [1, 1]
-    survivor.must("saved.put(2, 0, [2])")
+    assert survivor("saved.put(2, 0, [2])") in (None, "Conflict")
     latest = reader("store.checkpoints('model', 2, keep=0).latest()")
     return latest == 2 and "step 2 has parts of two lives"
 
