@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,12 @@ struct Slot {
   uint32_t moves = 0;
   std::vector<uint32_t> done;  // Ranks that had exited with 0 before the last move.
   bool is_lost = false;        // Until its node answers again, or it moves.
+  // One that runs on `node`, or has. Those that are done stayed behind.
+  [[nodiscard]] uint32_t resident() const {
+    uint32_t rank = first_rank;
+    while (std::ranges::count(done, rank) > 0) ++rank;
+    return rank;
+  }
   bool operator==(const Slot&) const = default;
   HOLDFAST_FIELDS(node, first_rank, ranks, moves, done, is_lost)
 };
@@ -79,7 +86,8 @@ struct Roster {
 struct NodeReport {
   uint32_t tasks = 0;
   uint64_t beat = 0;
-  HOLDFAST_FIELDS(tasks, beat)
+  uint32_t step = 0;  // Slurm's number for it.
+  HOLDFAST_FIELDS(tasks, beat, step)
 };
 
 // A process that has ended: a rank after so many moves, or a member's attempt.

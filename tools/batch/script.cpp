@@ -30,6 +30,7 @@ constexpr size_t kFilesRelayedPerTick = 100;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
+constexpr core::Duration kKillWait = 30s;  // Slurm's own default.
 
 std::string variable(const char* name) { return core::process_environment(name); }
 
@@ -90,8 +91,9 @@ class Script {
     const int code = supervise(std::move(*roster));
     if (code == 0) runs_->note_success();
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
+    if (kill_at_) Errand(slurm_command({"scancel", "--quiet", step_})).await();
     relay_.finish();
-    return code;
+    return kill_at_ ? 128 + SIGINT : code;
   }
 
  private:
@@ -211,6 +213,17 @@ class Script {
     if (nodes_.empty()) throw std::runtime_error("no node of the job can start a task");
   }
 
+  // SLURM_JOB_NODELIST is as it was when the script began.
+  [[nodiscard]] std::vector<std::string> taken_out_by_slurm() const {
+    std::vector<std::string> gone;
+    const auto status = parse_status(Errand(status_query(orders_.job)).await().value_or(""));
+    if (!status || status->nodes.empty()) return gone;
+    for (const auto& [node, tasks] : nodes_) {
+      if (std::ranges::count(status->nodes, node) == 0) gone.push_back(node);
+    }
+    return gone;
+  }
+
   // Those that an earlier `launch` of this run gave up. A drained one may be switched off any time.
   void leave_out_lost_nodes() {
     std::vector<std::string> lost;
@@ -219,6 +232,7 @@ class Script {
       lost.push_back(entry.path().filename());
     }
     leave_out(lost);
+    leave_out(taken_out_by_slurm());
   }
 
   void note_lost_nodes(const Roster& last) const {
@@ -235,12 +249,7 @@ class Script {
   std::vector<std::string> culprits(const std::vector<std::string>& unheard) {
     if (!srun_->exit_code()) return unheard.size() < nodes_.size() ? unheard : decltype(unheard){};
     std::vector<std::string> failed = nodes_that_failed_launch(srun_->output());
-    const auto status = parse_status(Errand(status_query(orders_.job)).await().value_or(""));
-    for (const std::string& node : unheard) {
-      if (status && !status->nodes.empty() && std::ranges::count(status->nodes, node) == 0) {
-        failed.push_back(node);
-      }
-    }
+    std::ranges::copy(taken_out_by_slurm(), std::back_inserter(failed));
     return failed;
   }
 
@@ -260,6 +269,7 @@ class Script {
         const std::optional<NodeReport> report = board_->report_of(heard[count].first);
         if (!report) break;
         heard[count].second = report->tasks;
+        step_ = fmt::format("{}.{}", orders_.job, report->step);
       }
       if (count == heard.size()) return first_roster(heard, orders_.spares, orders_.members);
     }
@@ -285,7 +295,8 @@ class Script {
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
       relay_.copy(kFilesRelayedPerTick);
       const int signal = interrupts.take();
-      if (signal == SIGINT) return 128 + SIGINT;
+      if (signal == SIGINT) interrupt();
+      if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGINT;
       if (is_ended_by_slurm(signal == SIGTERM)) return 128 + SIGTERM;
       if (srun_ && srun_->exit_code()) {
         say("{}", srun_->output());
@@ -305,6 +316,14 @@ class Script {
         say("holdfast: {}\n", error.what());
       }
     }
+  }
+
+  // The ranks end as they would with the job, so that they can save, and the script may go on.
+  void interrupt() {
+    if (kill_at_) return;
+    static_cast<void>(board_->raise(Noticeboard::kEnding));
+    Errand(slurm_command({"scancel", "--signal=TERM", step_})).await();
+    kill_at_ = Clock::now() + kKillWait;
   }
 
   // SIGTERM may be only a warning, so Slurm is asked. If it does not answer and is ending the job
@@ -344,7 +363,9 @@ class Script {
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;
+  std::string step_;  // As scancel wants it.
   std::optional<Errand> end_query_;
+  std::optional<Clock::time_point> kill_at_;  // Set once it has been interrupted.
   OutputRelay relay_;
 };
 

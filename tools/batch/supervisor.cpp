@@ -154,7 +154,7 @@ bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) cons
     if (!store.drained.contains(rank) && !store.dead.contains(rank)) return false;
     any |= store.drained.contains(rank) || store.absent.contains(rank);
   }
-  return any && JobNotes(board_.job_directory()).is_draining(slot.first_rank);
+  return any && JobNotes(board_.job_directory()).is_draining(slot.resident());
 }
 
 Evidence Supervisor::gather() {
@@ -168,7 +168,7 @@ Evidence Supervisor::gather() {
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
-    if (drained.contains(slot.first_rank) || has_been_drained(slot, evidence.store))
+    if (drained.contains(slot.resident()) || has_been_drained(slot, evidence.store))
       health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }

@@ -113,7 +113,7 @@ class Task {
   void report() {
     if (Clock::now() < next_report_) return;
     next_report_ = Clock::now() + orders_.period / 2;
-    board_.post(node_, {tasks_, ++beat_});
+    board_.post(node_, {tasks_, ++beat_, slurm_number("SLURM_STEP_ID")});
   }
 
   void run_round() {
