@@ -62,6 +62,11 @@ class Cables:
     def cut(self, one: list[int], other: list[int], fate: str = "drop") -> None:
         self._nft(self._rule(one, other, fate), self._rule(other, one, fate))
 
+    def cut_guests(self, nodes: list[int], fate: str = "drop") -> None:
+        """Guests and tools have no node, and dial from the loopback's own address."""
+        targets = ", ".join(map(address_of, nodes))
+        self._nft(f"add rule ip cuts arriving ip saddr 127.0.0.1 ip daddr {{ {targets} }} {fate}")
+
     def mend(self) -> None:
         self._nft("flush chain ip cuts arriving")
 

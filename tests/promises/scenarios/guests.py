@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from cables import Cables
+from cables import RESET, Cables
 from job import FORWARDING, Shape
 from trial import Trial, scenario
 
@@ -90,3 +90,49 @@ def paused_guests(trial: Trial) -> None:
             trial.nap(0.2)
         trial.demand_recovery()
     _see_off(trial, guests)
+
+
+def _replace_every_gateway(trial: Trial, cables: Cables, retry_for: int) -> None:
+    job = trial.launch(Shape(nodes=6, nodes_per_domain=2, settings={"RETRY_FOR": str(retry_for)}))
+    trial.load(steps_a_second=300)
+    ranks, guests = list(job.alive), list(range(-6, 0))
+    trial.restart(guests)
+    # The manual keeps a ticket good for three restarts of its rank.
+    for way in trial.dice.sample(["leave", "drain", "kill"], 3):
+        for rank in trial.dice.sample(ranks, len(ranks)):
+            trial.nap(0.1, 0.4)
+            if way == "kill":
+                job.kill([rank])
+            else:
+                job.ask([rank], "rest", seconds=5)
+                job.ask([rank], "leave") if way == "leave" else job.command("drain", f"node{rank}")
+                trial.nap(0, 0.5)  # Its process runs on for a while.
+                job.dismiss([rank])
+            trial.demand_recovery(hurt=ranks)
+            trial.restart([rank])
+            job.await_safety()
+        for nodes in (ranks, trial.dice.sample(ranks, 4)):
+            cables.cut_guests(nodes, RESET)
+            trial.nap(1, 2.5)
+            cables.mend()
+            trial.demand_recovery(hurt=ranks)
+        nodes = trial.dice.sample(ranks, 2)
+        cables.cut(nodes, trial.others(nodes), RESET)
+        trial.nap(2, 3)
+        cables.mend()
+        trial.demand_recovery(hurt=ranks)
+        job.await_safety()
+    for guest in guests:
+        trial.demand_recovery(hurt=set(job.alive) - {guest})
+    job.ask(guests, "rest", seconds=10)
+    job.ask(guests, "close")
+    job.dismiss(guests)
+    trial.end()
+
+
+@scenario
+def guests_outlive_gateways(trial: Trial) -> None:
+    """Every rank leaves, is drained and is killed under guests' load, between rejecting cuts."""
+    cables = Cables()
+    for retry_for in (0, 30):
+        _replace_every_gateway(trial, cables, retry_for)
