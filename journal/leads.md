@@ -4,9 +4,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 | Part | Lead |
 |---|---|
-| Calls | On a leaving rank, `settle` of an `Unknown` write gave `InvalidArgument`, not `Closed` |
-| Calls | Without memory, the one call that is running the rank may be late, and a write that is given up has no ticket |
-| Calls | Under mpi4py, `sys.exit(1)` counts as closing until `MPI_Finalize` returns |
+| Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
 | Ledger | After `--reset-lost`, 9 of 60 retired ledgers gave progress 0, and one handed out its tasks again |
 | Checkpoints | A reader with `keep=0` may get parts of two saves of one step |
 | Barrier | Its gatherer may decide on a stale view, and leave out a restarted rank |
@@ -18,3 +16,9 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
 | Links | A node that reaches only one or two peers had some of its own small calls fail for over 35 s |
 | Security | Abstract sockets have predictable names, and their owner is not checked. Event files have mode 0644 |
+
+## Not bugs
+
+| Lead | Why not |
+|---|---|
+| Fortran stored 0 bytes, or other bytes, of a section of an allocatable component of `character(:)` | gfortran gives a procedure of the program's own the same wrong length or elements: 12.2 for `x%names(:)(1:2)`, and 16.2 too for `x%names(2:1:-1)`. The library stores what it is given |

@@ -29,4 +29,3 @@ It is in `runtime/loop_memory.cpp`.
 
 - A step that a caller began, and that alone uses up the last quarter, keeps that caller until there is memory. So does a step that waits within the table of pending calls,
   where the lock cannot be lent. Such a call is late, and nothing is lost.
-- A write that a borrower gives up has no ticket.

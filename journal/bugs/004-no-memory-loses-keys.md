@@ -16,4 +16,4 @@ afterwards.
 With its calls timed, the case's slowest batch took 1.61 s in three runs, and ended `Unavailable`.
 
 **Cost.** With under a quarter of the reserve left, the process's own calls end `Unavailable`, erases too. A write that was under way when the rank stood still
-ends `Unknown` without a ticket.
+ends `Unknown`, and since [bug 240](240-unknown-without-ticket.md) has a ticket.

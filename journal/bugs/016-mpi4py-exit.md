@@ -11,5 +11,4 @@ error. It is not done for every program, as a failed rank should not count as fi
 
 **Test.** The case fails on e3f1ec6 and passes now.
 
-**Left.** Under mpi4py a rank that calls `sys.exit(1)` outside `with` counts as closing, not as down, until `MPI_Finalize` returns. Barriers and ledgers treat
-the two alike, but `down_ranks` does not list it. Only replacing `sys.exit` would tell the status in time.
+**Left.** See [bug 241](241-mpi4py-error-exit.md).

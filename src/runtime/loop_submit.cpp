@@ -27,6 +27,9 @@ bool lacks_memory_for(const Call& call, uint64_t small_bytes, SpareMemory spare)
 void pass_on(Machine& machine, CallId id, Call&& call, Duration waited) {
   if (lacks_memory_for(call, machine.calls.charged(PendingCalls::kSmall), machine.memory.spare())) {
     machine.calls.complete(id, {Status::kFull});
+  } else if (auto known =
+                 call.op == Op::kSettle ? machine.calls.settle_given_up(call) : std::nullopt) {
+    machine.calls.complete(id, std::move(*known));
   } else {
     machine.submit(id, std::move(call), waited);
   }

@@ -9,6 +9,7 @@
 
 #include "base/shrink.h"
 #include "flow/deadlines.h"
+#include "runtime/late_outcomes.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -76,10 +77,19 @@ class PendingCalls {
     const auto node = calls_.extract(id);
     if (!node) return;
     const Entry& entry = node.mapped();
-    if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
-    refund(*entry.group, entry.charge);
-    const Busy busy(*this, !entry.group->is_machines);
-    entry.group->done(entry.index, std::move(outcome));
+    entry.group ? tell(id, entry, std::move(outcome)) : late_.keep(id, std::move(outcome));
+  }
+
+  // The answer to a settle of a write that was given up here. Otherwise the machine is to answer,
+  // and `settle` has its ticket.
+  std::optional<Outcome> settle_given_up(Call& settle) const {
+    const std::optional<CallId> id = late_.call_of(settle.argument);
+    if (!id) return std::nullopt;
+    if (calls_.contains(*id)) return Outcome{.status = Status::kUnknown, .ticket = settle.argument};
+    Outcome outcome = late_.outcome_of(*id);
+    if (outcome.status != Status::kUnknown) return outcome;
+    settle.argument = outcome.ticket;
+    return std::nullopt;
   }
 
   [[nodiscard]] std::vector<CallId> waits_of(const void* owner) {
@@ -97,7 +107,7 @@ class PendingCalls {
     const Busy busy(*this);
     std::vector<CallId> ids;
     for (const auto& [id, entry] : calls_) {
-      if (entry.group->owner == owner) ids.push_back(id);
+      if (entry.group && entry.group->owner == owner) ids.push_back(id);
     }
     return ids;
   }
@@ -124,19 +134,32 @@ class PendingCalls {
   };
 
   struct Entry {
-    std::shared_ptr<Group> group;
+    std::shared_ptr<Group> group;  // Null for a write that was given up.
     size_t index;
     size_t charge;
     Time overdue;
     Op op;
   };
 
+  void tell(CallId id, const Entry& entry, Outcome&& outcome) {
+    if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
+    refund(*entry.group, entry.charge);
+    const Busy busy(*this, !entry.group->is_machines);
+    entry.group->done(entry.index, std::move(outcome));
+  }
+
   // Erasing leaves the other entries in place, and no `done` adds a call.
   template <class Chooses>
   void give_up_if(Status status, const Chooses& chooses) {
     for (auto next = calls_.begin(); next != calls_.end();) {
-      const auto& [id, entry] = *next++;
-      if (chooses(entry)) complete(id, given_up(entry.op, status));
+      auto& [id, entry] = *next++;
+      if (!entry.group || !chooses(entry)) continue;
+      if (entry.op >= Op::kPut && entry.op <= Op::kAdd) {
+        const Entry told = std::exchange(entry, {});
+        tell(id, told, {.status = Status::kUnknown, .ticket = late_.ticket_of(id)});
+      } else {
+        complete(id, given_up(entry.op, status));
+      }
     }
   }
 
@@ -145,6 +168,7 @@ class PendingCalls {
   absl::flat_hash_map<CallId, Entry> calls_;
   absl::btree_set<std::pair<const void*, CallId>> waits_;  // By owner.
   std::array<uint64_t, kAccounts> accounts_{};
+  LateOutcomes late_;
 };
 
 }  // namespace holdfast::core

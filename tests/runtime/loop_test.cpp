@@ -52,6 +52,44 @@ TEST(Loop, CallersLeaveEvenIfTheMachineForgetsTheirCalls) {
   EXPECT_EQ(machine.failure, std::bad_alloc().what());
 }
 
+// Ends a settle with its ticket as the version.
+class SettlingMachine : public FaultyMachine {
+ public:
+  void submit(CallId id, Call&& call, Duration /*waited*/) override {
+    if (call.op == Op::kSettle) return calls.complete(id, {.version = call.argument});
+    writes.push_back(id);
+  }
+
+  std::vector<CallId> writes;
+};
+
+TEST(Loop, AWriteThatItsCallerGaveUpIsSettledByItsLateOutcome) {
+  Reactor reactor;
+  SettlingMachine machine;
+  Loop loop(reactor, machine);
+  std::vector<Call> puts(3, {.op = Op::kPut});
+  std::vector<Outcome> unknown(puts.size());
+  loop.run(puts, unknown);
+  const auto settle = [&](uint64_t ticket) {
+    Call one{.op = Op::kSettle, .argument = ticket};
+    Outcome outcome;
+    loop.run({&one, 1}, {&outcome, 1});
+    return std::pair(outcome.status, outcome.version);
+  };
+  EXPECT_EQ(settle(unknown[0].ticket).first, Status::kUnknown);
+
+  loop.locked([&] {
+    machine.calls.complete(machine.writes[0], {.version = 7});
+    machine.calls.complete(machine.writes[1], {Status::kUnavailable});
+    machine.calls.complete(machine.writes[2], {.status = Status::kUnknown, .ticket = 42});
+  });
+  EXPECT_EQ(settle(unknown[0].ticket), std::pair(Status::kOk, Version{7}));
+  EXPECT_EQ(settle(unknown[1].ticket).first, Status::kCancelled);
+  EXPECT_EQ(settle(unknown[2].ticket), std::pair(Status::kOk, Version{42}));
+  EXPECT_EQ(settle(unknown[0].ticket + 1000).first, Status::kInvalid);
+  EXPECT_EQ(machine.calls.charged(PendingCalls::kSmall), 0);
+}
+
 TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
   Reactor reactor;
   FaultyMachine machine;
