@@ -1,6 +1,7 @@
 #include "api/process_exit.h"
 
 #include <cxxabi.h>
+#include <dlfcn.h>
 #include <unwind.h>
 
 #include <bit>
@@ -83,14 +84,22 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 #endif
 }
 
+// A static program has no names. In one that is not position-independent, &exit may be a stub's.
+[[maybe_unused]] bool is_exit(uintptr_t function) {
+  Dl_info symbol{};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the unwinder's addresses are integers.
+  dladdr(reinterpret_cast<void*>(function), &symbol);
+  return function == reinterpret_cast<uintptr_t>(&std::exit) ||
+         (symbol.dli_sname != nullptr && std::string_view(symbol.dli_sname) == "exit");
+}
+
 // Whether this thread runs an exit handler that is later than ours. Nothing but the stack tells.
 bool exits_with_unknown_status() {
   bool is_in_exit = false;
 #ifdef __GLIBC__
   if (last_opened == nullptr || knows_exit_status) return false;
   const auto look = [](_Unwind_Context* frame, void* found) {
-    if (_Unwind_GetRegionStart(frame) != reinterpret_cast<uintptr_t>(&std::exit))
-      return _URC_NO_REASON;
+    if (!is_exit(_Unwind_GetRegionStart(frame))) return _URC_NO_REASON;
     *static_cast<bool*>(found) = true;
     return _URC_END_OF_STACK;
   };
