@@ -96,6 +96,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |
 | [checkpoint-lives](checkpoint-lives.md) | How checkpoints tell a restart, and what no rule can do | |
+| [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |

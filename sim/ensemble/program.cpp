@@ -102,7 +102,7 @@ std::vector<std::string> Program::keys_with(const std::string& prefix) {
   return keys;
 }
 
-CrewPtr Program::crew() {
+CrewPtr Program::held_crew(Epoch /*wanted*/) {
   const View& view = process_.peer().view();
   CrewPtr& crew = crews_[view.epoch()];
   if (!crew) crew = std::make_shared<const Crew>(view);

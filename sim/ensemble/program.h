@@ -29,7 +29,6 @@ class Program final : public Client {
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
-  CrewPtr crew() override;
   [[nodiscard]] std::optional<Member> member() const override {
     return acts_as_guest ? std::nullopt : std::optional(process_.member());
   }
@@ -41,6 +40,8 @@ class Program final : public Client {
   class SimulatedFlight;
   struct Discarded {};
 
+  CrewPtr held_crew(Epoch wanted) override;
+  [[nodiscard]] Duration retry_for() const override { return retry_for_; }
   void resume_after(Span delay);
   void resume();
   void yield();

@@ -107,7 +107,11 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
   return keys;
 }
 
-CrewPtr SessionClient::crew() {
+Duration SessionClient::retry_for() const {
+  return caller_ == Caller::kUser ? session_.call_options().retry_for : Duration{};
+}
+
+CrewPtr SessionClient::held_crew(Epoch wanted) {
   const Session::Work work(session_);
   const std::scoped_lock lock(mutex_);
   if (LocalRank* rank = session_.local()) {
@@ -115,7 +119,7 @@ CrewPtr SessionClient::crew() {
       if (crew_ && crew_->epoch() == peer.view().epoch()) return;
       crew_ = std::make_shared<const Crew>(peer.view());
     });
-  } else if (!crew_ || now() - fetched_ > kGuestCrewLife) {
+  } else if (!crew_ || crew_->epoch() < wanted || now() - fetched_ > kGuestCrewLife) {
     crew_ = std::make_shared<const Crew>(*session_.fetch_view());
     fetched_ = now();
   }

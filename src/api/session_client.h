@@ -19,7 +19,6 @@ class SessionClient final : public Client {
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
-  CrewPtr crew() override;
   [[nodiscard]] std::optional<Member> member() const override;
   [[nodiscard]] bool is_guest() const override;
   Time now() override;
@@ -29,6 +28,9 @@ class SessionClient final : public Client {
   bool has_any_left(std::span<const GuestSeat> seats) override;
 
  private:
+  CrewPtr held_crew(Epoch wanted) override;
+  [[nodiscard]] Duration retry_for() const override;
+
   Session& session_;
   Caller caller_;
   CallMutex mutex_;

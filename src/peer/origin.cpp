@@ -241,6 +241,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   request.path.by_hops = !is_write(call.op) && doubts_link_to_target(pending);
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
+    request.epoch = view.epoch();
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
     if (request.expires != kNever) {
       request.expires -= std::min(pending.has_grace() ? kWriteGrace : kWayBack,

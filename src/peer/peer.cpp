@@ -285,6 +285,7 @@ class Peer::Parts final : private RouterHost {
   }
 
   void serve(Request&& request) {
+    replier.note_epoch(request.epoch);
     if (request.op == Op::kStats) {
       replier.answer(std::move(request.path), {.value = encode_value(stats())});
     } else if (request.op == Op::kGuest) {

@@ -115,7 +115,7 @@ class Barrier {
   // Decides, or else waits until the first counter that lacks a rank changes, or the view does.
   void gather(Time deadline) {
     const CrewPtr crew = client_.crew();
-    const std::optional<uint32_t> lacking = try_to_decide(*crew);
+    const std::optional<uint32_t> lacking = try_to_decide();
     if (!lacking) return;
     watch({{counter_key(*lacking), counters_[*lacking].version}}, deadline,
           [&] { return client_.crew()->epoch() != crew->epoch(); });
@@ -136,34 +136,44 @@ class Barrier {
 
   // Reads one counter, unless that one is complete. A hint says which was last found lacking.
   void look() {
-    const CrewPtr crew = client_.crew();
-    if (!crew->works(self_)) return;  // Its view may be long out of date.
+    if (!client_.crew()->works(self_)) return;
     if (counters_.size() > 1) {
       const uint32_t first = std::min<size_t>(
           decode_value<uint32_t>(client_.get(hint_key()).value).value_or(0), counters_.size() - 1);
       counters_[first] = client_.get(counter_key(first));
+      const CrewPtr crew = client_.crew();
       const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
       if (std::ranges::binary_search(lacking, first)) return;
     }
-    const std::optional<uint32_t> lacking = try_to_decide(*crew);
+    const std::optional<uint32_t> lacking = try_to_decide();
     if (!lacking || counters_.size() == 1) return;
     client_.begin_flight()->start(0, {{Op::kPut, hint_key(), encode_value(*lacking)}});
     has_hinted_ = true;
   }
 
   // Returns the first counter that still lacks a working rank, if there is one.
-  std::optional<uint32_t> try_to_decide(const Crew& crew) {
-    std::vector<uint32_t> open = counters_that_lack([](Rank) { return true; });
+  std::optional<uint32_t> try_to_decide() {
+    while (true) {
+      const CrewPtr crew = client_.crew();
+      read_open_counters();
+      const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
+      if (!lacking.empty()) return lacking.front();
+      // A rank is left out only if it was down while its counter was read.
+      if (absent_of(crew->size()).empty() || client_.crew()->epoch() == crew->epoch()) {
+        decide(crew->size());
+        return std::nullopt;
+      }
+    }
+  }
+
+  void read_open_counters() {
+    const std::vector<uint32_t> open = counters_that_lack([](Rank) { return true; });
     client_.run_all(
         open.size(), kSmallCallWindow,
         [&](size_t index) {
           return Call{Op::kGet, counter_key(open[index])};
         },
         [&](size_t index, Outcome&& outcome) { counters_[open[index]] = std::move(outcome); });
-    open = counters_that_lack([&](Rank rank) { return crew.works(rank); });
-    if (!open.empty()) return open.front();
-    decide(crew.size());
-    return std::nullopt;
   }
 
   std::vector<uint32_t> counters_that_lack(absl::FunctionRef<bool(Rank)> counts) const {

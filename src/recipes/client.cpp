@@ -21,6 +21,26 @@ void throw_missing(const std::string& what) {
                    what + " is missing, as after `recover --reset-lost` or an erase_prefix");
 }
 
+CrewPtr Client::crew() {
+  const Epoch wanted = [&] {
+    const std::scoped_lock lock(epoch_mutex_);
+    return newest_epoch_;
+  }();
+  const Time deadline = now() + std::max(retry_for(), kCallDeadline);
+  for (uint32_t pauses = 0;; ++pauses) {
+    if (CrewPtr held = held_crew(wanted); held->epoch() >= wanted) return held;
+    if (now() >= deadline) {
+      throw CallFailed({Status::kUnavailable}, "the job's newest view has not arrived; try again");
+    }
+    sleep(doubled(milliseconds(1), pauses, kHeartbeatPeriod));
+  }
+}
+
+void Client::note_epoch(Epoch epoch) {
+  const std::scoped_lock lock(epoch_mutex_);
+  newest_epoch_ = std::max(newest_epoch_, epoch);
+}
+
 Outcome Client::run(Call call, WriteFate* fate) {
   if (fate != nullptr) *fate = {};
   Outcome answer;
@@ -48,6 +68,7 @@ Outcome Client::run_bare(Call call) {
   flight->start(0, {std::move(call)});
   Flight::Arrivals arrived;
   while (arrived.empty()) arrived = flight->collect(kCallDeadline);
+  note_epoch(arrived.front().second.epoch);
   return std::move(arrived.front().second);
 }
 
@@ -84,6 +105,7 @@ std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<siz
 void Client::note_outcomes(const Flight::Arrivals& arrived, const std::vector<size_t>& key_hashes,
                            WriteFate* fate) {
   for (const auto& [index, outcome] : arrived) {
+    note_epoch(outcome.epoch);
     if (outcome.status == Status::kUnknown) unsettled_.add(key_hashes[index], outcome.ticket);
     if (fate != nullptr) *fate = {outcome.status, outcome.ticket};
   }
@@ -141,6 +163,7 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
   for (size_t index = 0; index < watches.size(); ++index) watch(index);
   for (Time time = now(); time < deadline && !is_over(); time = now()) {
     for (auto& [index, outcome] : flight->collect(std::min(deadline - time, kHeartbeatPeriod))) {
+      note_epoch(outcome.epoch);
       if (outcome.status == Status::kOk) return std::pair(index, std::move(outcome));
       if (outcome.status != Status::kTimeout) throw CallFailed(std::move(outcome));
       watch(index);

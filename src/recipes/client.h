@@ -64,7 +64,6 @@ class Client {
 
   virtual std::unique_ptr<Flight> begin_flight() = 0;
   virtual std::vector<std::string> keys_with(const std::string& prefix) = 0;
-  virtual CrewPtr crew() = 0;
   [[nodiscard]] virtual std::optional<Member> member() const = 0;  // Only a rank has one.
   [[nodiscard]] virtual bool is_guest() const = 0;
   virtual Time now() = 0;
@@ -74,6 +73,11 @@ class Client {
   virtual std::optional<GuestSeat> seat() { return std::nullopt; }
   // Whether any of their gateways says that the guest is connected no more.
   virtual bool has_any_left(std::span<const GuestSeat> /*seats*/) { return false; }
+
+  // From a view that is no older than any answer that this client has had, nor than the view in
+  // which what it has read was written. So ask after the reads that it is to be combined with.
+  // Waits for such a view as long as a call may take, and then throws CallFailed.
+  CrewPtr crew();
 
   // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
   // `fate` is filled in even if this throws.
@@ -111,7 +115,13 @@ class Client {
   void note_barrier(std::string_view name, bool was_in_time);
   IdleLooks& idle_looks() { return idle_looks_; }
 
+ protected:
+  // From the newest view at hand. One that is older than `wanted` is worth fetching again.
+  virtual CrewPtr held_crew(Epoch wanted) = 0;
+  [[nodiscard]] virtual Duration retry_for() const { return {}; }
+
  private:
+  void note_epoch(Epoch epoch);
   Outcome run_bare(Call call);
   void note_outcomes(const Flight::Arrivals& arrived, const std::vector<size_t>& key_hashes,
                      WriteFate* fate);
@@ -121,6 +131,8 @@ class Client {
   std::optional<Outcome> make_calls(Make make, size_t end, std::vector<size_t>& key_hashes,
                                     std::vector<Call>& calls);
 
+  std::mutex epoch_mutex_;
+  Epoch newest_epoch_;  // That an answer has shown.
   UnsettledWrites unsettled_;
   IdleLooks idle_looks_;
   std::atomic<uint64_t> last_barrier_ = 1;

@@ -60,8 +60,11 @@ std::optional<TaskClaim> Ledger::claim() {
     lock.unlock();
     LedgerWatch watch(client_, pages_, losses, handle_);
     const std::optional<TaskClaim> found = watch_for_task(watch, losses);
+    lock.lock();
+    const bool is_over = !found && is_over_ && losses == losses_;
+    lock.unlock();
     try {
-      watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt);
+      watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt, is_over);
     } catch (const std::exception&) {
       lock.lock();
       if (found) unreported_claims_.push_back(*found);

@@ -156,7 +156,16 @@ std::optional<Value> LedgerPages::result(int64_t task) {
 }
 
 uint64_t LedgerPages::progress() {
-  const uint64_t losses = this->losses();
+  while (true) {
+    const uint64_t before = losses();
+    const uint64_t finished = count_finished(before);
+    // Read last, since the pages mean nothing once their erasure has begun.
+    if (const auto final_count = header().read().finished_when_retired) return *final_count;
+    if (losses() == before) return finished;
+  }
+}
+
+uint64_t LedgerPages::count_finished(uint64_t losses) {
   const std::vector<uint64_t> open = done(losses).all_unmarked();
   uint64_t finished = shape_.tasks;
   for (size_t first = 0; first < open.size(); first += kSmallCallWindow) {
@@ -174,8 +183,7 @@ uint64_t LedgerPages::progress() {
       if (losses != 0) finished -= lost_results(some[index], states[index]).size();
     }
   }
-  // Read last, since the pages mean nothing once their erasure has begun.
-  return header().read().finished_when_retired.value_or(finished);
+  return finished;
 }
 
 // The seals keep new pages from use, and closing the others ends their claims. Only then is the

@@ -87,6 +87,7 @@ class LedgerPages {
   [[nodiscard]] std::string seal_key(uint64_t number) const;
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
+  uint64_t count_finished(uint64_t losses);
   void seal();
   [[nodiscard]] std::vector<uint64_t> pages_among(const std::vector<std::string>& keys) const;
   void close(std::vector<uint64_t> numbers);

@@ -85,10 +85,9 @@ void LedgerWatch::wait(Time deadline) {
                 [&] { return !has_won() && is_free(*seats_[held_]); });
 }
 
-void LedgerWatch::leave(std::optional<uint64_t> found_on) {
+void LedgerWatch::leave(std::optional<uint64_t> found_on, bool is_over) {
   try {
-    while (held_ > 0)
-      std::ignore = seats_[--held_].replace({.is_over = !found_on, .lead = found_on});
+    while (held_ > 0) std::ignore = seats_[--held_].replace({.is_over = is_over, .lead = found_on});
   } catch (const CallFailed&) {
     held_ = 0;  // The caller may hold a claim by now, which an error would lose.
   }

@@ -25,9 +25,9 @@ class LedgerWatch {
   void wait(Time deadline);
   // A page on which another has found a task, since this was last asked. There may be more nearby.
   std::optional<uint64_t> take_lead() { return std::exchange(new_lead_, std::nullopt); }
-  // Hands its seats on, with the page on which it found a task, or else the news that the ledger is
+  // Hands its seats on, with the page on which it found a task, or the news that the ledger is
   // over. If that fails, they expire.
-  void leave(std::optional<uint64_t> found_on);
+  void leave(std::optional<uint64_t> found_on, bool is_over);
 
  private:
   using Seat = LedgerPages::Seat;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -15,6 +16,8 @@ class Replier {
  public:
   Replier(const Context& context, BlockSender& blocks) : context_(context), blocks_(blocks) {}
 
+  // A writer's view may be newer than this rank's. Later answers say so, for those who read it.
+  void note_epoch(Epoch epoch) { writers_epoch_ = std::max(writers_epoch_, epoch); }
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
   // Offers the value to the rank that the reply goes to next.
@@ -37,6 +40,7 @@ class Replier {
 
   const Context& context_;
   BlockSender& blocks_;
+  Epoch writers_epoch_;
   std::deque<Sent> sent_;  // Oldest first.
 };
 

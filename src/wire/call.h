@@ -115,7 +115,8 @@ struct Outcome {
   Value value;
   uint64_t ticket = 0;
   bool is_lost = false;  // With kUnavailable: every copy of the range is gone.
-  HOLDFAST_FIELDS(status, version, number, value, ticket, is_lost)
+  Epoch epoch;  // No older than the view of the rank that answered, or of any write that it knew.
+  HOLDFAST_FIELDS(status, version, number, value, ticket, is_lost, epoch)
 };
 
 struct Item {

@@ -35,6 +35,17 @@ TEST_F(JobBarrier, TheLastRankDoesNotWaitForItsTurnToLook) {
   EXPECT_LT(job_.time - began, std::chrono::milliseconds(300));
 }
 
+TEST_F(JobBarrier, AGathererWithAnOldViewWaitsForARankThatIsBack) {
+  all_but_the_last_arrive();
+  FakeProcess gatherer(job_, Member{});
+  job_.change_view({.silent = {Member{{kLast}}}});
+  gatherer.old_crew = job_.crew;
+  job_.change_view({.resumed = {Member{{kLast}}}});
+  ASSERT_TRUE(job_.crew->works({kLast}) && !gatherer.old_crew->works({kLast}));
+  EXPECT_FALSE(barrier(gatherer, "b", job_.time + std::chrono::seconds(1)));
+  EXPECT_EQ(arrive(kLast), FakeJob::kRanks);
+}
+
 TEST_F(JobBarrier, ARestoredJobCountsNoArrivalOfTheOldOne) {
   all_but_the_last_arrive();
   job_.restore();

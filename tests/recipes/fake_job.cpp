@@ -21,6 +21,7 @@ void FakeJob::change_view(const Change& change) {
 void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
   std::erase_if(table, [&](const auto& entry) { return is_lost(entry.first); });
   ViewImage image = view_->image();
+  image.epoch = image.epoch.next();
   RangeState& range = image.ranges[0];
   range.born = range.generation = std::max(range.generation.next(), {kLeastGenerationOfReset});
   view_ = View::from_image(std::move(image));
@@ -71,6 +72,7 @@ class FakeProcess::Calls final : public Flight {
   void start(size_t index, std::vector<Call> calls) override {
     for (const Call& call : calls) {
       Outcome outcome = process_.answer(call);
+      if (process_.old_crew) outcome.epoch = process_.job_.crew->epoch();
       if (outcome.status != Status::kTimeout) arrived_.emplace_back(index, std::move(outcome));
       ++index;
     }

@@ -46,6 +46,8 @@ class FakeProcess final : public Client {
 
   // Runs before each plain call. Whatever it does happens while this process is paused.
   std::function<Fault(const Call&)> before_call;
+  // If it is set, the process keeps this view until an answer shows that there is a newer one.
+  CrewPtr old_crew;
   // Makes that happen once, at the first call for which `is_it` is true.
   void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
 
@@ -53,7 +55,6 @@ class FakeProcess final : public Client {
   std::vector<std::string> keys_with(const std::string& prefix) override {
     return job_.keys_with(prefix);
   }
-  CrewPtr crew() override { return job_.crew; }
   [[nodiscard]] std::optional<Member> member() const override { return member_; }
   [[nodiscard]] bool is_guest() const override { return !member_; }
   Time now() override { return job_.time; }
@@ -72,6 +73,9 @@ class FakeProcess final : public Client {
  private:
   class Calls;
 
+  CrewPtr held_crew(Epoch wanted) override {
+    return old_crew && old_crew->epoch() >= wanted ? old_crew : job_.crew;
+  }
   Outcome answer(const Call& call);
 
   FakeJob& job_;

@@ -97,6 +97,26 @@ TEST_F(TaskLedger, TasksThatAResetTookAreHandedOutAgain) {
   }
 }
 
+TEST_F(TaskLedger, AProcessWithAnOldViewSeesWhatAResetTook) {
+  work_off(ledger_);
+  other_.old_crew = job_.crew;
+  LedgerPages pages(other_, "l", kTasks);
+  job_.reset([](const std::string& key) { return key.ends_with("tasks/7"); });
+  EXPECT_EQ(pages.progress(), kTasks - pages.page_tasks());
+}
+
+TEST_F(TaskLedger, AProcessWithAnOldViewTakesNoTaskFromARankThatIsBack) {
+  const Member owner = worker_.member().value();
+  job_.change_view({.silent = {owner}});
+  other_.old_crew = job_.crew;
+  job_.change_view({.resumed = {owner}});
+  Ledger own(worker_, "one", 1, std::chrono::minutes(1));
+  own.claim();
+  const Time began = job_.time;
+  Ledger(other_, "one", 1, kLease).claim();
+  EXPECT_GE(job_.time - began, std::chrono::minutes(1));
+}
+
 TEST_F(TaskLedger, LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers) {
   constexpr int64_t kMany = 70'000;
   FakeProcess guest(job_);

@@ -24,7 +24,7 @@ class DelayingClient final : public Client {
 
   std::unique_ptr<Flight> begin_flight() override { return std::make_unique<Calls>(*this); }
   std::vector<std::string> keys_with(const std::string& /*prefix*/) override { return {}; }
-  CrewPtr crew() override { return crew_; }
+  CrewPtr held_crew(Epoch /*wanted*/) override { return crew_; }
   [[nodiscard]] std::optional<Member> member() const override { return Member{}; }
   [[nodiscard]] bool is_guest() const override { return false; }
   Time now() override { return {}; }
