@@ -212,6 +212,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | 48 | A job that is slow but serves can be saved | `one_instant`, and the scenario's own | `snapshots_in_a_flood`, `snapshots_under_a_quota` (F24) |
 | 49 | A node that is kept out, for relapses or a bad link, returns when its ranges need it | `recovers` | `flappers_needed`, `slow_node_needed` |
 | 50 | A writer of an array that was only paused begins again, though the job has freed its chunks | `whole_arrays` | `arrays_of_sleepers` |
+| 51 | A guest outlives its gateway, however that ends, and dials again after refusals | `explicit`, `patient`, `settles`, `recovers` | `guests_outlive_gateways` ([the runs](guests-under-load.md)) |
 
 ### Promised, but not checked here
 
