@@ -14,3 +14,5 @@ Rank: 1. Status: partly fixed. Tests: `cases.clients.fortran_transposed_componen
 
 **Left.** A matrix of one cell, and one that is transposed twice, have the descriptor of plain `cells`, so no check can tell. An argument of a declared type gets
 the right elements, but one generic name cannot have both those and the argument of any type that derived types need. Dropping `target` and using assumed rank changed nothing.
+Only refusing every matrix of a derived type would close the gap. Refusing those of one cell would break valid programs for little: one that transposes a
+component is now refused at every other size.
