@@ -13,11 +13,11 @@ function(holdfast_group_by_folder target)
   endforeach()
 endfunction()
 
-# Files that must stay apart: they set xxHash's macros, or share a private name with a neighbour.
+# Files that must stay apart: they set xxHash's macros, use a kernel header, or share a private name with a neighbour.
 # A shared function name may compile, and call the neighbour's overload.
 set_source_files_properties(
   src/base/checksum.cpp src/base/hash_kernel_avx2.cpp
   src/api/erase_prefix.cpp src/membership/detector/witness.cpp
   src/membership/lifecycle/joins.cpp src/guest/guest.cpp src/peer/relay.cpp src/replication/reads.cpp
-  src/api/health.cpp tools/status/health_text.cpp sim/measures/scale.cpp
+  src/runtime/tcp_counts.cpp src/api/health.cpp tools/status/health_text.cpp sim/measures/scale.cpp
   PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
