@@ -80,6 +80,10 @@ RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) c
   if (std::string path = after_requeue(); !path.empty()) {
     return {.path = std::move(path), .reason = Reason::kRequeued};
   }
+  // Only a store that saves itself carries on from the one before it.
+  const bool names_old_run =
+      !options_.launch_resume.empty() && options_.restore == options_.launch_resume;
+  if (names_old_run && !options_.series.saves_itself()) return {};
   return {.path = as_told()};
 }
 

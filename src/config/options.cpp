@@ -175,7 +175,8 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
     };
     read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
     if (read.leaves_series_to_job) read.series = {};
-    if (options.restore == nullptr && is_jobs(read.restore)) read.restore.clear();
+    const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
+    if (is_inherited && is_jobs(read.restore)) read.restore.clear();
   }
   return read;
 }

@@ -38,6 +38,19 @@ TEST(Stages, ThoseThatShareASeriesKeepApart) {
   EXPECT_EQ(find_stage(stages, of("ice", "1"), 2), std::nullopt);
 }
 
+TEST(Stages, AnotherProgramWithAnotherSeriesIsNew) {
+  const std::vector stages{interrupted(named("/saved", {"/run-0/model"}))};
+  EXPECT_EQ(find_stage(stages, named("/checked", {"check"}), 2), std::nullopt);
+  EXPECT_EQ(find_stage(stages, named("/saved-1", {"/run-1/model"}), 2), 0U);
+}
+
+TEST(Stages, ALaunchGetsItsStageBackFromOneThatOnlyResembledIt) {
+  Stage taken{"", 2, named("/checked", {"model", "--check"})};
+  taken.runs = {{"/checked"}, {"/saved"}};
+  EXPECT_EQ(find_stage({&taken, 1}, named("/saved", {"model"}), 2), 0U);
+  EXPECT_EQ(find_stage({&taken, 1}, named("/third", {"model"}), 2), std::nullopt);
+}
+
 TEST(Stages, AScriptThatRequeuesItselfAfterEachPieceCarriesOn) {
   const std::vector stages{done(named("/saved", {"model", "--year", "1"}))};
   EXPECT_EQ(find_stage(stages, named("/saved", {"model", "--year", "2"}), 2), 0U);

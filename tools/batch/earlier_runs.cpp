@@ -47,28 +47,34 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invoc
       job_(std::move(job)),
       stages_(read_stages(folder)),
       index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
+  for (Stage& before : stages_) {
+    if (before.last_run == job_.run && !std::exchange(before.has_ended, true)) store(before);
+  }
   if (index_ == stages_.size()) {
     stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix())});
   }
   Stage& stage = stages_[index_];
+  if (stage.last_run == job_.run && stage.invocation.series != invocation.series) {
+    stage.runs.erase(stage.runs.begin());  // It was another stage's after all.
+  }
   stage.last_run = job_.run;
   stage.invocation = invocation;
-  stage.has_succeeded = false;
+  stage.has_ended = false;
   const fs::path notes = notes_folder / fmt::format("launch-{}.saves", core::unique_suffix());
-  stage.runs.insert(stage.runs.begin(), {invocation.series, notes});
-  store();
+  stage.runs.insert(stage.runs.begin(), {invocation.series, notes, job_.run});
+  store(own());
 }
 
 void EarlierRuns::note_success() {
-  stages_[index_].has_succeeded = true;
-  store();
+  stages_[index_].has_ended = true;
+  store(own());
 }
 
-void EarlierRuns::store() const {
+void EarlierRuns::store(const Stage& stage) const {
   try {
-    const fs::path path = folder_ / (own().name + std::string(kStageExtension));
+    const fs::path path = folder_ / (stage.name + std::string(kStageExtension));
     const fs::path draft = path.native() + ".new";
-    write_file(draft, core::encode(own()));
+    write_file(draft, core::encode(stage));
     rename(draft, path);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
   }
@@ -97,7 +103,11 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::pat
     if (all_launches.contains(lineage.launch)) {
       return chained || own_launches.contains(lineage.launch);
     }
-    return lineage.batch_job.id == job_.id;  // Its note may have found no room.
+    // Its note may have found no room, or the program names a directory itself. But if that run has
+    // noted a store, this is another that it opened on the side.
+    return lineage.batch_job.id == job_.id && std::ranges::none_of(runs, [&](const RunPlaces& run) {
+             return run.run == lineage.batch_job.run && !core::noted_series(run.notes).empty();
+           });
   };
   const auto log = [&](std::string_view line) { news.emplace_back(line); };
   for (std::set<std::string> seen; const std::string& series : places) {

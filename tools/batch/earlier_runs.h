@@ -31,7 +31,7 @@ class EarlierRuns {
 
  private:
   [[nodiscard]] const Stage& own() const { return stages_[index_]; }
-  void store() const;
+  void store(const Stage& stage) const;
 
   std::filesystem::path folder_;
   core::BatchJob job_;

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/checksum.h"
 
@@ -25,11 +26,24 @@ size_t differences(const Invocation& one, const Invocation& other) {
   return different.size();
 }
 
-// After a stage that has succeeded, a launch with another series is the next stage, unless it is
+std::string program_of(std::span<const std::string> command) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  const bool has_script = command.size() > 1 && fs::is_regular_file(command[1], ignored);
+  return fs::path(command.front()).filename() / (has_script ? fs::path(command[1]).filename() : "");
+}
+
+// Whether another launch of this run has carried the stage on, in a series of its own.
+bool was_taken_from(const Stage& stage, const Invocation& now) {
+  return now.names_series && stage.invocation.series != now.series && stage.runs.size() > 1 &&
+         stage.runs[1].series == now.series;
+}
+
+// A launch with another series is a new stage, unless the same program was interrupted, or it is
 // the same command and only the default has moved.
 bool may_carry_on(const Stage& stage, const Invocation& now) {
   const Invocation& before = stage.invocation;
-  return !stage.has_succeeded || before.series == now.series ||
+  return before.series == now.series || (!stage.has_ended && before.program == now.program) ||
          (!before.names_series && !now.names_series && before.command == now.command);
 }
 
@@ -38,9 +52,9 @@ bool may_carry_on(const Stage& stage, const Invocation& now) {
 Invocation describe_invocation(std::string series, bool names_series,
                                std::span<const std::string> command, const std::string& directory,
                                std::span<const std::string> variables) {
-  Invocation invocation{
-      std::move(series), names_series,
-      core::hash_of(fmt::format("{:?} {:?}", directory, fmt::join(command, " ")))};
+  Invocation invocation{std::move(series), names_series,
+                        core::hash_of(fmt::format("{:?} {:?}", directory, fmt::join(command, " "))),
+                        program_of(command)};
   add_traits(invocation.traits, "", directory);
   for (size_t index = 0; index < command.size(); ++index) {
     add_traits(invocation.traits, std::to_string(index), command[index]);
@@ -61,6 +75,7 @@ std::optional<size_t> find_stage(std::span<const Stage> stages, const Invocation
     const Stage& stage = stages[index];
     // Launches that nothing tells apart are one stage.
     if (stage.invocation == invocation) return index;
+    if (stage.last_run == run && was_taken_from(stage, invocation)) return index;
     if (stage.last_run >= run) continue;
     const std::pair distance(stage.invocation.series != invocation.series,
                              differences(stage.invocation, invocation));

@@ -1,0 +1,11 @@
+# After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere
+
+Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_resumes_from_second_store`.
+
+**Found by** a model that tried to break the fix of bug 263. e3f1ec6 has it too.
+
+**Cause.** A store of the job's size is not private, as it may be the program's only one, so it saves in the job's series. `launch` took any snapshot with the batch job's ID, in case its store's note had found no room.
+
+**Fix.** It does so only for a run in which no store left a note.
+
+**Cost.** The scratch store still saves in that series, so a later batch job that names the series in `HOLDFAST_RESTORE` gets whichever store saved last.
