@@ -17,7 +17,7 @@ with holdfast.open(retry_for=30) as store:
         open(f"{name}-{run}", "w").close()
     while name == "model" and run == 0: time.sleep(0.05)
 """
-PROGRAM += 'sys.exit(name == "first" and not %s)\n' % CONTROL
+PROGRAM += f'sys.exit(name == "first" and not {CONTROL})\n'
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 for case in first model third; do
