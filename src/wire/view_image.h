@@ -60,12 +60,18 @@ enum class Departure : uint8_t {
 
 // What is wrong with the path between two nodes that both run.
 enum class PathFault : uint8_t {
-  kCut,    // Nothing passes.
-  kSlow,   // Small messages pass. Large ones are lost, or take far longer than on other paths.
-  kQueue,  // All messages of one end wait in its own queue, for longer than calls can.
-  kLoss,   // One end loses so many packets at random that calls run out of time.
-  kLast = kLoss,
+  kCut,       // Nothing passes.
+  kSlow,      // Small messages pass. Large ones are lost, or take far longer than on other paths.
+  kQueue,     // All messages of one end wait in its own queue, for longer than calls can.
+  kLoss,      // One end loses so many packets at random that calls run out of time.
+  kLargeCut,  // Only small messages pass, though each end exchanges large ones with a third node.
+  kLast = kLargeCut,
 };
+
+// Whether the fault lies between the two ends, so that either may go.
+constexpr bool is_between_two(PathFault fault) {
+  return fault == PathFault::kCut || fault == PathFault::kLargeCut;
+}
 
 // Whether the fault slows all of a node's messages, and may go when the node has no work.
 constexpr bool slows_whole_node(PathFault fault) {

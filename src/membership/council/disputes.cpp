@@ -38,7 +38,7 @@ class Disputes {
     }
     for (const Rank rank : view.suspended()) {
       const std::optional<BadPath>& path = view.state(rank).bad_path;
-      if (!path || path->fault != PathFault::kCut || path->peer.value >= layout_.size()) continue;
+      if (!path || !is_between_two(path->fault) || path->peer.value >= layout_.size()) continue;
       out_because_of_[layout_.node_of(path->peer)].insert(layout_.node_of(rank));
     }
     for (RangeId range; range.value < layout_.size(); range = range.next()) {
@@ -59,7 +59,7 @@ class Disputes {
   }
 
  private:
-  static bool is_cut(const Complaint& complaint) { return complaint.fault == PathFault::kCut; }
+  static bool is_cut(const Complaint& complaint) { return is_between_two(complaint.fault); }
   [[nodiscard]] NodeId node_of(Member who) const { return layout_.node_of(who.rank); }
   [[nodiscard]] DomainId domain_of(NodeId node) const {
     return layout_.domain_of(layout_.ranks_of(node).front());
@@ -263,7 +263,12 @@ class Disputes {
       if (!best || choice > *best) best = choice;
     }
     if (!best) return false;
-    suspend(std::get<NodeId>(*best), {std::get<Rank>(*best), PathFault::kCut});
+    const NodeId node = std::get<NodeId>(*best);
+    const bool is_whole_cut = std::ranges::any_of(open_, [&](const Complaint& each) {
+      return each.fault == PathFault::kCut &&
+             (node_of(each.suspect) == node || node_of(each.accuser) == node);
+    });
+    suspend(node, {std::get<Rank>(*best), is_whole_cut ? PathFault::kCut : PathFault::kLargeCut});
     drop_settled();
     return true;
   }

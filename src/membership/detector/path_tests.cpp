@@ -282,6 +282,12 @@ bool PathTests::lost_nothing_small(const End& end) const {
 
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
+  // No other node will complain of this. Lost packets can look the same once, but hardly twice.
+  if (test.bytes == kFullProbeBytes && lost_nothing_small(suspect) &&
+      test.works_for_control == true && last_slow_ && last_slow_->first == node_of(suspect.who) &&
+      context_.now < last_slow_->second + kExpectedBack) {
+    return PathFault::kLargeCut;
+  }
   if (test.bytes > kFullProbeBytes || lost_nothing_small(suspect) ||
       test.works_for_control == false) {
     return PathFault::kSlow;
@@ -327,7 +333,10 @@ Time PathTests::on_late(Test& test) {
     context_.count("path_test_unclear");
     return give_up(test);
   }
-  if (fault == PathFault::kSlow) report(test, false);
+  if (fault == PathFault::kSlow) {
+    report(test, false);
+    last_slow_ = {node_of(suspect), now};
+  }
   context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
   complain(suspect, *fault);
   return give_up(test);
@@ -353,6 +362,7 @@ Time PathTests::give_up(const Test& test) {
 Time PathTests::pass(const Test& test, Duration holds) {
   for (const Member who : test.returning) context_.send(who, PathReport{who, true});
   results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
+  if (last_slow_ && last_slow_->first == node_of(test.suspect.who)) last_slow_.reset();
   return kNever;
 }
 

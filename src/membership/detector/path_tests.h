@@ -27,6 +27,7 @@ class CouncilClient;
 //
 //   The suspect answers             The control finds that it      Complaint
 //   all small probes, no large one  -                              Slow
+//   the same, for the second time   takes large ones too           LargeCut
 //   some small probes, or none      drops just large packets       Slow
 //   only a witness                  answers everything at once     Cut
 //
@@ -116,6 +117,7 @@ class PathTests {
   std::vector<Test> tests_;
   std::map<NodeId, Result> results_;  // A node is not tested again while its result holds.
   std::map<Member, Filed> complaints_;
+  std::optional<std::pair<NodeId, Time>> last_slow_;  // Unless it has passed a test since.
 };
 
 }  // namespace holdfast::core

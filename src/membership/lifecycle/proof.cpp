@@ -81,7 +81,9 @@ void Proof::on_testimony(const Testimony& testimony) {
   partner->reach = testimony.finding == Finding::kAnswers ? Reach::kOthersOnly : Reach::kExcused;
 }
 
+// The cut itself may refuse connections, so the other end of one needs a witness.
 void Proof::on_refused(Member peer) {
+  if (bad_path_ && bad_path_->peer == peer.rank) return;
   if (Partner* partner = find(peer)) partner->reach = Reach::kExcused;
 }
 

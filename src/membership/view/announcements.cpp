@@ -196,8 +196,8 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  for (const PathFault fault :
-       {PathFault::kCut, PathFault::kSlow, PathFault::kQueue, PathFault::kLoss}) {
+  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kQueue,
+                                PathFault::kLoss, PathFault::kLargeCut}) {
     if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
       parts.push_back(std::move(part));
     }
