@@ -35,6 +35,7 @@ class Range {
 
   [[nodiscard]] RangeId id() const { return id_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  [[nodiscard]] Table take_table() { return std::move(replica_.table); }
   [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
   [[nodiscard]] uint64_t freeing_bytes() const;  // How much of its memory is about to be freed.

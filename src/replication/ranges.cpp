@@ -3,6 +3,8 @@
 namespace holdfast::core {
 namespace {
 
+constexpr Duration kFreeingPause = std::chrono::microseconds(100);
+
 Term term_of(const Carrier& carrier) {
   if (const auto* request = std::get_if<Request>(&carrier))
     return {request->range, request->generation};
@@ -127,9 +129,13 @@ void Ranges::on_link_lost(Member peer) {
 }
 
 Time Ranges::flush() {
+  for (const auto& range : ranges_) {
+    if (range->is_useless()) discarded_.push_back(range->take_table());
+  }
   services_.ranges_kept -=
       std::erase_if(ranges_, [](const auto& range) { return range->is_useless(); });
-  Time next = kNever;
+  while (!discarded_.empty() && !discarded_.back().free_some()) discarded_.pop_back();
+  Time next = discarded_.empty() ? kNever : services_.context.now + kFreeingPause;
   for (const auto& range : ranges_) next = std::min(next, range->flush());
   services_.last_chain.is_leaving = false;
   return next;

@@ -18,6 +18,7 @@ constexpr size_t kMergePercent = 60;
 // erases. It is then through with them all before it has grown much.
 constexpr int64_t kSweepFactor = 8;
 constexpr int64_t kLongestSweepBytes = int64_t{4} << 20;
+constexpr size_t kRowsFreedAtOnce = 2048;
 
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
@@ -226,6 +227,14 @@ void Table::walk(Cursor from, Visitor visit) const {
   for (auto next = state_->leaf_of(from); next != state_->leaves.end(); ++next) {
     if (!next->second->walk(std::max(from, next->first), visit)) return;
   }
+}
+
+bool Table::free_some() {
+  if (!state_) return false;
+  const size_t rows = state_->size - std::min(state_->size, kRowsFreedAtOnce);
+  while (state_->size > rows) state_->remove(state_->leaves.begin());
+  if (state_->size == 0) state_.reset();
+  return state_ != nullptr;
 }
 
 size_t Table::size() const { return state_ ? state_->size : 0; }

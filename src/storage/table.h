@@ -33,6 +33,10 @@ class Table {
   void walk(Cursor from, Visitor visit) const;
   void walk(uint64_t position, Visitor visit) const { walk(Cursor{position}, visit); }
 
+  // Frees a few thousand rows, and returns whether any are left. The table is then good for nothing
+  // else. Freeing gigabytes at once would silence the rank.
+  bool free_some();
+
   [[nodiscard]] size_t size() const;
   [[nodiscard]] size_t data_bytes() const;    // Keys and values.
   [[nodiscard]] size_t memory_bytes() const;  // With all overhead.

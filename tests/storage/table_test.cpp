@@ -91,6 +91,18 @@ Table ledger(size_t rows, size_t value_bytes) {
   return table;
 }
 
+TEST(Table, IsFreedAFewThousandRowsAtATime) {
+  Table table;
+  for (int key = 0; key < 100'000; ++key) table.store(std::to_string(key), 1, Value::copy_of("v"));
+  for (size_t before = table.size(); before > 0; before = table.size()) {
+    const bool has_more = table.free_some();
+    EXPECT_EQ(has_more, table.size() > 0);
+    ASSERT_LT(table.size(), before);
+    EXPECT_LT(before - table.size(), 10'000);
+  }
+  EXPECT_EQ(table.memory_bytes(), 0);
+}
+
 TEST(Table, ErasesListsInAnyOrderWithAbsentAndRepeatedKeys) {
   constexpr size_t kRows = 20'000;
   std::minstd_rand random;
