@@ -12,8 +12,9 @@ constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // The memory of values that have begun to arrive. The largest does not keep all others waiting.
 constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
 constexpr int kMostUnfinishedAnswers = 2;
-// Of other values. They are kept for long, as their writer may be held back or cut off.
-constexpr uint64_t kMostUnfinishedBytes = kMaxValueBytes;
+// Of other values, unless there is only one. They are kept for long, as their writer may be held
+// back or cut off.
+constexpr uint64_t kMostUnfinishedBytes = uint64_t{16} << 20;
 constexpr Duration kUnfinishedLife = kExpectedBack;
 // Blocks that are under way pass new ones that are up to so much older, as a queue costs least
 // before any bytes have moved. Without a limit, a busy rank would never begin its own blocks: it
@@ -437,7 +438,8 @@ void BlockReceiver::keep_pieces(Block& block, bool is_answer) {
   for (const Unfinished& each : unfinished_) {
     bytes += each.is_answer ? 0 : each.progress.value.size();
   }
-  while (bytes > kMostUnfinishedBytes) {
+  while (bytes > kMostUnfinishedBytes &&
+         std::ranges::count(unfinished_, false, &Unfinished::is_answer) > 1) {
     const auto least = std::ranges::min_element(unfinished_, {}, [](const Unfinished& each) {
       return std::pair(each.is_answer, each.progress.received);
     });
