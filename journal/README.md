@@ -30,6 +30,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |
 | [moving-blocks](moving-blocks.md) | One way to move a block, and readers that pull from each other | [fast-blocks](fast-blocks.md): the order of blocks |
 | [fast-blocks](fast-blocks.md) | Sending without a copy, and small calls beside blocks | |
+| [data-path-limits](data-path-limits.md) | What the data path cannot promise, and why | |
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
 | [fragmentation](fragmentation.md) | Gaps between stored values | |

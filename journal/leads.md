@@ -11,9 +11,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
 | `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |
 | `recover` | A hung file system may block the note of a thin list |
-| Memory | Freeing a table of 570 MB stalled calls for 0.18 s, so a larger one may get a healthy rank suspended |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
-| Links | A node that reaches only one or two peers had some of its own small calls fail for over 35 s |
 | Security | Abstract sockets have predictable names, and their owner is not checked. Event files have mode 0644 |
 
 ## Not bugs

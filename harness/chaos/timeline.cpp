@@ -22,6 +22,7 @@ void Tick::merge(const Tick& other) {
   repair_bytes += other.repair_bytes;
   errors += other.errors;
   slowest = std::max(slowest, other.slowest);
+  slowest_unstarved = std::max(slowest_unstarved, other.slowest_unstarved);
   stall = std::max(stall, other.stall);
   small_stall = std::max(small_stall, other.small_stall);
   latencies.merge(other.latencies);

@@ -20,16 +20,17 @@ struct Tick {
   // On healthy ranks only.
   uint64_t errors = 0;
   Duration slowest{};
-  Duration stall{};        // The longest from a call's first try to an answer.
-  Duration small_stall{};  // The same, without the calls that move blocks.
-  Histogram latencies;     // Of small calls, from when they were due.
+  Duration slowest_unstarved{};  // Less the time in which its caller waited for a processor.
+  Duration stall{};              // The longest from a call's first try to an answer.
+  Duration small_stall{};        // The same, without the calls that move blocks.
+  Histogram latencies;           // Of small calls, from when they were due.
 
   [[nodiscard]] Duration latency(double share) const {
     return std::chrono::ceil<Duration>(latencies.quantile(share));
   }
   void merge(const Tick& other);
-  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest, stall,
-                  small_stall, latencies)
+  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest,
+                  slowest_unstarved, stall, small_stall, latencies)
 };
 
 // What the history cannot show, as it may hold only a sample of the keys.

@@ -19,6 +19,24 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
+// The count is read again after each kGrain, and until no longer wait has come in between.
+core::Duration unstarved_time() {
+  using Clock = std::chrono::steady_clock;
+  constexpr auto kGrain = std::chrono::milliseconds(10);
+  thread_local Clock::time_point read_at;
+  thread_local int64_t waited_ns = 0;
+  while (true) {
+    const Clock::time_point now = Clock::now();
+    if (now < read_at + kGrain) {
+      return std::chrono::duration_cast<core::Duration>(now.time_since_epoch() -
+                                                        std::chrono::nanoseconds(waited_ns));
+    }
+    read_at = now;
+    int64_t ran_ns = 0;
+    std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+  }
+}
+
 core::Duration processor_time(pid_t process) {
   clockid_t clock = 0;
   timespec time{};

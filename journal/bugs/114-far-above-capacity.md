@@ -1,17 +1,19 @@
 # Far above a job's capacity, calls take 3 to 8 s and keys stall for over 40 s
 
-Rank: 3. Status: open. Tests: `cases.stress.overload_delays_calls`, `cases.stress.overload_stalls_keys`.
+Rank: 3. Status: partly fixed. Tests: `cases.stress.overload_delays_calls`, `cases.stress.overload_stalls_keys`.
 
 The runs of 16,000 ranks found it (F11 in [promises.md](../promises.md)), and a model testing stress reproduced it on one machine: 256 ranks on two cores, each offered 800 calls a second.
+A rank gets 0.76% of a core there, and its most delayed thread waits for a processor 92 to 97% of the time.
 
-One run of that load read the kernel's `schedstat` of every thread, each 3 s. These are medians over the ranks while the load lasted.
+**The late calls are not the library's.** `holdfast chaos` now reads the kernel's count of each caller's wait for a processor (`schedstat`), and reports the longest call without it as `slowest_unstarved_ms`.
 
-| A rank's share of a core | Its most delayed thread waited for a processor | Mean length of one such wait |
-|---|---|---|
-| 0.76% | 92 to 97% of the time | 69 to 541 ms |
+| One run each | Calls | The longest | The longest, less its caller's wait for a processor |
+|---|---|---|---|
+| 12 s | 2.8 million | 7.6 s | 1.39 s |
+| 48 s, with a node killed | 11.6 million | 8.4 s | 1.61 s |
 
-The slowest call took 8.7 s, and 1,848 calls a second succeeded. So a rank gets about 15 ms of processor time within a call's 2 s, for 1,600 new calls and all its work for others.
-Nearly all of a late call's time is spent waiting for a processor, and a call needs a dozen or more such turns across its holders.
+No library can return while its caller does not run. So the first case has the same load, and holds the last column to 2 s.
 
-That shows that the 2 s cannot be kept here, but not that the stall is beyond a fix: a rank that spent less on the calls that it turns away would serve more. That was not tried.
+**The stall is open.** The second run's probes alone are 5,120 calls a second, each repeated until it succeeds, and the two cores served 1,138 in all. A queue that grows so makes its last call wait, in any order: the stall was 49 s.
+The processors went to about 240,000 tries a second that were turned away, in the harness and the library. A cheaper refusal would serve more, and was not tried.
 The runs of 16,000 ranks were also short of network, and suspended 3,162 healthy ranks. This load suspends none, so that part has not been reproduced.

@@ -1,17 +1,18 @@
-# Calls take up to 2.6 s on a crowded core
+# On a crowded core, a call can take over 2 s behind another thread's flood
 
 Rank: 3. Status: open. Tests: `cases.stress.crowded_core`, `cases.promises.crowded_queues`, `cases.promises.starved_queues`, `cases.promises.starved_halves`.
 
 The promises' checks found it (F22 and F28 in [promises.md](../promises.md)). Six ranks share a core with 90 busy processes, and three of them also flood a queue from another Python thread.
 
-One run read the kernel's count of each thread's wait for a processor (`schedstat`) before and after each put.
+The case now times each put inside the library, and takes off the kernel's count of that thread's wait for a processor (`schedstat`). The promises' checks take that off too, in jobs that they confine to one core. The loads are unchanged.
 
-| Ranks | Longest puts | The caller waited for a processor | The thread that waited most |
-|---|---|---|---|
-| With a flood | 1.93 to 2.20 s | 0.14 to 1.22 s | 1.91 to 1.95 s |
-| Without | 1.87 to 1.94 s | 0.04 to 0.21 s | 0.53 to 1.18 s |
+| The longest put of each rank, in three runs | In all | In the library, less its wait for a processor |
+|---|---|---|
+| Without a flood | 1.90 to 2.02 s | 1.76 to 1.85 s |
+| With a flood | 1.81 to 3.33 s | 1.65 to **3.15 s** |
 
-In each put of over 2 s, the caller's own wait for a processor exceeded the overrun, and another thread of the process had none for nearly the whole call. That one may hold the interpreter's lock or the rank's.
-No library can return while its thread does not run. It can only give up sooner, and its margin follows the lateness of its own timers, which does not see the interpreter's lock.
+So a caller that is alone in its process is late only by its own wait for a processor, which no library can help. An earlier run had suggested the same of all callers, and that was wrong.
 
-Not tried: widening the margin by the caller's `schedstat`. Taking a batch's conversion time for lateness was rejected, as it would turn calls away in a calm job.
+**Cause of the rest, as read.** The caller sleeps on the rank's lock. Its holder ends up to 120,000 overdue calls in one step, and here gets about 3 ms of processor time in every 300. The lock is not fair either, so a holder that pauses between steps takes it again.
+
+**Not tried.** A fix needs both shorter steps and a lock that is handed over, on the path of every call. Shorter steps alone are unsafe: a caller whose write was not yet ended would leave without a ticket.

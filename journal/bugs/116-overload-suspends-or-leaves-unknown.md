@@ -10,7 +10,12 @@ The seed search found it. All figures are simulated, for `holdfast sim --overloa
 | With a window of their own for slow senders (bug 112) | 4 | 9 |
 | That window begins no larger than the shared one | 1 | 7 |
 | With the fixes of bugs 202 to 207 too | 1 | 9 |
+| With that of bug 110 too | 1 | 6 |
 
 **One cause is fixed.** Seed 15 began to fail when other fixes moved its schedule. A path test grew its probes to 2 × 1.2 MB on the word of a control that had answered 200 ms earlier. The tester's own port had filled since, and the probes silenced it. The test now asks the control again if its answer is old.
 
-**What is left.** In seed 500975 all links fall to a quarter of their speed, and a primary then sends one logged value of 100 KB to four followers at once, ahead of its heartbeats. The seeds with `Unknown` writes were not traced.
+**What is left.** In seed 500975 all links fall to a quarter of their speed, and a primary then sends one logged value of 100 KB to four followers at once, ahead of its heartbeats.
+The one seed with `Unknown` writes that was traced (502287) is alike: links slow down in the midst of a burst, and values of 100 KB leave with half a second to go. They are in the log by then, and cannot be cancelled.
+
+**Tried.** Sending such a value as a block once it has waited 0.3 s, so that it can be cancelled, took the seeds with too many `Unknown` writes from 27 to 20 in 10,000. That is within chance, and it was not kept.
+In the same 10,000, six suspend a rank and one is not calm within 2 s.

@@ -1,6 +1,6 @@
 # A node that lost packets at random was now and then suspended as cut off
 
-Rank: 3. Status: fixed. Tests: `sim.Seeds/BadLinks.RandomLossIsTakenForNeitherACutNorAWrongMtu`.
+Rank: 3. Status: fixed. Tests: `sim.Seeds/LossyLinks.RandomLossIsTakenForNeitherACutNorAWrongMtu`.
 
 **Found by** the simulator. The test passed on its three seeds and failed 4 of 40, and an unrelated change made one of the three fail.
 

@@ -233,9 +233,9 @@ TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   job.pass(1s);
   job.excuse(victims);
   job.faults.slow_links(victims, 25'000.0 / 20, 25s);
-  EXPECT_LT(job.last_change_within(25s), 15s);
+  EXPECT_LT(job.last_change_within(25s), 10s);
   EXPECT_EQ(job.cluster.view().suspended(), victims);
-  EXPECT_LT(job.last_failed_put, 16s);
+  EXPECT_LT(job.last_failed_put, 11s);
   EXPECT_THAT(job.log, Contains(testing::AnyOf(HasSubstr("large packets are lost or slow"),
                                                HasSubstr("messages queue for too long"))));
   expect_all_to_return(job);
@@ -297,11 +297,14 @@ TEST_P(BadLinks, AMachineThatQueuesAndDropsStaysAndASilentChassisIsStillFoundSoo
   job.pass(5s);
   EXPECT_EQ(job.views(), 0U);
   job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
-  job.pass(800ms);  // Watchers that have lately waited for the weak machine allow for that.
+  job.pass(500ms);  // Watchers that have lately waited for the weak machine allow for that.
   EXPECT_EQ(job.cluster.view().suspended(), job.domain(0));
 }
 
-TEST_P(BadLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
+using LossyLinks = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinks, testing::Range(1U, 41U));
+
+TEST_P(LossyLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
   BusyJob job({.nodes = 32, .ranks_per_node = 4, .nodes_per_domain = 8}, GetParam());
   const std::vector<NodeId> nodes{{8}, {9}, {10}, {11}};
   job.pass(1s);

@@ -187,6 +187,7 @@ void to_json(Json& json, const Report& report) {
   json["keys_to_audit"] = report.plan.audited_keys();
   json["unrecorded_writes"] = timeline.findings.unrecorded_writes;
   json["unrecorded_writes_audited"] = timeline.findings.audited_writes;
+  json["slowest_unstarved_ms"] = milliseconds(report.whole.slowest_unstarved);
   json["fault_stall_ms"] = milliseconds(report.struck.stall);
   json["small_stall_ms"] = milliseconds(report.struck.small_stall);
   json["calm_stall_ms"] = milliseconds(report.calm.stall);

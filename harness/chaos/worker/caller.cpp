@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "harness/load/resources.h"
+
 namespace holdfast::harness {
 namespace {
 
@@ -99,6 +101,7 @@ Call Caller::prepare(Pending& pending) {
   pending.request = pending.ticket ? Request{self_, Op::kSettle, false, *pending.ticket}
                                    : Request::of(self_, call, {});
   pending.request.audit = pending.operation.audit;
+  pending.unstarved_begin = unstarved_time();
   pending.request.begin = wall_time();
   pending.first_begin = std::min(pending.first_begin, pending.request.begin);
   if (plan_.records(call.key)) pending.record = history_.begin(call.key, pending.request);
@@ -165,6 +168,10 @@ void Caller::measure(const Pending& pending, const Response& response) {
   if (is_error(response.status) || response.status == core::Status::kFull) ++tick.errors;
   if (call.op == Op::kWait) return;
   tick.slowest = std::max(tick.slowest, response.end - pending.request.begin);
+  if (response.end - pending.request.begin > tick.slowest_unstarved) {
+    tick.slowest_unstarved =
+        std::max(tick.slowest_unstarved, unstarved_time() - pending.unstarved_begin);
+  }
   tick.stall = std::max(tick.stall, response.end - pending.first_begin);
   if (std::max<size_t>(call.value.size(), response.value.size) < core::kLargeValueBytes) {
     tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);

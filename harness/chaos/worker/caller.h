@@ -50,7 +50,8 @@ class Caller {
   struct Pending {
     Operation operation;
     Time first_begin;
-    Request request;                 // Of the try under way.
+    Request request;  // Of the try under way.
+    Duration unstarved_begin{};
     uint64_t record = 0;             // Its number in the history, if it is recorded.
     std::optional<uint64_t> ticket;  // While an unknown write is being settled.
   };

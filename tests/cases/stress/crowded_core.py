@@ -1,12 +1,56 @@
-"""Calls take over 2 s on a crowded core."""
+"""On a crowded core, calls take over 2 s beyond their callers' waits for a processor."""
 
 # Expected to fail in some runs: bug 115.
 
+import ctypes
 import os
 import threading
 import time
 
+import compiled
 from lab import CONTROL, put, run, say
+
+# Times each call from within the interpreter's wait for its lock, which is not the library's.
+STOPWATCH = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <holdfast/holdfast.h>
+#include <stdio.h>
+#include <time.h>
+
+static _Thread_local double took;
+double last_call_took(void) { return took; }
+
+static double now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+static double starved(void) {
+  double nanoseconds = 0;
+  FILE* file = fopen("/proc/thread-self/schedstat", "r");
+  fscanf(file, "%*f %lf", &nanoseconds);
+  fclose(file);
+  return nanoseconds / 1e9;
+}
+
+/* The time less the wait for a processor, read again if such a wait came in between. */
+static double unstarved(void) {
+  for (;;) {
+    const double before = starved(), time = now();
+    if (starved() == before) return time - before;
+  }
+}
+
+holdfast_result holdfast_run(holdfast_store* store, const holdfast_call* call) {
+  __typeof__(&holdfast_run) real = dlsym(RTLD_NEXT, "holdfast_run");
+  const double began = unstarved();
+  const holdfast_result result = real(store, call);
+  took = unstarved() - began;
+  return result;
+}
+"""
 
 
 def flood(store, seconds):
@@ -23,10 +67,13 @@ def flood(store, seconds):
 
 def plain_calls(store, seconds, floods):
     took, end = [], time.monotonic() + seconds
+    last_call_took = ctypes.PyDLL(None).last_call_took
+    last_call_took.restype = ctypes.c_double
 
     def work(n):
         while time.monotonic() < end:
-            took.append(put(store, f"own/{store.rank}/{n}", 8)[1])
+            whole = put(store, f"own/{store.rank}/{n}", 8)[1]
+            took.append((round(last_call_took(), 3), whole))
             time.sleep(0.05)
 
     threads = [threading.Thread(target=work, args=(n,)) for n in range(4)]
@@ -36,11 +83,14 @@ def plain_calls(store, seconds, floods):
         thread.start()
     for thread in threads:
         thread.join()
-    return max(took)
+    return max(own for own, _ in took), max(whole for _, whole in took)
 
 
 def scenario(job):
+    flags = "-shared", "-fPIC", "-Wl,--no-as-needed"
+    os.environ["LD_PRELOAD"] = compiled.build(job.root, "stopwatch.c", STOPWATCH, *flags)
     ranks = job.launch(18)
+    del os.environ["LD_PRELOAD"]
     core = {max(os.sched_getaffinity(0))}
     for rank in ranks:
         for thread in os.listdir(f"/proc/{rank.process.pid}/task"):
@@ -51,8 +101,9 @@ def scenario(job):
         rank.pause()  # No majority, so each call lasts until its deadline.
     for r, rank in enumerate(ranks[:6]):
         rank.start(plain_calls, 20, r < 3 and not CONTROL)
-    longest = [rank.answer() for rank in ranks[:6]]
-    say("the longest put of each rank:", longest)
+    longest, whole = zip(*(rank.answer() for rank in ranks[:6]))
+    say("the longest put of each rank:", whole, "; in the library, with a processor:", longest)
+    assert min(longest) > 0, "no call was timed"
     if max(longest) > 2:
         return f"a put took {max(longest)} s"
 

@@ -1,6 +1,4 @@
-"""Calls take far more than 2 s in an overloaded job."""
-
-# Expected to fail: bug 114.
+"""In an overloaded job, calls take over 2 s beyond their callers' waits for a processor."""
 
 import json
 import os
@@ -51,6 +49,7 @@ def main():
             for name in (
                 "kept",
                 "slowest_call_ms",
+                "slowest_unstarved_ms",
                 "stall_ms",
                 "calls_per_second",
                 "healthy_suspensions",
@@ -58,7 +57,8 @@ def main():
             )
         }
     )
-    fault = report["slowest_call_ms"] > 2000
+    assert report["slowest_unstarved_ms"] > 0, "no call was timed"
+    fault = report["slowest_unstarved_ms"] > 2000
     print("FAULT: calls took over 2 s" if fault else "no fault")
     return int(fault)
 

@@ -53,6 +53,7 @@ def main():
             for name in (
                 "kept",
                 "slowest_call_ms",
+                "slowest_unstarved_ms",
                 "stall_ms",
                 "calls_per_second",
                 "healthy_suspensions",
