@@ -6,7 +6,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
 | Ledger | After `--reset-lost`, 9 of 60 retired ledgers gave progress 0, and one handed out its tasks again |
-| Checkpoints | A reader with `keep=0` may get parts of two saves of one step |
 | Snapshots | If the saver's own disk hangs, no other rank takes over |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
 | `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |
@@ -19,3 +18,4 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Lead | Why not |
 |---|---|
 | Fortran stored 0 bytes, or other bytes, of a section of an allocatable component of `character(:)` | gfortran gives a procedure of the program's own the same wrong length or elements: 12.2 for `x%names(:)(1:2)`, and 16.2 too for `x%names(2:1:-1)`. The library stores what it is given |
+| A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |

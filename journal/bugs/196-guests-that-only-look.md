@@ -1,6 +1,6 @@
 # A model in which all call `latest` and only some put can never save a step
 
-Rank: 2. Status: partly fixed. Tests: `cases.ensemble.model_with_io_processes_never_saves`, `cases.ensemble.named_life_of_io_processes`, `recipes.SavedModel.RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier`.
+Rank: 2. Status: partly fixed. Tests: `cases.ensemble.model_with_io_processes_never_saves`, `cases.ensemble.ranks_that_only_look_lose_a_step`, `cases.ensemble.named_life_of_io_processes`, `recipes.SavedModel.RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier`.
 
 **Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 

@@ -46,10 +46,15 @@ class Ensemble : Observer {
       launch_programs();
       cluster_.agenda().run_for(20ms);
     }
-    Program& auditor = start(cluster_.process({0}), [this](Program& self) { audit(self); });
-    const Span limit = 1min + kCycles * tasks_ * 20ms;  // It reads the results one by one.
-    require(cluster_.agenda().run_until([&] { return auditor.has_ended(); }, limit), "ensemble",
-            "its audit never ends");
+    // On the slowest links one program alone would take over a minute to read the results.
+    std::vector<Program*> auditors{
+        &start(cluster_.process({0}), [this](Program& self) { audit(self); })};
+    for (int number = 0; number < kCycles; ++number) {
+      auditors.push_back(&start(cluster_.process({0}),
+                                [this, number](Program& self) { audit_ledger(self, number); }));
+    }
+    const auto is_done = [&] { return std::ranges::all_of(auditors, &Program::has_ended); };
+    require(cluster_.agenda().run_until(is_done, 1min), "ensemble", "its audit never ends");
   }
 
  private:
@@ -256,17 +261,18 @@ class Ensemble : Observer {
     ++counts_["checkpoint_read"];
   }
 
-  void audit(Program& self) {
-    for (int number = 0; number < kCycles; ++number) {
-      if (cycles_[number].is_retiring) continue;
-      const std::unique_ptr<Ledger> ledger = open_ledger(self, number);
-      const auto& winners = cycles_[number].winners;
-      require(deaths_ > 0 || std::ssize(winners) == tasks_, "ledger", "a task has no winner");
-      for (const auto& [task, claim] : winners) {
-        const auto result = surely([&, task = task] { return ledger->pages().result(task); });
-        require(result && result->bytes() == result_of(claim), "ledger", "a result is wrong");
-      }
+  void audit_ledger(Program& self, int number) {
+    if (cycles_[number].is_retiring) return;
+    const std::unique_ptr<Ledger> ledger = open_ledger(self, number);
+    const auto& winners = cycles_[number].winners;
+    require(deaths_ > 0 || std::ssize(winners) == tasks_, "ledger", "a task has no winner");
+    for (const auto& [task, claim] : winners) {
+      const auto result = surely([&, task = task] { return ledger->pages().result(task); });
+      require(result && result->bytes() == result_of(claim), "ledger", "a result is wrong");
     }
+  }
+
+  void audit(Program& self) {
     check_checkpoint(*open_checkpoints(self));
     collect_uploads(self, 0s);
     const Stamped last =

@@ -186,6 +186,14 @@ bool CheckpointRecord::has_stale_part(int64_t number, uint64_t mark) const {
   });
 }
 
+bool CheckpointRecord::is_only_stale_part(int64_t number, uint32_t part) const {
+  return std::ranges::all_of(steps, [&](const SavedStep& step) {
+    return step.is_whole || std::ranges::all_of(step.parts, [&](const SavedStep::Part& each) {
+             return each.stale_mark == 0 || (step.id.number == number && each.index == part);
+           });
+  });
+}
+
 bool CheckpointRecord::mark_stale(uint64_t handle, uint64_t mark) {
   const std::vector<uint32_t> own = writers.parts_of({handle});
   bool has_changed = false;

@@ -66,6 +66,7 @@ struct CheckpointRecord {
   [[nodiscard]] bool is_named_in(Generation job) const { return life && life->job == job; }
   [[nodiscard]] bool has_stale_parts() const;
   [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
+  [[nodiscard]] bool is_only_stale_part(int64_t number, uint32_t part) const;
   // Whether the newcomer may write the part, with nothing to remove first.
   [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
 

@@ -147,6 +147,12 @@ void Checkpoints::note_read(Record& record, const SavedStep& step, uint32_t part
   read_parts_[part] = true;
 }
 
+// If the new part takes the place of all that is old, a poll and a rollback come to the same.
+bool Checkpoints::only_puts_again(const Record& record, int64_t step, uint32_t part) {
+  return record->writers.are_established() && !is_replaced(*record) &&
+         record->is_only_stale_part(step, part) && !has_held_look(record->writers);
+}
+
 // A writer may poll `latest`, or call it to resume as a survivor of a restart. It has resumed if it
 // puts a step again that was not whole, or if another put this step before a barrier that both have
 // passed since their looks. Unless it goes on beyond such a step, it has also if it read its own
@@ -158,7 +164,9 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   const auto highest = highest_put_.find(part);
   if (highest != highest_put_.end() && (base.save == 0 || highest->second > base.number)) {
     if (step > highest->second) return false;
-    if (base.save == 0 || step > base.number) return true;
+    if (base.save == 0 || step > base.number) {
+      return revisit.has_read_own_part || !only_puts_again(record, step, part);
+    }
   }
   if (client_.last_barrier() != revisit.last_barrier &&
       (record->has_stale_part(step, revisit.last_barrier) ||

@@ -1,0 +1,14 @@
+# A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart
+
+Rank: 2. Status: partly fixed. Tests: `cases.ensemble.polling_writer_puts_a_part_again`, `cases.ensemble.polling_writer_puts_an_earlier_step`.
+
+**Found by** a model testing the clients. The last release does not have it.
+
+**How it showed.** With no fault, the writer's unfinished parts were discarded, and its fellow's next put ended `Conflict`.
+
+**Cause.** Going back to an unfinished step after `latest` always counted as a rollback.
+
+**Fix.** It does not if the put replaces the only part that could be of an old life. A model that starts with `resume` is never disturbed.
+
+**Still open** without `resume`: a put of step 3, `latest` and a put of step 2 are exactly the calls of a rollback, after which the old part of step 3
+would mix. So that part is discarded, and the fellow is told.

@@ -1,0 +1,22 @@
+"""Without resume(), a writer that puts a step, calls latest() and puts an earlier one is taken to
+have gone back, and its fellow gets Conflict.
+"""
+
+# Expected to fail: bug 321.
+
+from procs import CONTROL, run, together
+
+
+def scenario(job):
+    a, b = job.ranks(3)[:2]
+    together([a, b], "saved = store.checkpoints('model', 2); saved.latest()")
+    assert together([a, b], "saved.put(1, store.rank, [1])") == [None] * 2
+    a.must("saved.put(3, 0, [1])")
+    assert CONTROL or a("saved.latest()") == 1
+    a.must("saved.put(2, 0, [2])")
+    puts = [b(f"saved.put({step}, 1, [2])") for step in range(2, 4)]
+    latest = b("store.checkpoints('model', 2, keep=0).latest()")
+    return latest != 3 and f"the fellow's puts give {puts}, and the latest step is {latest}"
+
+
+run(scenario)
