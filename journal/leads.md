@@ -5,7 +5,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Part | Lead |
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
-| Ledger | After `--reset-lost`, 9 of 60 retired ledgers gave progress 0, and one handed out its tasks again |
 | Snapshots | If the saver's own disk hangs, no other rank takes over |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
 | `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |

@@ -15,6 +15,8 @@ constexpr uint64_t kMostPageTasks = 32;
 constexpr uint64_t kPagesPerRank = 4;  // In a small ledger, so that few ranks share a page.
 constexpr uint64_t kPagesPerSeal = 32;
 constexpr uint64_t kMostSeals = 1024;
+// So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
+constexpr uint64_t kSealsWithCopy = 8;
 constexpr std::string_view kSeatFolder = "seat/";
 constexpr std::string_view kResultFolder = "result/";
 
@@ -86,8 +88,36 @@ SharedRecord<LedgerPages::Header> LedgerPages::end(uint64_t losses) const {
 }
 
 bool LedgerPages::is_over(SharedRecord<Header>& end) {
-  SharedRecord<Header> own = header();
-  return end.read().is_over || (end.key() != own.key() && own.read().finished_when_retired);
+  return end.read().is_over || (end.key() != header().key() && retirement().is_sealed);
+}
+
+LedgerPages::Retirement LedgerPages::retirement() {
+  const std::optional<uint64_t> finished = header().read().finished_when_retired;
+  Retirement found{finished.has_value(), finished};
+  if (finished || losses() == 0) return found;
+  client_.run_all(
+      kSealsWithCopy, kSealsWithCopy,
+      [&](size_t index) {
+        return Call{Op::kGet, seal_key(index)};
+      },
+      [&](size_t, Outcome&& seal) {
+        if (seal.status != Status::kOk) return;
+        found.is_sealed = true;
+        const std::optional<Header> copy = decode_value<Header>(seal.value);
+        found.has_lost_count |= !copy;
+        if (copy && copy->finished_when_retired) found.finished = copy->finished_when_retired;
+      });
+  found.has_lost_count &= !found.finished;
+  return found;
+}
+
+bool LedgerPages::is_sealed(uint64_t number) {
+  if (client_.get(seal_key(number % shape_.seals)).status == Status::kOk) return true;
+  const uint64_t known = losses();
+  if (known == unsealed_after_) return false;
+  if (retirement().is_sealed) return true;
+  unsealed_after_ = known;
+  return false;
 }
 
 uint64_t LedgerPages::losses() const { return client_.crew()->losses(); }
@@ -97,7 +127,7 @@ SharedRecord<LedgerPages::Header> LedgerPages::header() const {
 }
 
 std::string LedgerPages::seal_key(uint64_t number) const {
-  return hidden_key(name_, fmt::format("retired/{}", number % shape_.seals));
+  return hidden_key(name_, fmt::format("retired/{}", number));
 }
 
 void LedgerPages::check_task(int64_t task) const {
@@ -107,7 +137,7 @@ void LedgerPages::check_task(int64_t task) const {
 }
 
 bool LedgerPages::erase_if_retired(const std::string& key, uint64_t number) {
-  if (client_.get(seal_key(number)).status != Status::kOk) return false;
+  if (!is_sealed(number)) return false;
   client_.run({Op::kErase, key});
   return true;
 }
@@ -134,7 +164,7 @@ void LedgerPages::reopen_lost(uint64_t number, Page& page) {
   page.read();
   page.update([&](TaskPage& state) {
     const std::vector<size_t> lost = lost_results(number, state);
-    if (lost.empty() || header().read().finished_when_retired) return false;
+    if (lost.empty() || retirement().is_final()) return false;
     for (const size_t place : lost) state.slots[place] = {};
     return true;
   });
@@ -149,7 +179,7 @@ std::optional<Value> LedgerPages::result(int64_t task) {
   if (slot.stage == TaskSlot::Stage::kFinished) return Value::copy_of(slot.result);
   Outcome apart = client_.get(result_key(task, slot.claim));
   if (apart.status == Status::kOk) return std::move(apart.value);
-  if (header().read().finished_when_retired || page(task / page_tasks()).read().is_closed()) {
+  if (retirement().is_final() || page(task / page_tasks()).read().is_closed()) {
     return std::nullopt;
   }
   throw_missing(fmt::format("the result of task {} of the ledger {:?}", task, name_));
@@ -160,7 +190,9 @@ uint64_t LedgerPages::progress() {
     const uint64_t before = losses();
     const uint64_t finished = count_finished(before);
     // Read last, since the pages mean nothing once their erasure has begun.
-    if (const auto final_count = header().read().finished_when_retired) return *final_count;
+    const Retirement retired = retirement();
+    if (retired.finished) return *retired.finished;
+    if (retired.has_lost_count) throw_missing(fmt::format("the count of the ledger {:?}", name_));
     if (losses() == before) return finished;
   }
 }
@@ -189,27 +221,36 @@ uint64_t LedgerPages::count_finished(uint64_t losses) {
 // The seals keep new pages from use, and closing the others ends their claims. Only then is the
 // count final, and only once that is stored may anything be erased.
 void LedgerPages::seal() {
-  client_.run_all(
-      shape_.seals, kSmallCallWindow,
-      [&](size_t index) {
-        return Call{Op::kPut, seal_key(index)};
-      },
-      [](size_t, Outcome&&) {});
+  write_seals(Op::kPutIf, std::max(shape_.seals, kSealsWithCopy), shape_);
+  Retirement known = retirement();
+  if (known.has_lost_count) return;
+  if (!known.finished) {
+    std::vector<uint64_t> open = done(losses()).all_unmarked();
+    std::ranges::sort(open);
+    std::vector<uint64_t> numbers = pages_among(client_.keys_with(prefix_));
+    std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
+    close(std::move(numbers));
+    known.finished = progress();
+  }
   SharedRecord<Header> record = header();
-  if (record.read().finished_when_retired) return;
-  std::vector<uint64_t> open = done(losses()).all_unmarked();
-  std::ranges::sort(open);
-  std::vector<uint64_t> numbers = pages_among(client_.keys_with(prefix_));
-  std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
-  close(std::move(numbers));
-  const uint64_t finished = progress();
+  record.read();
   record.update([&](Header& state) {
     if (state.finished_when_retired) return false;
     state = shape_;  // A reset may have taken it.
     state.is_over = true;
-    state.finished_when_retired = finished;
+    state.finished_when_retired = known.finished;
     return true;
   });
+  write_seals(Op::kPut, kSealsWithCopy, *record);
+}
+
+void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy) {
+  client_.run_all(
+      count, kSmallCallWindow,
+      [&](size_t index) {
+        return Call{op, seal_key(index), index < kSealsWithCopy ? encode_value(copy) : Value{}};
+      },
+      [](size_t, Outcome&&) {});
 }
 
 std::vector<uint64_t> LedgerPages::pages_among(const std::vector<std::string>& keys) const {
@@ -263,14 +304,22 @@ void LedgerPages::make_room() {
   client_.erase_all(keys.size(), [&](size_t index) { return keys[index]; });
 }
 
+// A reset meanwhile may have taken seals, so that pages could be made again.
 void LedgerPages::retire() {
-  try {
-    seal();
-  } catch (const CallFailed& failed) {
-    if (failed.outcome.status != Status::kFull) throw;
-    make_room();
-    seal();
+  for (std::optional<uint64_t> before; before != losses();) {
+    before = losses();
+    try {
+      seal();
+    } catch (const CallFailed& failed) {
+      if (failed.outcome.status != Status::kFull) throw;
+      make_room();
+      seal();
+    }
+    erase_sealed();
   }
+}
+
+void LedgerPages::erase_sealed() {
   const std::vector<std::string> keys = client_.keys_with(prefix_);
   // An erasure ends no wait, so those who wait for a seat are told first.
   std::vector<std::string> seats;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "recipes/done_tree.h"
 
 namespace holdfast::core {
@@ -83,12 +85,25 @@ class LedgerPages {
   void retire();
 
  private:
+  // What the header says of retiring, and after a reset also the seals that keep copies of it.
+  struct Retirement {
+    bool is_sealed = false;
+    std::optional<uint64_t> finished;
+    bool has_lost_count = false;  // The seals are of a release that kept no copies.
+
+    [[nodiscard]] bool is_final() const { return finished || has_lost_count; }
+  };
+
+  Retirement retirement();
+  bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
   [[nodiscard]] std::string seal_key(uint64_t number) const;
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
   uint64_t count_finished(uint64_t losses);
   void seal();
+  void write_seals(Op op, uint64_t count, const Header& copy);
+  void erase_sealed();
   [[nodiscard]] std::vector<uint64_t> pages_among(const std::vector<std::string>& keys) const;
   void close(std::vector<uint64_t> numbers);
   void make_room();
@@ -97,6 +112,7 @@ class LedgerPages {
   const std::string name_;
   const std::string prefix_;  // Of all that retiring erases.
   const Header shape_;
+  std::atomic<uint64_t> unsealed_after_ = 0;  // These losses took no seal, as there was none.
 };
 
 }  // namespace holdfast::core

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "recipes/hidden_keys.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {
@@ -115,6 +116,30 @@ TEST_F(TaskLedger, AProcessWithAnOldViewTakesNoTaskFromARankThatIsBack) {
   const Time began = job_.time;
   Ledger(other_, "one", 1, kLease).claim();
   EXPECT_GE(job_.time - began, std::chrono::minutes(1));
+}
+
+TEST_F(TaskLedger, AnyOneKeyThatAResetSparesKeepsItRetired) {
+  ledger_.finish(ledger_.claim().value(), "");
+  ledger_.pages().retire();
+  const auto retired = job_.table;
+  for (const std::string& spared : job_.keys_with("")) {
+    job_.table = retired;
+    job_.reset([&](const std::string& key) { return key != spared; });
+    EXPECT_FALSE(ledger_.claim());
+    Ledger reopened(other_, "l", kTasks, kLease);
+    EXPECT_FALSE(reopened.claim());
+    reopened.pages().retire();
+    EXPECT_EQ(reopened.pages().progress(), 1);
+    EXPECT_EQ(job_.table.size(), retired.size());
+  }
+}
+
+TEST_F(TaskLedger, ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt) {
+  job_.apply({Op::kPut, hidden_key("l", "retired/0")});
+  job_.reset([](const std::string& key) { return key.ends_with("/ledger"); });
+  EXPECT_FALSE(ledger_.claim());
+  ledger_.pages().retire();
+  EXPECT_THROW(ledger_.pages().progress(), CallFailed);
 }
 
 TEST_F(TaskLedger, LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers) {
