@@ -111,8 +111,11 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
   }
-  /* For transpose(cells%depth) gfortran passes transpose(cells). No section has such strides. */
-  if (object->type == CFI_type_struct && object->rank == 2) {
+  /* For transpose(cells%depth) gfortran passes transpose(cells), and likewise for z%re. No
+   * section has such strides. */
+  const int has_parts =
+      object->type == CFI_type_struct || (object->type & CFI_type_mask) == CFI_type_Complex;
+  if (has_parts && object->rank == 2) {
     const ptrdiff_t rows = object->dim[0].extent;
     const ptrdiff_t column = labs(own->axes[0].stride) * (rows > 1 ? rows - 1 : 1);
     if (labs(own->axes[1].stride) < column + (rows > 1)) return 0;

@@ -1,16 +1,17 @@
 # Fortran stored the whole cells for `transpose(cells%depth)`
 
-Rank: 1. Status: partly fixed. Tests: `cases.clients.fortran_transposed_component_stores_other_bytes`, `cases.calls.fortran_transposed_component_of_one_cell`, `users.calls`.
+Rank: 1. Status: partly fixed. Tests: `cases.clients.fortran_transposed_component_stores_other_bytes`, `cases.calls.fortran_transposed_component_of_one_cell`, `cases.clients.fortran_transposed_real_part_stores_complex`, `users.calls`.
 
 **Found** by a model testing the clients. e3f1ec6 has it too. `put` and `put_many` said OK; `put_array` refuses derived types.
 
 **Cause.** To an argument of any type, gfortran 12.2 and 16.2 pass the descriptor of `transpose(cells)`. Nothing in it names the component.
 
-**Fix.** A matrix of a derived type whose strides are those of a transposition is refused.
+**Fix.** A matrix of a complex or derived type whose strides are those of a transposition is refused. The first fix left out complex ones, and a model testing it
+found that `transpose(z%re)` does the same, in `put_array` too.
 
 **Test.** The first case fails before the fix. `users.calls` tries every shape up to 3 by 3, and checks that plain sections are still taken.
 
-**Cost.** `transpose(cells)` itself is refused. So is a single row that is written with a stride beyond its column, such as `cells(1::9, :)` of 3 rows.
+**Cost.** `transpose(cells)` and `transpose(z)` themselves are refused. So is a single row that is written with a stride beyond its column, such as `cells(1::9, :)` of 3 rows.
 
 **Left.** A matrix of one cell, and one that is transposed twice, have the descriptor of plain `cells`, so no check can tell. An argument of a declared type gets
 the right elements, but one generic name cannot have both those and the argument of any type that derived types need. Dropping `target` and using assumed rank changed nothing.

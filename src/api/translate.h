@@ -10,9 +10,8 @@
 // are literals.
 #define HOLDFAST_OR_UNCLEAR_IN_FORTRAN                                                             \
   "; or it is a Fortran array whose layout the compiler does not tell: of assumed size, an empty " \
-  "expression, polymorphic, a pointer to components, a transposed derived type, or allocated by "  \
-  "`a = pack(...)` or the "                                                                        \
-  "like. Copy it to a plain array, and allocate that first"
+  "expression, polymorphic, a pointer to components, a transpose() of a complex or derived type, " \
+  "or allocated by `a = pack(...)` or the like. Copy it to a plain array, and allocate that first"
 
 // Between the public calls and results, and the rank's own.
 namespace holdfast::core {
