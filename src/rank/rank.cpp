@@ -58,6 +58,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   explicit RankMachine(RankConfig config) : config_(std::move(config)) {
     ViewPtr view = start_up(config_, net_);
     layout_ = view->shared_layout();
+    // By this, a Python process knows which of its children are ranks of its own job.
+    thread_name = fmt::format("holdfast:{:06x}", launch().value % (1 << 24));
     Settings settings = config_.settings;
     settings.link_budget =
         std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);

@@ -42,7 +42,7 @@ Loop::Loop(Reactor& reactor, Machine& machine)
   try {
     if (!watchdog_) throw std::system_error(errno, std::generic_category());
     reactor_.wake();
-    background_ = Thread(machine.thread_name, [this] { serve_in_background(); });
+    background_ = Thread(machine.thread_name.c_str(), [this] { serve_in_background(); });
   } catch (const std::system_error& error) {
     throw StartError("cannot start the background thread (" + error.code().message() +
                      "); raise `ulimit -u` and `ulimit -n`");

@@ -32,7 +32,7 @@ class Machine {
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;
 
-  const char* thread_name = "holdfast";  // By this a parent process knows a rank.
+  std::string thread_name = "holdfast";
   PendingCalls calls;
   MemoryGauge memory;
   bool has_stopped = false;  // Set before its last calls are given up.

@@ -12,6 +12,7 @@ import threading
 import traceback
 from collections.abc import Callable
 from multiprocessing import active_children
+from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
@@ -19,14 +20,19 @@ from .errors import Error
 
 
 class Closer(threading.Thread):
-    """Closes a store once the process's other threads have ended."""
+    """Closes a store once the process's other threads, and the given children, have ended."""
 
-    def __init__(self, close: Callable[[], None], awaits_main: bool) -> None:
+    def __init__(
+        self, close: Callable[[], None], workers: list[BaseProcess], awaits_main: bool
+    ) -> None:
         super().__init__(name="holdfast-close", daemon=False)
         self._close = close
+        self._workers = workers
         self._awaits_main = awaits_main
 
     def run(self) -> None:
+        for worker in self._workers:
+            wait([worker.sentinel])
         if self._awaits_main:
             threading.main_thread().join()
         while threads := working_threads():
@@ -51,18 +57,19 @@ def working_threads() -> list[threading.Thread]:
 
 
 def working_children() -> tuple[list[BaseProcess], list[BaseProcess]]:
-    """Those that Python waits for before it exits: the ones that are ranks, and the others."""
+    """Those that Python waits for before it exits: ranks of this process's jobs, and the rest."""
     children = [child for child in active_children() if not child.daemon]
-    ranks = [child for child in children if _is_rank(child)]
+    ranks = [child for child in children if _jobs_of(child.pid) & _jobs_of(os.getpid())]
     return ranks, [child for child in children if child not in ranks]
 
 
-def _is_rank(process: BaseProcess) -> bool:
-    for name in Path(f"/proc/{process.pid}/task").glob("*/comm"):
+def _jobs_of(process: int | None) -> set[bytes]:
+    """A rank's thread is named after its job."""
+    names = set()
+    for name in Path(f"/proc/{process}/task").glob("*/comm"):
         with contextlib.suppress(OSError):  # The thread has ended.
-            if name.read_bytes() == b"holdfast\n":
-                return True
-    return False
+            names.add(name.read_bytes())
+    return {name for name in names if name.startswith(b"holdfast:")}
 
 
 class _SignalIgnorer:

@@ -252,7 +252,7 @@ class Store:
         error = sys.exc_info()[1] or getattr(sys, "last_value", None)
         has_ended_well = error is None or (isinstance(error, SystemExit) and not error.code)
         # Python waits for the children next. Those that are ranks wait for this one to close.
-        ranks, workers = working_children() if has_ended_well else ([], [])
+        ranks, workers = working_children() if has_ended_well and self.rank >= 0 else ([], [])
         # Only an interpreter that is shutting down goes on to C's exit, which knows the status of a
         # sys.exit. Whoever else runs this, as multiprocessing does, may call os._exit next.
         is_child = parent_process() is not None
@@ -262,15 +262,14 @@ class Store:
         if error is None and reaches_exit and self._store.close_at_exit(has_mpi):
             outlive_handled_signals()
             return
-        try:
-            for worker in workers:  # They may be guests.
-                worker.join()
-        except BaseException:
-            self.leave_after_error()
-            raise
-        if has_ended_well and is_child and working_threads():
-            # multiprocessing runs this before it waits for the threads, which may still make calls.
-            Closer(self.close, awaits_main=not ranks).start()
+        # multiprocessing runs this before it waits for the threads, which may still make calls. The
+        # workers may be guests, and a manager ends only in a finalizer that is yet to run.
+        has_threads = has_ended_well and is_child and bool(working_threads())
+        if has_threads or workers:
+            closer = Closer(self.close, workers, awaits_main=has_threads and not ranks)
+            closer.start()
+            if not has_threads:
+                Finalize(None, closer.join, exitpriority=-1)
             return
         try:
             self.__exit__(None, error, None)
