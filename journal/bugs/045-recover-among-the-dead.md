@@ -1,16 +1,16 @@
-# `recover` can time out among dozens of silent nodes
+# `recover` could time out among dozens of silent nodes
 
-Rank: 2. Status: partly fixed. Tests: `cases.membership.recover_needs_a_second_try`, `sim.RecoverAmongTheSilent.NeedsOneTryWhileOneRankCanAskEveryVoter`.
+Rank: 2. Status: fixed. Tests: `sim.RecoverAmongTheSilent.NeedsOneTryThroughCanvassers`, `sim.RecoverAmongTheSilent.NeedsOneTryWhileOneRankCanAskEveryVoter`.
 
 **Found by** the simulator, in one seed of 20,000.
 
-**How it shows.** Simulated, 64 of 96 nodes lose power, and `recover` is run 1 or 10 s later. Of 12 such jobs, the two with 160 voters and
-the longer wait needed a second try. No job needed a third.
+**How it showed.** Simulated, 64 of 96 nodes lose power, and `recover` is run 1 or 10 s later. With 160 voters it needed a second try.
 
-**Cause.** By reading: dials to the silent use up a rank's budget for dials, so one to a voter waits until the call's time is over.
+**Cause.** The detector's dials to the silent used up each rank's budget for dials, so dials to voters waited until the call's time was over.
 
-**What was done.** The recovery no longer dials more than eight of the named nodes, as the command has asked them all ([bug
-34](034-recover-declares-live-node-dead.md)). One of the two jobs now needs one try.
+**Fix.** The first dial that carries a ballot does not wait for the budget. A rank asks at most 128 voters or canvassers at once, and a second dial to one that
+is silent waits as before. Simulated, those recoveries now take 0.52 s, of which 0.5 s are the probes of the dead. Greeting the voters ahead of time is gone.
 
-**What is left.** The other still needs two. The detector's own dials spend the budget too, on the canvassers as well. Dials to voters
-should have a budget of their own.
+**What was tried.** Dialing only eight of the named nodes helped one of the two jobs that failed.
+
+**Cost.** None was measured.

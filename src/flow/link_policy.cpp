@@ -20,6 +20,15 @@ constexpr Duration kSqueezeInterval = 50ms;
 constexpr Duration kSqueezeLength = 10s;
 constexpr Duration kUrgentShedInterval = 5ms;
 
+// A recovery needs every survivor's vote just when dials to the dead have used up the budget. So
+// the first dial to a voter is free. A rank asks only a bounded number of them.
+bool asks_for_vote(const Message& message) {
+  const auto* control = std::get_if<MembershipMessage>(&message);
+  return control != nullptr &&
+         (std::holds_alternative<Prepare>(*control) || std::holds_alternative<Accept>(*control) ||
+          std::holds_alternative<Canvass>(*control));
+}
+
 }  // namespace
 
 LinkPolicy::LinkPolicy(Member self, size_t budget, Transport& transport, OnLoss on_loss)
@@ -146,9 +155,11 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
   const bool is_first = !link.waiting;
   if (is_first) link.waiting = std::make_unique<SendQueue>(address);
   if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
+  const bool is_free = link.dials == 0 && asks_for_vote(envelope.message);
   link.waiting->push(std::move(envelope), now_);
   // A link that waits to dial already keeps its place in the line.
-  if (link.current || !is_first) return;
+  if (link.current || !(is_first || is_free)) return;
+  link.is_free = link.is_free || is_free;
   if (now_ >= link.next_dial) {
     dial(id, link);
   } else if (!link.overflowed) {
@@ -185,7 +196,7 @@ void LinkPolicy::dial(LinkId id, Link& link) {
     link.next_dial = now_ + kUrgentShedInterval;
     return set_timer(id, link, link.next_dial);
   }
-  if (now_ < dials_.next_at()) {
+  if (!std::exchange(link.is_free, false) && now_ < dials_.next_at()) {
     count("dial_waited_for_budget");
     return set_timer(id, link, dials_.next_at() + link.handicap());
   }

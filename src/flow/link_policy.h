@@ -74,6 +74,7 @@ class LinkPolicy {
     uint8_t dials = 0;              // Since the last connection, up to the longest backoff.
     Stage stage = Stage::kDialing;  // Of `current`.
     bool overflowed = false;
+    bool is_free = false;  // Its next dial does not wait for the budget.
 
     // When dials are scarce, a first one goes before those to peers that have just not answered.
     [[nodiscard]] Duration handicap() const { return Duration(dials > 0 ? 1 : 0); }

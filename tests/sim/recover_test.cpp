@@ -35,9 +35,10 @@ TEST(RecoverAmongTheSilent, NeedsOneTryWhileOneRankCanAskEveryVoter) {
   }
 }
 
-// An open bug. tests/cases/membership/recover_needs_a_second_try.py runs it.
-TEST(RecoverAmongTheSilent, DISABLED_NeedsOneTryThroughCanvassers) {
-  for (const uint32_t links : {1U, 24U}) EXPECT_EQ(tries_to_recover(5, links, 10s), 1) << links;
+TEST(RecoverAmongTheSilent, NeedsOneTryThroughCanvassers) {
+  for (const uint32_t links : {1U, 24U}) {
+    for (const Span wait : {1s, 10s}) EXPECT_EQ(tries_to_recover(5, links, wait), 1) << links;
+  }
 }
 
 }  // namespace

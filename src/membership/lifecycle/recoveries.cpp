@@ -15,8 +15,7 @@ constexpr Duration kProbePause = milliseconds(50);
 constexpr size_t kProbeRounds = 10;
 // Rounds take the nodes in turn, so that a long list costs few descriptors at a time.
 constexpr size_t kProbesInRound = 64;
-// More dials to the silent would use up the budget that the dials to the voters need. The command
-// has dialed them all.
+// More dials to the silent would use up this rank's budget. The command has dialed them all.
 constexpr size_t kMostNodesDialed = 8;
 
 bool includes(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
@@ -76,19 +75,6 @@ void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request
     }
   }
   std::ranges::copy(attempt_->known_dead, std::back_inserter(to_probe_));
-  if (id) greet_voters();
-}
-
-// Probes of the dead use up the budget for dials, so the links to the voters are opened first. A
-// larger job's voters are reached through canvassers.
-void Recoveries::greet_voters() const {
-  const View& view = *context_.view;
-  const Recovery all = all_dead();
-  if (!dead_could_have_decided(all, view)) return;
-  if (view.layout().size() - all.dead.size() > 2 * kProbesInRound) return;
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    if (!std::ranges::binary_search(all.dead, rank)) context_.send(rank, Nudge{});
-  }
 }
 
 std::vector<Restart> Recoveries::unseen_restarts() const {

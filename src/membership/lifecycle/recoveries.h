@@ -56,7 +56,6 @@ class Recoveries {
   void begin(std::optional<CallId> id, Change change, Recovery request);
   [[nodiscard]] std::vector<Restart> unseen_restarts() const;
   void find_known_dead();
-  void greet_voters() const;
   // The request, with the known dead declared too.
   [[nodiscard]] Recovery all_dead() const;
   [[nodiscard]] bool risks_old_values() const;
