@@ -112,7 +112,7 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
     }
     advise_on_domains(layout, odds, advice);
   }
-  const uint32_t usual = core::choose_copies(layout, 0);
+  const uint32_t usual = core::Layout(layout.sites(), 0).copies();
   if (layout.copies() < usual) {
     advice.push_back(fmt::format(
         "{} copies are too few for this job's size or shape. Leave --copies unset for {}.",

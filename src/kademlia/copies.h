@@ -6,8 +6,8 @@ namespace holdfast::core {
 
 // Both read only the layout's hardware.
 
-// What the user `asked` for, or with 0 what suits the job; never more than its nodes. Throws
-// std::invalid_argument.
+// What the user `asked` for, or with 0 the fewest that may suit the job; never more than its nodes.
+// Throws std::invalid_argument.
 uint32_t choose_copies(const Layout& layout, uint32_t asked);
 
 // The smallest limit on a range's copies in one domain with which all its copies fit.

@@ -11,6 +11,7 @@
 #include "kademlia/copies.h"
 #include "kademlia/groups.h"
 #include "kademlia/mirrors.h"
+#include "kademlia/odds.h"
 #include "kademlia/scatter.h"
 
 namespace holdfast::core {
@@ -105,11 +106,23 @@ Layout::Layout(std::vector<Site> sites, uint32_t copies)
       *sites_, [&](const Site& site) { return site.node == sites_->front().node; });
   if (!on_one_host_) check_one_domain_a_node(*sites_);
   number_hardware();
-  copies_ = choose_copies(*this, copies);
+  arrange_for(choose_copies(*this, copies));
+  // Uneven domains make more replica sets than the job's size tells, and each is a way to lose.
+  while (copies == 0 && copies_ < std::min<uint32_t>(kMaxCopies, node_count()) &&
+         odds_of(*this).loss >= kMostChanceOfLoss) {
+    arrange_for(copies_ + 1);
+  }
+}
+
+void Layout::arrange_for(uint32_t copies) {
+  copies_ = copies;
   domain_share_ = domain_share_for(*this, copies_);
+  mirrors_.reset();
+  largest_block_.clear();
+  smallest_block_.clear();
   IdOrder order = order_ranks(*this);
   by_id_ = order.ranks;
-  forks_.resize(size());
+  forks_.assign(size(), {});
   root_ = {0, size(), assign_ids(order, 0, size(), 0, 0)};
   if (order.section_starts.size() > 2) mirrors_ = std::make_shared<const Mirrors>(*this, order);
 }

@@ -118,6 +118,7 @@ class Layout {
   };
 
   void number_hardware();
+  void arrange_for(uint32_t copies);
   uint32_t assign_ids(const IdOrder& order, uint32_t begin, uint32_t end, uint64_t prefix,
                       uint32_t bits);
 

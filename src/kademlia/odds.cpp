@@ -46,7 +46,8 @@ double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least) {
 uint32_t default_copies(uint32_t nodes) {
   uint32_t copies = 4;
   while (copies < kMaxCopies && copies <= nodes &&
-         chance_of_any(chance_of_hits(nodes, copies, copies), nodes / copies) >= 0.001) {
+         chance_of_any(chance_of_hits(nodes, copies, copies), nodes / copies) >=
+             kMostChanceOfLoss) {
     ++copies;
   }
   return copies;

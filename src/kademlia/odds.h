@@ -9,6 +9,9 @@ namespace holdfast::core {
 // A range with fewer holders up than this waits for a copy before it serves again.
 inline constexpr uint32_t kHoldersToServe = 3;
 
+// The default copies keep Odds::loss below this.
+inline constexpr double kMostChanceOfLoss = 0.001;
+
 // 5% of `nodes`, rounded up.
 constexpr uint32_t five_percent_of(uint32_t nodes) { return (nodes + 19) / 20; }
 
@@ -16,7 +19,7 @@ constexpr uint32_t five_percent_of(uint32_t nodes) { return (nodes + 19) / 20; }
 double chance_of_hits(uint32_t nodes, uint32_t size, uint32_t least);
 
 // The fewest copies, at least 4, for which a random 5% of nodes dying at once loses anything
-// less than one time in 1,000. It may exceed `nodes`.
+// less than one time in 1,000, if the job is even. It may exceed `nodes`.
 uint32_t default_copies(uint32_t nodes);
 
 // What a job's launch placement withstands.

@@ -121,16 +121,32 @@ TEST(Odds, ChooseTheCopies) {
   }
 }
 
+std::vector<Site> sites_of(const std::vector<uint32_t>& nodes_by_domain) {
+  std::vector<Site> sites;
+  for (size_t domain = 0; domain < nodes_by_domain.size(); ++domain) {
+    for (const Site& site : uniform_sites(nodes_by_domain[domain], 8, 0)) {
+      sites.push_back({fmt::format("{}-{}", domain, site.node), fmt::format("c{}", domain)});
+    }
+  }
+  return sites;
+}
+
+TEST(Odds, OfLopsidedJobsAreUnderOneInAThousandToo) {
+  const std::vector<std::vector<uint32_t>> shapes{
+      {58, 200, 32}, {200, 111, 200, 200}, {173, 83}, {64, 33, 64, 64}, {5, 22, 64, 36, 64}};
+  for (const auto& shape : shapes) {
+    const Layout layout(sites_of(shape), 0);
+    EXPECT_LT(odds_of(layout).loss, 0.001) << shape.front();
+    // A restart builds its layout from the number that was chosen.
+    EXPECT_EQ(layout.by_id(), Layout(sites_of(shape), layout.copies()).by_id());
+  }
+}
+
 TEST(Odds, ASmallDomainIsNotMadeToHoldEveryKey) {
   const std::vector<std::vector<uint32_t>> shapes{
       {64, 64, 64, 1}, {64, 64, 30, 10}, {40, 20, 3, 1}, {16, 16, 16, 15}, {64, 8}};
   for (const auto& shape : shapes) {
-    std::vector<Site> sites;
-    for (size_t domain = 0; domain < shape.size(); ++domain) {
-      for (const Site& site : uniform_sites(shape[domain], 8, 0)) {
-        sites.push_back({fmt::format("{}-{}", domain, site.node), fmt::format("c{}", domain)});
-      }
-    }
+    const std::vector<Site> sites = sites_of(shape);
     const Layout layout(sites, 0);
     const Odds chosen = odds_of(layout);
     const Odds four = odds_of(Layout(sites, 4));
