@@ -84,7 +84,7 @@ void Cluster::restart(Rank rank, const Relaunch& how) {
   Process& joiner = spawn(rank, how.site.value_or(process(rank).site()));
   if (how.patience != Span::max())
     agenda_.after(how.patience, [this, &joiner] { give_up(joiner); });
-  join(joiner);
+  join(joiner, how.hesitation);
 }
 
 void Cluster::give_up(Process& joiner) {
@@ -103,7 +103,7 @@ void Cluster::forget_dead_joiners() {
   }
 }
 
-void Cluster::join(Process& joiner) {
+void Cluster::join(Process& joiner, Span hesitation) {
   agenda_.after(dice_.up_to(kJoinRetryDelay), [=, this, &joiner] {
     if (joiner.dead()) return;
     // A rank's latest process may have died joining, and left an earlier one as its member.
@@ -112,23 +112,23 @@ void Cluster::join(Process& joiner) {
     Process& sponsor = !latest.live() && member != nullptr ? *member : latest;
     const bool reachable = !network_.blocked(joiner.rank(), sponsor.rank()) &&
                            !network_.blocked(sponsor.rank(), joiner.rank());
-    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner);
-    join_through(joiner, sponsor);
+    if (joiner.paused() || !sponsor.running() || !reachable) return join(joiner, hesitation);
+    join_through(joiner, sponsor, hesitation);
   });
 }
 
 // The steps of Rejoining::attempt.
-void Cluster::join_through(Process& joiner, Process& sponsor) {
+void Cluster::join_through(Process& joiner, Process& sponsor, Span hesitation) {
   const Rank rank = joiner.rank();
   const View& known = sponsor.peer().view();
   const bool moved = joiner.site() != known.layout().site_of(rank);
   const auto joined = [=, this, &joiner](std::optional<Outcome> outcome) {
     if (joiner.dead()) return;
-    if (!outcome || outcome->status != Status::kOk) return join(joiner);
+    if (!outcome || outcome->status != Status::kOk) return join(joiner, hesitation);
     std::optional<ViewImage> image = decode_value<ViewImage>(outcome->value);
     if (!image) throw Violation("join", "its answer is not a view");
     ViewPtr view = View::from_image(std::move(*image), layout_);
-    if (view->state(rank).address != joiner.address()) return join(joiner);
+    if (view->state(rank).address != joiner.address()) return join(joiner, hesitation);
     const Member self = view->member(rank);
     restarts_.push_back({self, moved, {}, joiner.address()});
     joiner.start(self, std::move(view), settings_of(rank));
@@ -148,9 +148,12 @@ void Cluster::join_through(Process& joiner, Process& sponsor) {
   request.confirmed = true;
   sponsor.call(claim, [=, this, &joiner, &sponsor](const std::optional<Outcome>& outcome) {
     if (joiner.dead()) return;
-    if (!outcome || outcome->status != Status::kOk) return join(joiner);
+    if (!outcome || outcome->status != Status::kOk) return join(joiner, hesitation);
     restarts_.push_back(noted);
-    sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
+    const auto confirm = [=, &sponsor] {
+      sponsor.call({.op = Op::kJoin, .value = encode_value(request)}, joined);
+    };
+    hesitation == Span{} ? confirm() : agenda_.after(hesitation, confirm);
   });
 }
 

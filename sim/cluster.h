@@ -33,6 +33,7 @@ struct Job {
 struct Relaunch {
   std::optional<Site> site;     // If not where its last process ran.
   Span patience = Span::max();  // After this it gives up, unless it has joined.
+  Span hesitation{};            // Between its claim and its confirmation, as on a slow file system.
 };
 
 // A whole job in one thread. The same job, seed and calls give the same run.
@@ -98,8 +99,8 @@ class Cluster {
  private:
   Process& spawn(Rank rank, Site site);
   [[nodiscard]] Settings settings_of(Rank rank) const;
-  void join(Process& joiner);
-  void join_through(Process& joiner, Process& sponsor);
+  void join(Process& joiner, Span hesitation);
+  void join_through(Process& joiner, Process& sponsor, Span hesitation);
 
   Settings settings_;
   std::set<Rank> leasing_;

@@ -4,12 +4,15 @@
 
 #include "sim/checks/finale.h"
 #include "sim/checks/invariants.h"
+#include "sim/checks/second_lives.h"
 #include "sim/faults/memory_faults.h"
 #include "sim/faults/nemesis.h"
 #include "sim/faults/overload_faults.h"
 
 namespace holdfast::sim {
 namespace {
+
+constexpr int kCallsOfSecondLife = 200;
 
 // One seed's run. It watches the cluster only to take the digest.
 class Trial final : Observer {
@@ -39,8 +42,9 @@ class Trial final : Observer {
   }
 
   TrialResult run() {
-    const bool recovered =
-        attempt(&Trial::storm) && attempt(&Trial::recover) && attempt(&Trial::audit);
+    const bool recovered = attempt(&Trial::storm) && attempt(&Trial::recover) &&
+                           attempt(&Trial::audit) && attempt(&Trial::live_again);
+    if (!recovered && result_.violation.empty()) attempt(&Trial::audit_what_is_left);
     // A wrong answer is the better report, so it replaces any other.
     if (attempt(&Trial::check) && recovered) attempt(&Trial::end);
 
@@ -66,9 +70,8 @@ class Trial final : Observer {
   }
 
   void on_old_values(RangeId range) override {
-    if (old_ranges_.empty()) ++result_.rare_paths["(old values accepted)"];
-    old_ranges_.insert(range);
-    old_since_ = std::min(old_since_, history_time(cluster_.now()));
+    result_.rare_paths["(old values accepted)"] = 1;
+    lives_.note_old_values(range, history_time(cluster_.now()));
   }
 
   bool attempt(void (Trial::*step)()) {
@@ -120,12 +123,33 @@ class Trial final : Observer {
     aftermath_.audit(std::vector(history_.keys()));
   }
 
-  void check() {
-    check_history(without_old_values(history_, cluster_.layout(), old_ranges_, old_since_));
+  void audit_what_is_left() { aftermath_.audit_what_is_left(std::vector(history_.keys())); }
+
+  // Ranges that were lost or went back must be as good as any other from then on.
+  void live_again() {
+    for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+      if (aftermath_.is_lost(id)) lives_.note_reset(id);
+    }
+    if (lives_.empty()) return;
+    ++result_.rare_paths["(second life)"];
+    aftermath_.reset_lost_ranges(std::vector(history_.keys()));
+    aftermath_.demand_settled();
+    aftermath_.demand_rest();
+    lives_.begin_on_old_values();
+    aftermath_.audit(std::vector(history_.keys()));
+    for (int calls = 0; calls < kCallsOfSecondLife; ++calls) {
+      Process* process =
+          cluster_.find(cluster_.view().member({dice_.below(cluster_.layout().size())}));
+      if (process != nullptr) clients_.act(*process);
+      cluster_.agenda().run_for(dice_.up_to(4 * cluster_.model().latency));
+    }
+    aftermath_.demand_rest();
+    aftermath_.audit(std::vector(history_.keys()));
   }
 
+  void check() { lives_.check(); }
+
   void end() {
-    aftermath_.reset_lost_ranges(std::vector(history_.keys()));
     if (!plan_.short_of_memory) aftermath_.demand_full_copies();
     cluster_.agenda().run_for(1s);
     aftermath_.demand_settled();
@@ -145,7 +169,12 @@ class Trial final : Observer {
     if (!plan_.short_of_memory)
       check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));
     check_lookup(cluster_, clients_, dice_);
-    if (plan_.closes) close_job(cluster_, injector_, clients_, dice_);
+    if (!plan_.closes) return;
+    if (dice_.chance(0.3) &&
+        sleep_through_rolling_restart(cluster_, departures_, aftermath_, dice_)) {
+      ++result_.rare_paths["(rolling restart)"];
+    }
+    close_job(cluster_, injector_, clients_, dice_);
   }
 
   Plan plan_;
@@ -161,8 +190,7 @@ class Trial final : Observer {
   std::optional<MemoryFaults> memory_faults_;
   std::optional<OverloadFaults> overloads_;
   std::optional<Trace> trace_;
-  std::set<RangeId> old_ranges_;
-  Time old_since_ = kNever;
+  SecondLives lives_{history_, cluster_.layout()};
   TrialResult result_;
 };
 

@@ -314,6 +314,27 @@ void Aftermath::audit(const std::vector<std::string>& keys) {
   });
 }
 
+void Aftermath::audit_what_is_left(const std::vector<std::string>& keys) {
+  clients_.stop();
+  const auto runs_on = [](const Process& each) {
+    return each.live() && !each.peer().replaced() && !each.peer().job_ended();
+  };
+  const auto all_have_stopped = [&] {
+    return clients_.in_flight() == 0 && std::ranges::none_of(cluster_.processes(), runs_on);
+  };
+  if (!cluster_.ended() && !all_have_stopped()) {
+    demand("rest", kPatience,
+           [&] { return clients_.in_flight() > 0 ? "a call is unanswered" : ""; });
+    return audit(keys);
+  }
+  cluster_.announce("demand: the end reaches every rank");
+  const Instant limit = cluster_.now() + kPromisedRecovery;
+  while (!all_have_stopped()) {
+    if (cluster_.now() >= limit) throw Violation("close", "a rank or a call outlives the job");
+    cluster_.agenda().run_for(kPollInterval);
+  }
+}
+
 void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
   if (!any_lost()) return;
   const auto read = [&](const std::string& key) {

@@ -5,7 +5,7 @@
 
 namespace holdfast::sim {
 
-// The faults have left too little of the job for anything more to be asked of it.
+// The job cannot be brought back in full. Aftermath::audit_what_is_left() still applies.
 struct BeyondRecovery : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -27,6 +27,9 @@ class Aftermath {
   void demand_settled();  // No write can land any more. Lost ranges must have been reset.
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
+  // After BeyondRecovery: a job that has ended has done so on every rank, and one that runs is
+  // read.
+  void audit_what_is_left(const std::vector<std::string>& keys);
   // Then every key of theirs must be absent, and every other as it was.
   void reset_lost_ranges(const std::vector<std::string>& keys);
 

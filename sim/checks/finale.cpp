@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "flow/timing.h"
 #include "membership/view/seating.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
@@ -13,6 +14,8 @@ namespace holdfast::sim {
 namespace {
 
 constexpr size_t kSeatsToOutliveTwoNodes = 5;
+constexpr uint32_t kMostRanksRolled = 12;
+constexpr Span kPollInterval = 20ms;
 
 bool outlives_any_domain(const Layout& layout, const std::vector<Member>& council) {
   std::map<DomainId, size_t> seats;
@@ -37,6 +40,17 @@ Span trouble_the_close(Cluster& cluster, Injector& injector, Rank worker, Dice& 
     });
     return start + all;
   }
+  if (cluster.layout().node_count() >= 3 && dice.chance(0.4)) {
+    // One cut link is no absence, however long it lasts.
+    const std::vector<Member>& seats = cluster.view().council();
+    const Ranks ends{worker, (seats.front().rank == worker ? seats.back() : seats.front()).rank};
+    const Span length = dice.chance(0.5) ? dice.magnitude(1s, 30s) : 40s;
+    after({}, [=, &injector] {
+      injector.apply(FaultKind::kPartition, {worker}, 1s);  // So that it is suspended.
+      injector.apply(FaultKind::kCut, ends, length);
+    });
+    return start + length;
+  }
   Ranks side = injector.all_but({});
   dice.shuffle(side);
   side.resize(dice.between(1, side.size()));
@@ -54,6 +68,72 @@ void strike_one(Cluster& cluster, Injector& injector, Dice& dice) {
   const Span length = kind == FaultKind::kPause ? dice.magnitude(1ms, 20s) : kForGood;
   cluster.agenda().after(dice.up_to(1s),
                          [=, &injector] { injector.apply(kind, {victim}, length); });
+}
+
+// The calls of `close`. None may return while a live process has yet to make its own.
+class Closing : public std::enable_shared_from_this<Closing> {
+ public:
+  Closing(Cluster& cluster, Clients& clients) : cluster_(cluster), clients_(clients) {}
+
+  void close_after(Span delay, Process& process) {
+    open_.insert(&process);
+    if (!process.finished() && !cluster_.ended()) working_.insert(&process);
+    cluster_.agenda().after(delay, [self = shared_from_this(), &process] { self->close(process); });
+  }
+
+  // The job may close before the restart has claimed its rank, but not after.
+  void close_once_joined(Span delay, Process& joiner) {
+    open_.insert(&joiner);
+    if (joiner.live()) return close_after(delay, joiner);
+    if (cluster_.ended()) {
+      if (cluster_.view().state(joiner.rank()).claimant != joiner.index())
+        return cluster_.give_up(joiner);
+      throw Violation("close", "the job has ended under a restart that had claimed its rank");
+    }
+    cluster_.agenda().after(kPollInterval, [self = shared_from_this(), delay, &joiner] {
+      self->close_once_joined(delay, joiner);
+    });
+  }
+
+  [[nodiscard]] bool is_over() const { return std::ranges::all_of(open_, &Process::dead); }
+
+ private:
+  void close(Process& process) {
+    working_.erase(&process);
+    const Answer answer = [self = shared_from_this(), &process](std::optional<Outcome> outcome) {
+      if (outcome) self->on_closed(process, *outcome);
+    };
+    clients_.call(process, {.op = Op::kClose, .timeout = 10min}, answer);
+  }
+
+  void on_closed(Process& process, const Outcome& outcome) {
+    if (outcome.status != Status::kOk || std::ranges::any_of(working_, &Process::live)) {
+      throw Violation("close",
+                      fmt::format("rank {} got {} while {} had not called", process.rank().value,
+                                  describe(outcome), working_.size()));
+    }
+    cluster_.kill(process);
+  }
+
+  Cluster& cluster_;
+  Clients& clients_;
+  std::set<Process*> open_;
+  std::set<Process*> working_;
+};
+
+// Kills `worker` while the others wait in close, and starts it again in place. Returns when the
+// restart will have called close at the latest, if it joins at once.
+Span restart_the_worker(Cluster& cluster, const std::shared_ptr<Closing>& closing, Rank worker,
+                        Dice& dice) {
+  const Span start = 1s + dice.up_to(1s);
+  const Span hesitation = dice.magnitude(1ms, 5s);
+  const Span work = dice.magnitude(10ms, 40s);
+  cluster.agenda().after(start, [=, &cluster] {
+    cluster.kill(cluster.process(worker));
+    cluster.restart(worker, {.hesitation = hesitation});
+    closing->close_once_joined(work, cluster.process(worker));
+  });
+  return start + hesitation + work;
 }
 
 }  // namespace
@@ -106,40 +186,57 @@ void check_lookup(Cluster& cluster, Clients& clients, Dice& dice) {
   if (found != closest) throw Violation("lookup", "it missed a close rank");
 }
 
+bool sleep_through_rolling_restart(Cluster& cluster, Departures& departures, Aftermath& aftermath,
+                                   Dice& dice) {
+  cluster.forget_dead_joiners();
+  const uint32_t size = cluster.layout().size();
+  const auto has_finished = [](const Process& each) { return each.live() && each.finished(); };
+  if (size > kMostRanksRolled || cluster.view().council().size() < kSeatsToOutliveTwoNodes ||
+      std::ranges::any_of(cluster.processes(), has_finished)) {
+    return false;
+  }
+  Process& sleeper = cluster.process({dice.below(size)});
+  departures.close({sleeper.rank()});
+  cluster.agenda().run_for(dice.magnitude(1ms, 1s));
+  cluster.announce("roll a restart past " + describe(sleeper.member()));
+  sleeper.pause(false);
+  for (Rank rank; rank.value < size; rank = rank.next()) {
+    if (rank == sleeper.rank()) continue;
+    cluster.kill(cluster.process(rank));
+    cluster.restart(rank);
+    if (!cluster.agenda().run_until([&] { return cluster.process(rank).live(); }, 30s)) {
+      throw Violation("join", fmt::format("rank {} never came back", rank.value));
+    }
+    cluster.agenda().run_for(1s);  // It gets a seat and its copies.
+  }
+  sleeper.resume();
+  cluster.agenda().run_for(3s);
+  if (cluster.ended()) throw Violation("close", "a rank that slept in close has ended the job");
+  aftermath.demand_everyone_back();
+  cluster.agenda().run_for(3s);  // Seats are reviewed once a second.
+  return true;
+}
+
 void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dice) {
   cluster.announce("close");
   cluster.forget_dead_joiners();
+  const auto closing = std::make_shared<Closing>(cluster, clients);
   const Rank worker{dice.below(cluster.layout().size())};
   Span worker_is_late{};
   if (dice.chance(0.5)) {
     worker_is_late = trouble_the_close(cluster, injector, worker, dice) + dice.up_to(2s);
+  } else if (cluster.layout().size() > 1 && dice.chance(0.3)) {
+    worker_is_late = restart_the_worker(cluster, closing, worker, dice);
   } else {
     strike_one(cluster, injector, dice);
   }
-  auto open = std::make_shared<std::set<Process*>>();
-  auto silent = std::make_shared<std::set<Process*>>();  // They have yet to call.
-  const auto is_live = [](const Process* process) { return process->live(); };
   for (Rank rank; rank.value < cluster.layout().size(); rank = rank.next()) {
-    Process* process = cluster.find(cluster.view().member(rank));
-    open->insert(process);
-    if (!process->finished()) silent->insert(process);
-    const Answer answer = [=, &cluster](std::optional<Outcome> outcome) {
-      if (!outcome) return;
-      if (outcome->status != Status::kOk || std::ranges::any_of(*silent, is_live)) {
-        throw Violation("close", fmt::format("rank {} got {} while {} had not called", rank.value,
-                                             describe(*outcome), silent->size()));
-      }
-      cluster.kill(*process);
-    };
-    const Span delay = dice.magnitude(1ms, 1s) + (rank == worker ? worker_is_late : Span{});
-    cluster.agenda().after(delay, [=, &clients] {
-      silent->erase(process);
-      clients.call(*process, {.op = Op::kClose, .timeout = 10min}, answer);
-    });
+    closing->close_after(dice.magnitude(1ms, 1s) + (rank == worker ? worker_is_late : Span{}),
+                         *cluster.find(cluster.view().member(rank)));
   }
-
-  if (!cluster.agenda().run_until([&] { return std::ranges::none_of(*open, is_live); },
-                                  worker_is_late + 1min)) {
+  // A message of the storm may come that late, and the job waits anew for a rank that it hears.
+  const Span limit = std::max<Span>(1min, cluster.model().lateness + kExpectedBack + 5s);
+  if (!cluster.agenda().run_until([&] { return closing->is_over(); }, worker_is_late + limit)) {
     throw Violation("close", "it never returned");
   }
 }

@@ -75,7 +75,10 @@ Floor ListRules::floor_in(const View& view) const {
   Floor floor = recovered_
                     ? view.floor()
                     : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
-  if (least_hardware_ && !recovered_) floor = lower_of(floor, *least_hardware_);
+  if (least_hardware_ && !recovered_) {
+    floor = lower_of(floor, {std::max(least_hardware_->nodes, view.floor().nodes),
+                             std::max(least_hardware_->domains, view.floor().domains)});
+  }
   Members staying;
   for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
     if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
@@ -187,19 +190,43 @@ void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome*
   }
 }
 
+void Durability::on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) {
+  const auto* append = std::get_if<Append>(&envelope.message);
+  if (append == nullptr) return;
+  for (const Entry& entry : append->entries) {
+    if (entry.effect != Effect::kErase && entry.effect != Effect::kEraseAll) continue;
+    for_each_key(entry, [&](const std::string& key) {
+      Version& erased = keys_[key].erased;
+      erased = std::max(erased, entry.result.version);
+    });
+  }
+}
+
 void Durability::on_view(const Process& /*process*/) {
   if (std::exchange(checked_, cluster_.view().epoch()) == cluster_.view().epoch()) return;
+  note_lone_holders();
   for (const auto& [key, written] : keys_) check(key, written);
+}
+
+void Durability::note_lone_holders() {
+  for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+    const Members& holders = cluster_.view().range(id).holders;
+    const auto is_up = [&](Member who) { return cluster_.view().is_up(who); };
+    if (cluster_.view().serves(id) && std::ranges::count_if(holders, is_up) == 1)
+      ran_alone_.insert(id);
+  }
 }
 
 void Durability::check(const std::string& key, const Written& written) {
   const RangeId range = cluster_.layout().range_of(key);
   const RangeState& state = cluster_.view().range(range);
   if (out_of_date_ || generation_of(written.acknowledged) < state.born) return;
+  const bool may_be_absent = written.erased > written.acknowledged ||
+                             (written.open_erases > 0 && ran_alone_.contains(range));
   for (const Member holder : state.holders) {
     const Process* process = cluster_.find(holder);
     if (process == nullptr) continue;
-    if (holds(process->peer(), range, key, written.acknowledged, written.may_be_absent())) continue;
+    if (holds(process->peer(), range, key, written.acknowledged, may_be_absent)) continue;
     throw Violation("durability",
                     fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
                                 describe(holder), range.value, cluster_.view().epoch().value,
@@ -209,7 +236,7 @@ void Durability::check(const std::string& key, const Written& written) {
 
 void Durability::on_old_values(RangeId range) {
   for (auto& [key, written] : keys_) {
-    if (cluster_.layout().range_of(key) == range) written.acknowledged = written.erased = 0;
+    if (cluster_.layout().range_of(key) == range) written.acknowledged = 0;
   }
 }
 
@@ -238,18 +265,6 @@ void check_history(const harness::History& history) {
   const harness::Violation& first = verdict.examples.front();
   throw Violation(fmt::format("history, {}", harness::name_of(first.flaw)),
                   fmt::format("\"{}\": {}", first.key, first.explanation));
-}
-
-harness::History without_old_values(harness::History history, const Layout& layout,
-                                    const std::set<RangeId>& ranges, Time time) {
-  if (ranges.empty()) return history;
-  // A call with no answer may have had any effect, or none.
-  for (harness::Record& record : history.records) {
-    const bool went_back = ranges.contains(layout.range_of(history.key(record.key)));
-    if (went_back && record.response.end >= time) record.response = {};
-  }
-  std::erase_if(history.scans, [&](const harness::Scan& scan) { return scan.end >= time; });
-  return history;
 }
 
 void check_copies_agree(Cluster& cluster) {

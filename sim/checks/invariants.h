@@ -57,10 +57,12 @@ class ProcessRules final : public Observer {
   std::set<Rank> declared_dead_;
 };
 
-// Every acknowledged write is on every listed holder that still has its memory.
+// Every acknowledged write is on every listed holder that still has its memory, unless a primary
+// has ordered a later erase.
 class Durability final : public Observer {
  public:
-  explicit Durability(Cluster& cluster) : cluster_(cluster) {}
+  explicit Durability(Cluster& cluster) : cluster_(cluster) { note_lone_holders(); }
+  void on_send(const Process& from, Member to, const Envelope& envelope) override;
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
   void on_views_lost() override { out_of_date_ = true; }
@@ -69,15 +71,15 @@ class Durability final : public Observer {
  private:
   struct Written {
     Version acknowledged = 0;
-    Version erased = 0;
+    Version erased = 0;        // The latest erase that was answered, or sent to a follower.
     uint32_t open_erases = 0;  // Under way, or of unknown outcome.
-
-    [[nodiscard]] bool may_be_absent() const { return open_erases > 0 || erased > acknowledged; }
   };
+  void note_lone_holders();
   void check(const std::string& key, const Written& written);
 
   Cluster& cluster_;
   std::map<std::string, Written> keys_;
+  std::set<RangeId> ran_alone_;  // With one holder, whose erases no message shows.
   Epoch checked_;
   bool out_of_date_ = false;  // The survivors' lists may be, until a recovery puts them in force.
 };
@@ -108,10 +110,6 @@ class Invariants {
 // Every key is linearizable. Clients and Aftermath check the time limits, as only they know which
 // pauses and faults excuse a delay.
 void check_history(const harness::History& history);
-// The part of a history that must be right, though the keys of `ranges` went back to old values at
-// `time`.
-harness::History without_old_values(harness::History history, const Layout& layout,
-                                    const std::set<RangeId>& ranges, Time time);
 
 // These two hold only once the job is at rest.
 void check_copies_agree(Cluster& cluster);

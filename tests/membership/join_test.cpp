@@ -139,6 +139,31 @@ TEST(Join, IsForcedOnlyOnTheOldKernelsWord) {
   EXPECT_EQ(job.await(job.ask({1}, join)).status, Status::kOk);
 }
 
+// In the era that the recovery begins, the join's incarnation is no longer the next.
+TEST(Join, ThatANewEraHasOutdatedIsNotDecidedForEver) {
+  WarmTroupe job(4, 1, 0);
+  const std::vector<Member> seats(job.view().council().begin(), job.view().council().begin() + 2);
+  const auto others =
+      job.ranks_where([&](Rank rank) { return rank != seats[0].rank && rank != seats[1].rank; });
+  job.set(others, State::kPaused);
+  job.run(40s);
+  ASSERT_EQ(job.view().council(), seats);
+  job.drop([](const Letter& letter) { return letter.is<Petition>(); });  // They stay suspended.
+  job.set(others, State::kRunning);
+  job.run(2s);
+  job.set({seats[0].rank, seats[1].rank}, State::kKilled);
+  Join join = claim_on(job.view(), seats[0], 1);
+  join.exited = true;
+  const CallId forced = job.ask(others[0], join);
+  ASSERT_EQ(recover(job, others[1], {{seats[0].rank, seats[1].rank}, false, true}).status,
+            Status::kOk);
+  const Epoch recovered = job.view().epoch();
+  ASSERT_EQ(recovered.era.count, 1);
+  EXPECT_EQ(job.await(forced).status, Status::kConflict);
+  job.run(2s);
+  EXPECT_LE(job.view().epoch().value, recovered.value + 1);
+}
+
 TEST(Join, DoesNotReplaceOneSeatOfTwoThatIsBehindAFirewall) {
   WarmTroupe job(2, 1, 0);
   job.reject([](const Letter&) { return true; });

@@ -74,7 +74,9 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
                            "write_without_memory"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
-  EXPECT_TRUE(result.seeds_reaching.contains("(overload among faults)"));
+  for (const char* phase : {"(overload among faults)", "(second life)", "(rolling restart)"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(phase)) << "no seed reaches " << phase;
+  }
   // The link policy's.
   for (const char* path :
        {"all_links_renewed", "busy_link_closed", "dial_backed_off", "dial_expired",
@@ -84,11 +86,6 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
         "spare_took_over", "stalled_link_given_up"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
-}
-
-// A forced join begins an era, in which its incarnation is no longer the next.
-TEST(Search, AJoinThatCanNeverApplyIsNotDecidedForEver) {
-  for (const uint64_t seed : {40287757, 40444635}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
 }
 
 TEST(Search, WritesDoNotWaitForRoomThatNeverComes) {

@@ -1,0 +1,81 @@
+#include "sim/checks/second_lives.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "sim/checks/invariants.h"
+
+namespace holdfast::sim {
+
+using harness::Record;
+
+void SecondLives::note_old_values(RangeId range, Time time) {
+  Time& from = breaks_[range].excused_from;
+  from = std::min(from, time);
+}
+
+void SecondLives::note_reset(RangeId range) {
+  breaks_[range].first_record = history_.records.size();
+  breaks_[range].is_reset = true;
+}
+
+void SecondLives::begin_on_old_values() {
+  for (auto& [range, each] : breaks_) {
+    each.first_record = std::min(each.first_record, history_.records.size());
+  }
+}
+
+// A put of what the get at `read` has found, unless that is nothing.
+std::optional<Record> SecondLives::origin_of(size_t read) const {
+  Record found = history_.records[read];
+  if (found.response.status != Status::kOk) return std::nullopt;
+  const auto wrote_it = [&](const Record& call) {
+    const auto& [key, request, response] = call;
+    const bool is_put = request.op == Op::kPut || request.op == Op::kPutIf;
+    return key == found.key &&
+           (request.op == Op::kAdd || (is_put && request.value == found.response.value)) &&
+           (response.status == Status::kUnknown ||
+            (response.status == Status::kOk && response.version == found.response.version));
+  };
+  if (std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {
+    throw Violation("old values", fmt::format("\"{}\": nobody wrote what this found: {}",
+                                              history_.key(found.key), describe(found)));
+  }
+  found.request.op = Op::kPut;
+  found.request.audit = false;
+  found.request.value = std::exchange(found.response.value, {});
+  return found;
+}
+
+void SecondLives::check() const {
+  harness::History first = history_;
+  first.records.clear();
+  harness::History second = first;
+  second.scans.clear();
+  std::set<harness::KeyIndex> reborn;
+  for (size_t index = 0; index < history_.records.size(); ++index) {
+    const Record& record = history_.records[index];
+    const auto found = breaks_.find(layout_.range_of(history_.key(record.key)));
+    const Break broken = found == breaks_.end() ? Break{} : found->second;
+    if (index < broken.first_record) {
+      first.records.push_back(record);
+      // A call with no answer may have had any effect, or none.
+      if (record.returned() && record.response.end >= broken.excused_from)
+        first.records.back().response = {};
+    } else if (broken.is_reset || !reborn.insert(record.key).second ||
+               record.request.op != Op::kGet) {
+      second.records.push_back(record);
+    } else if (const std::optional<Record> origin = origin_of(index)) {
+      second.records.push_back(*origin);
+    }
+  }
+  for (const auto& [range, each] : breaks_) {
+    std::erase_if(first.scans,
+                  [&](const harness::Scan& scan) { return scan.end >= each.excused_from; });
+  }
+  check_history(first);
+  check_history(second);
+}
+
+}  // namespace holdfast::sim
