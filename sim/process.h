@@ -91,6 +91,7 @@ class Process final : Host, Transport, Sleeper {
   using Input = std::variant<Packet*, Submission>;
 
   void send(Member to, const Address& address, Envelope&& envelope) override;
+  void expedite(Member peer) override { links_->expedite(peer); }
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }

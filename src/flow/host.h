@@ -17,6 +17,8 @@ class Host {
   virtual void send(Member to, const Address& address, Envelope&& envelope) = 0;
   // Of the small lane.
   [[nodiscard]] virtual LinkState link_to(Member /*peer*/) const { return LinkState::kOpen; }
+  // Lets a first dial to the peer, for what has just been sent, skip the budget for dials.
+  virtual void expedite(Member /*peer*/) {}
   // When a byte from the peer last came, on either lane, if only as part of a message.
   [[nodiscard]] virtual Time last_heard(Member /*peer*/) const { return Time::min(); }
   // What the small lanes that are in use have sent since this was last called.

@@ -20,15 +20,6 @@ constexpr Duration kSqueezeInterval = 50ms;
 constexpr Duration kSqueezeLength = 10s;
 constexpr Duration kUrgentShedInterval = 5ms;
 
-// A recovery needs every survivor's vote just when dials to the dead have used up the budget. So
-// the first dial to a voter is free. A rank asks only a bounded number of them.
-bool asks_for_vote(const Message& message) {
-  const auto* control = std::get_if<MembershipMessage>(&message);
-  return control != nullptr &&
-         (std::holds_alternative<Prepare>(*control) || std::holds_alternative<Accept>(*control) ||
-          std::holds_alternative<Canvass>(*control));
-}
-
 }  // namespace
 
 LinkPolicy::LinkPolicy(Member self, size_t budget, Transport& transport, OnLoss on_loss)
@@ -155,17 +146,24 @@ void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
   const bool is_first = !link.waiting;
   if (is_first) link.waiting = std::make_unique<SendQueue>(address);
   if (link.waiting->bytes() >= queue_limit(id.lane)) return overflow(id, link);
-  const bool is_free = link.dials == 0 && asks_for_vote(envelope.message);
   link.waiting->push(std::move(envelope), now_);
   // A link that waits to dial already keeps its place in the line.
-  if (link.current || !(is_first || is_free)) return;
-  link.is_free = link.is_free || is_free;
+  if (link.current || !is_first) return;
   if (now_ >= link.next_dial) {
     dial(id, link);
   } else if (!link.overflowed) {
     count("dial_backed_off");
     set_timer(id, link, link.next_dial);
   }
+}
+
+void LinkPolicy::expedite(Member peer) {
+  const auto found = links_.find({peer, Lane::kSmall});
+  if (found == links_.end()) return;
+  Link& link = found->second;
+  if (link.current || !link.waiting || link.dials > 0) return;
+  link.is_free = true;
+  if (now_ >= link.next_dial) dial(found->first, link);
 }
 
 void LinkPolicy::overflow(LinkId id, Link& link) {

@@ -41,6 +41,8 @@ class LinkPolicy {
 
   // Events from the rank.
   void send(Member to, const Address& address, Envelope&& envelope);
+  // As in Host.
+  void expedite(Member peer);
   // Replaces connections that a cut may have left half open, when their ranks return from a
   // suspension. Call it for each new view, before sending in it. `suspended` is sorted.
   void on_view(const std::vector<Rank>& suspended, MemberOf member_of);

@@ -163,6 +163,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (peer_) review_view();
     links_->send(to, address, std::move(envelope));
   }
+  void expedite(Member peer) override { links_->expedite(peer); }
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }

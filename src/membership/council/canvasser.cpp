@@ -15,6 +15,8 @@ void send_to_voter(const Context& context, Member voter, MembershipMessage&& ask
     context.send(voter, Heartbeat{context.view->state(context.self.rank).address});
   }
   context.send(voter, std::move(ask));
+  // A recovery needs every vote just when dials to the dead have used up the budget.
+  context.host.expedite(voter);
 }
 
 void Canvasser::on_canvass(Canvass&& canvass) {
