@@ -86,6 +86,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | [review](review.md): two seats |
 | [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
 | [launch](launch.md) | One step, spares and requeues | |
+| [limits-of-membership](limits-of-membership.md) | Which limits of membership, placement and start-up can be lifted | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 
 ## Calls and tools

@@ -7,8 +7,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
 | Snapshots | If the saver's own disk hangs, no other rank takes over |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
-| `drain` | A paused and drained rank's put succeeded 1.3 s after it was said to be gone. A drain that had timed out was granted afterwards |
-| `recover` | A hung file system may block the note of a thin list |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
 | Security | Abstract sockets have predictable names, and their owner is not checked. Event files have mode 0644 |
 
@@ -18,3 +16,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 |---|---|
 | Fortran stored 0 bytes, or other bytes, of a section of an allocatable component of `character(:)` | gfortran gives a procedure of the program's own the same wrong length or elements: 12.2 for `x%names(:)(1:2)`, and 16.2 too for `x%names(2:1:-1)`. The library stores what it is given |
 | A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |
+| A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
+| A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |
+| A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |

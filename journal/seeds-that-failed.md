@@ -72,3 +72,24 @@ Two kinds are open, and neither loses anything. Each came once more in 204,800 s
 | 130059103, 140171677 | `recover` is still unavailable after 30 s. Survivors had accepted an earlier recovery, which declared a rank dead and never finished. That rank's restart has a later view. A second `recover`, which does not name it, waits for that view (`Recoveries::on_later_view`), which the accepted recovery forbids it to adopt (`Membership`'s `trusts`). By reading, naming the rank again is the way out, and the fix is to wait only for views of trusted senders |
 | 140110538 | Since fixed, with the next ([bug 111](bugs/111-large-get-refused-at-rest.md)). One get of the audit is refused. Its large answer was sent directly and never arrived; the primary said so after 0.8 s. The origin did not send again, and had just been asked to rest from that range for 1.5 s |
 | 130121138 | The same, but the answer was offered as a block. Its reader never began to pull it; we did not find what held its window |
+
+## Seeds 320,000,001 to 320,200,000
+
+They ran at `038c8d6`, at 0.034 core-seconds each. None lost a write or gave a wrong answer, and 27 failed.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 18 | Overload alone left writes unknown, or suspended a rank | Bug 116 |
+| 320044137, 320145284, 320150529, 320156329 | `close` had not returned after a minute | The check's. A dead rank's message, which the network may hold for 60 s, arrived late, and the job rightly waited 30 s more. The limit now allows for that seed's delay, and with only that change all four pass |
+| 320110045, 320150478, 320182882 | A range did not serve | The product's. Writes waited for room that a spare copy or an uncommitted tail never freed |
+| 320169147 | A block was pulled for ever | In the transfer of blocks |
+| 320194796 | A get at rest was never sent | In the admission of calls |
+
+The simulator then got its missing faults and audits. Each was tried by removing a rule, on seeds 1 to 2,000.
+
+| Rule removed | Seeds that fail |
+|---|---|
+| The job waits for a restart's claim (bug 26) | 36. None did until restarts paused between their two steps |
+| Any rank reports a suspended one that it hears (bug 27) | 12. None did until the worker was suspended before its link was cut |
+| A roll heeds restarts, and an old farewell is ignored (bug 28) | 27 |
+| `put_if` compares versions on an absent key after a reset or a new era | 26 |

@@ -11,7 +11,6 @@ Rank: 2. Status: fixed. Tests: `sim.RecoverAmongTheSilent.NeedsOneTryThroughCanv
 **Fix.** The first dial that carries a recovery's ballot does not wait for the budget. A rank asks at most 128 voters or canvassers at once, and a second dial to one that
 is silent waits as before. Simulated, those recoveries now take 0.52 s, of which 0.5 s are the probes of the dead. Greeting the voters ahead of time is gone.
 
-**What was tried.** Dialing only eight of the named nodes helped one of the two jobs that failed. Freeing the ordinary council's
-ballots too took a stall in `BadLinks.AChassisReturnsToFullLinksWithoutAStorm` to 2.2 s, over its limit.
+**What was tried.** Dialing only eight of the named nodes helped one of the two jobs that failed.
 
 **Cost.** None was measured.

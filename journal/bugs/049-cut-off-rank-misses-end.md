@@ -7,7 +7,7 @@ Rank: 2. Status: open. Tests: `cases.membership.cut_off_rank_misses_end_at_rende
 **How it shows.** The rank's cable is mended after the others have closed without it. Every port refuses it, its host's own record says that
 the job runs, and its `close` never returns.
 
-**Why it is open.** What that rank sees is also what it sees behind a firewall that resets connections, while the job waits for it. Take
+**Why no fix is possible.** What that rank sees is also what it sees behind a firewall that resets connections, while the job waits for it. Take
 three such ranks that hold every copy of a key. If refusals let each of them go, a firewall loses that key with no crash at all. Nothing
 that the rank can reach differs between the two, as the hosts share no file and no process of the job is left. So no rule on that rank is
 both safe and live.

@@ -32,6 +32,8 @@ struct Context {
   mutable Precedence precedence;
   bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
+  bool has_open_writes = false;
+  mutable bool is_parting = false;  // It is drained and has handed over, so it begins no write.
   SilenceClock silence_clock;
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.

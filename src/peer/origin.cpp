@@ -26,6 +26,11 @@ size_t most_pending(const Call& call) {
   return call.op != Op::kWait && is_patient(call.retry_for) ? SIZE_MAX : kMaxPending;
 }
 
+// A parting rank still takes a guest's write, which can be settled through another.
+bool is_too_late(const Call& call, const Context& context) {
+  return context.closed() || (context.is_parting && is_write(call.op) && !call.author);
+}
+
 Status status_without_memory(const Call& call) {
   const bool stores = is_write(call.op) && (call.op == Op::kAdd || call.value.size() > 0);
   return stores ? Status::kFull : Status::kUnavailable;
@@ -39,7 +44,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (op == Op::kSettle && !call.author) {
     return tickets_.settle(id, call.argument, began + time_allowed(call));
   }
-  if (context_.closed()) return context_.host.complete(id, {Status::kClosed});
+  if (is_too_late(call, context_)) return context_.host.complete(id, {Status::kClosed});
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }

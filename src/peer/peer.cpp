@@ -86,6 +86,7 @@ class Peer::Parts final : private RouterHost {
       view_changed_ = false;
       next = std::min({router.tick(), receiver.tick(), relay_.tick(), origin_.tick(),
                        context.stranded ? kNever : ranges.flush(), sender.tick()});
+      context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
     } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());

@@ -14,6 +14,9 @@ constexpr Duration kLongestTimeout = std::chrono::years(100);
 // A failing rank tries a whole hand-over for this long, as that leaves no range short of a copy.
 constexpr Duration kHandOverAfterError = seconds(5);
 constexpr Duration kReleaseRetry = seconds(1);
+// A drained rank gets no answers once it is out. Only a range that is down takes longer than this.
+constexpr Duration kTimeForOpenWrites = seconds(2);
+constexpr Duration kOpenWritesPoll = milliseconds(10);
 
 }  // namespace
 
@@ -52,7 +55,11 @@ void Closer::on_view() {
   left_ = false;
   if (!view.has_handed_over(self)) return;
   // A drained process may run on, so it needs a view that puts it out for good.
-  if (state.drained) return council_client_.request({.leaves = {{self, Departure::kReleased}}});
+  if (state.drained) {
+    if (!std::exchange(context_.is_parting, true)) part_by_ = context_.now + kTimeForOpenWrites;
+    if (part_by_ == kNever) council_client_.request({.leaves = {{self, Departure::kReleased}}});
+    return;
+  }
   left_ = view.is_dead(self);
   if (!left_ && state.departure >= Departure::kConfirmed &&
       std::exchange(accused_since_, state.since) != state.since) {
@@ -146,6 +153,14 @@ Time Closer::hurry_hand_over() {
   return std::min(release_at_, report_at_);
 }
 
+Time Closer::await_open_writes() {
+  if (part_by_ == kNever) return kNever;
+  if (context_.has_open_writes && context_.now < part_by_) return context_.now + kOpenWritesPoll;
+  part_by_ = kNever;
+  on_view();
+  return context_.now;  // For the request to be sent.
+}
+
 Time Closer::expire_calls() {
   Time next = kNever;
   std::erase_if(pending_, [&](const Pending& pending) {
@@ -165,7 +180,7 @@ Time Closer::tick() {
     next = farewells_.tick();
     if (next == kNever) end_all(Status::kOk);
   } else if (!left_) {
-    next = std::min(next, hurry_hand_over());
+    next = std::min({next, hurry_hand_over(), await_open_writes()});
   } else if (!pending_.empty()) {
     const bool released =
         context_.view->state(context_.self.rank).departure == Departure::kReleased;

@@ -52,6 +52,7 @@ class Closer {
   [[nodiscard]] bool awaits_recovery() const;
   Time look_for_end();
   Time hurry_hand_over();
+  Time await_open_writes();
   Time expire_calls();
   void log_absentees() const;
 
@@ -65,6 +66,7 @@ class Closer {
   Hearsay hearsay_{context_};
   std::vector<Pending> pending_;
   Time report_at_ = kNever;   // A hand-over that lasts this long says so.
+  Time part_by_ = kNever;     // While a drained rank waits for its open writes.
   Time release_at_ = kNever;  // When a rank that has failed asks to go without one.
   bool finished_ = false;
   bool leaving_ = false;
