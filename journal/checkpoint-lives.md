@@ -13,8 +13,7 @@ No rule can give all four to the calls that existed ([below](#what-no-rule-can-d
 whole and fixes the step to go on from, in one conditional write.**
 
 A part counts only once a later conditional write of the same record has found its life still there. Each save of a step has keys of its own, so a put
-that is under way cannot change a whole step. All four wishes follow from the order of writes to that one key. Numbers count within a job and between
-resets, as either may take the program's counter back.
+that is under way cannot change a whole step. All four wishes follow from the order of writes to that one key. Numbers count within a job.
 
 | Other ways to say it | Fault |
 |---|---|
@@ -35,7 +34,7 @@ put. Each look takes a numbered ticket, but for a writer's, which is only noted.
 | Two handles put the same part | A life has one writer for each |
 | One looked after another had put, and a ticket is silent, or that other is dead, or of the same process | A life's looks all come before its puts |
 | Two handles are missing, one that looked before a writer and one after an earlier writer | Each of two lives has a handle that is not among the writers. It is a silent ticket, or a writer that looked again |
-| A writer looked and then put, and another is dead, or some process holds a handle and a silent ticket | It may be a survivor that has resumed |
+| A writer looked and then put, and a ticket is silent whose process holds a handle or has read, or a writer is dead too | It may be a survivor that has resumed |
 | A writer is dead, and a ticket is silent | Its successor may have been given the step before |
 | Two resumed from different saves | They do not compute the same model time |
 
@@ -58,7 +57,7 @@ A rule sees only calls, deaths and closes. In each row they are the same in both
 | In each of two lives one guest looks, reads nothing and closes its store. The others live | Two monitors that run once | As monitors, or each start would lose its first step ([195](bugs/195-one-shot-monitor-voids-first-step.md)) |
 
 A process takes two tickets without a put and then no more, so that a monitor cannot undo every start. A standby that has polled is therefore unseen
-until it puts. So is a process that looks through one handle, frees it, and opens the next only after its fellows have put.
+until it puts. So is a process that looks through one handle, reads nothing, frees it, and opens the next only after its fellows have put.
 
 | Other rules for these models | Fault |
 |---|---|

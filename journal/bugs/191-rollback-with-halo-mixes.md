@@ -6,7 +6,7 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.rollback_with_halo_mixes_c
 
 **Cause.** A writer that called `latest` and then read another's part, or none, was taken to have polled.
 
-**Fix.** Whatever it reads, its next step is refused if a writer is dead, or another process could be a successor. It has resumed if it reads some parts
+**Fix.** Whatever it reads, its next step is refused if another process could be a successor. It has resumed if it reads some parts
 while a step is unfinished, or puts that step after a later barrier of the store. A model that starts with `resume` never mixes.
 
 **Cost.** Such a survivor gets one `Conflict`; the second case now allows that, where it demanded success. See also bug 194.

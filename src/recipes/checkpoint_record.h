@@ -30,12 +30,10 @@ struct SavedStep {
 // A life that its processes have named by `resume`. Only they may write.
 struct NamedLife {
   int64_t number = 0;
-  // Numbers begin afresh in a restored job, and after a reset, which may have taken their counter.
-  Generation job;
-  uint64_t losses = 0;
+  Generation job;   // Numbers begin afresh in a restored job.
   uint64_t id = 0;  // Unlike that of any other life.
   StepId base;      // What all its processes resume from.
-  HOLDFAST_FIELDS(number, job, losses, id, base)
+  HOLDFAST_FIELDS(number, job, id, base)
 };
 
 // The one record through which all handles of a model's checkpoints agree. No change that drops

@@ -13,9 +13,9 @@ bool differ(const ResumeLook& one, const ResumeLook& other) {
   return one.base && other.base && one.base != other.base;
 }
 
-// Whether one process has resumed through both handles.
+// Whether one process has resumed through both handles, and has given the older up.
 bool has_started_again(const PartWriter& older, const PartWriter& newer) {
-  if (!older.look.base || !newer.look.base) return false;
+  if (!older.look.base || !newer.look.base || !newer.is_only_handle) return false;
   if (older.seat && newer.seat) return older.seat->name == newer.seat->name;
   return older.owner.is_rank && newer.owner.is_rank && older.owner.member == newer.owner.member;
 }

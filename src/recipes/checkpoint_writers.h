@@ -57,6 +57,7 @@ struct PartWriter {
   uint64_t barrier = 0;   // The first of the store's that it passed between the look and that put.
   std::optional<GuestSeat> seat;  // At its last put, unless it has closed its store.
   Moment last_put;
+  bool is_only_handle = false;  // Of its process, at its first put.
   bool has_closed = false;
   bool has_looked_again = false;    // Ever since it joined.
   bool has_put_after_look = false;  // Since the last step became whole.
@@ -67,8 +68,8 @@ struct PartWriter {
   [[nodiscard]] bool has_read(uint32_t part) const {
     return part < read_parts.size() && read_parts[part];
   }
-  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, barrier, seat, last_put, has_closed,
-                  has_looked_again, has_put_after_look, has_read_back, parts)
+  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, barrier, seat, last_put, is_only_handle,
+                  has_closed, has_looked_again, has_put_after_look, has_read_back, parts)
 };
 
 class PartWriters {

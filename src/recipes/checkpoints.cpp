@@ -72,12 +72,10 @@ std::optional<int64_t> Checkpoints::resume(int64_t life) {
   const std::scoped_lock lock(mutex_);
   Record record = read();
   drop_broken_steps(record);
-  const NamedLife next{life, client_.crew()->job(), *losses_, client_.random()};
+  // All IDs have one length, so that one life follows another in a full store.
+  const NamedLife next{life, client_.crew()->job(), client_.random() | uint64_t{1} << 63};
   record.update([&](CheckpointRecord& state) {
-    if (state.is_named_in(next.job) && state.life->losses >= next.losses &&
-        state.life->number >= life) {
-      return false;
-    }
+    if (state.is_named_in(next.job) && state.life->number >= life) return false;
     state.begin(next);
     return true;
   });

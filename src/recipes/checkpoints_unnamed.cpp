@@ -68,7 +68,7 @@ void Checkpoints::note_freed(Client& once) noexcept {
     IdleLooks& looks = client_.idle_looks();
     const std::scoped_lock lock(looks.freeing());
     const uint64_t ticket = looks.held(name_);
-    if (ticket == 0 || !looks.has_one_handle(name_)) return;
+    if (ticket == 0 || !looks.has_one_handle(name_) || looks.has_read(name_)) return;
     looks.set_freed(name_, ticket);
     SharedRecord<FreedLooks> freed(once, hidden_key(name_, "freed"));
     freed.read();
@@ -224,6 +224,7 @@ PartWriter Checkpoints::as_newcomer(const Record& record) {
                   client_.crew()->restarts(),
                   next_barrier_->load()};
   if (!look_.follows_another && !has_joined_) self.read_parts = read_parts_;
+  self.is_only_handle = client_.idle_looks().has_one_handle(name_);
   return self;
 }
 
@@ -272,8 +273,8 @@ void Checkpoints::check_bases(Record& record) {
       "latest() gives. If all start with resume(), they get the same");
 }
 
-// Writers that were one life may no longer be, if one has looked again and another is dead, or some
-// process may be waiting to take its place.
+// Writers that were one life may no longer be, if one has looked again and some process may be
+// waiting to take another's place.
 Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
   const PartWriters& writers = state.writers;
   const PartWriters::Handles all = writers.all();
@@ -289,6 +290,7 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
     if (!awaited.empty()) return {awaited, true};
   }
   if (writers.has_put_after_look()) {
+    if (!writers.has_silent_look(read_tickets())) return {};
     if (has_dead(writers, all)) return {all};
     return has_held_look(writers) ? Doubt{all, true} : Doubt{};
   }

@@ -45,6 +45,11 @@ class IdleLooks {
     if (held_.contains(name)) read_.insert(name);
   }
 
+  [[nodiscard]] bool has_read(const std::string& name) {
+    const std::scoped_lock lock(mutex_);
+    return read_.contains(name);
+  }
+
   uint64_t held(const std::string& name) {
     const std::scoped_lock lock(mutex_);
     const auto found = held_.find(name);

@@ -120,14 +120,16 @@ TEST_F(SavedModel, ANamedLifeHasOneWriterForEachPartAndNoOthers) {
   EXPECT_THAT(reader_.lives_in(1), ElementsAre(3, 3));
 }
 
-TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreOrAReset) {
+TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreButNotAfterAReset) {
   for (int64_t step = 1; step < 5; ++step) {
     ModelProcess process(job_, 2);
     EXPECT_EQ(step == 4 ? process.latest() : process.resume(1), step - 1);
     for (const uint32_t part : {1, 0}) EXPECT_EQ(process.put(step, part, {step}), Status::kOk);
     EXPECT_THAT(reader_.lives_in(step), ElementsAre(step, step));
     process.put(step + 1, 0, {step});
-    step == 2 ? job_.reset([](const std::string&) { return false; }) : job_.restore();
+    job_.reset([](const std::string&) { return false; });
+    EXPECT_TRUE(step == 4 || status_of([&] { process.resume(0); }) == Status::kConflict);
+    job_.restore();
   }
 }
 
