@@ -18,7 +18,7 @@ Calls under 1 KiB do not yield to that copy. A flood of them at twice the capaci
 
 ## A node with a bad link
 
-One that is cut, or loses a quarter of its packets, now goes even if a range must be copied first (bugs 110, 350 and 354). One that stays is of two kinds:
+One that is cut, or loses a quarter of the packets sent to it, now goes even if a range must be copied first (bugs 110, 350 and 354). Bug 358 aside, one that stays is of two kinds:
 
 - The job has no three nodes in two domains without it, or it has a range's last copy. Suspending it would stop those keys for good, so no fix is possible.
 - It is only slow, and a range would stall without it. Its small calls work. Handing its ranges over before it goes would mend that, and was not tried. `holdfast drain` does it by hand.
