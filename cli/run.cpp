@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "config/options.h"
+#include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
@@ -73,6 +74,14 @@ class Respawner {
     });
   }
 
+  void end_stranded(uint32_t size) {
+    if (restarted_for_.empty() || !dead_store_.review(job_.directory(), size)) return;
+    tools::say("holdfast: {}\n", tools::DeadStoreWatch::kNews);
+    for (const auto& [rank, budget] : budgets_) {
+      if (notes_.is_stranded(rank.value)) job_.signal(rank, SIGKILL);
+    }
+  }
+
   // A latecomer has done none of its work, so the failure that it was restarted for stands.
   [[nodiscard]] tools::Exit what_counts(const tools::Exit& exit) const {
     const auto found = latecomers_.find(exit.rank);
@@ -84,6 +93,7 @@ class Respawner {
  private:
   tools::Job& job_;
   tools::JobNotes notes_;
+  tools::DeadStoreWatch dead_store_;
   std::map<core::Rank, tools::RespawnBudget> budgets_;
   std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
   std::map<core::Rank, tools::Exit> latecomers_;
@@ -133,6 +143,7 @@ int run(const Arguments& arguments) {
       start.note(exit);
     }
     if (respawner) respawner->end_latecomers();
+    if (respawner) respawner->end_stranded(options.shape.ranks());
     start.review(job.directory());
   }
   return code.get();

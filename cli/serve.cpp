@@ -109,6 +109,12 @@ std::optional<int> exit_code_if_out(Store& store) {
   return code;
 }
 
+// Closed says that the rank was drained meanwhile.
+int exit_code_of(const Result& closed) {
+  if (closed.status() != Status::kClosed) closed.check();
+  return 0;
+}
+
 int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
@@ -132,8 +138,7 @@ int serve(const Arguments& arguments) {
       return *code;
     }
     if (is_told_to_stop(store)) {
-      store.close().check();
-      return 0;
+      return exit_code_of(store.close());
     }
     if (Clock::now() < next_look) continue;
     next_look = Clock::now() + store.size() * kPollPerRank;
@@ -141,8 +146,7 @@ int serve(const Arguments& arguments) {
     std::error_code ignored;
     const std::filesystem::directory_iterator afresh(arguments.dir, ignored);
     if (exists(note, ignored)) {
-      store.close().check();
-      return 0;
+      return exit_code_of(store.close());
     }
   }
   gives_up = [&, deadline = Clock::now() + kTimeToAgree] {
@@ -153,7 +157,7 @@ int serve(const Arguments& arguments) {
     return interrupts.take() != 0 || (Clock::now() > deadline && !all_close);
   };
   const Result closed = store.close();
-  if (closed.status() != Status::kInterrupted) closed.check();
+  if (closed.status() != Status::kInterrupted) return exit_code_of(closed);
   gives_up = [&] { return interrupts.take() != 0; };
   leave_in_good_order(store);
   return 0;

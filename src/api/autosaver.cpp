@@ -20,15 +20,19 @@ constexpr Duration kLookIntervalNearEnd = std::chrono::milliseconds(20);
 constexpr Duration kFirstRetry = std::chrono::seconds(5);
 constexpr Duration kLastSaveRetry = std::chrono::seconds(2);
 constexpr Duration kLastSavePatience = std::chrono::seconds(20);
+constexpr Duration kDeputyInterval = std::chrono::seconds(2);
 constexpr Duration kLongestHang = 5 * kSavePatience;
 
 // The view no longer asks this rank for the save that it is making.
 class Relieved : public std::exception {};
 
-// A rank that is leaving saves only if all others are too.
-std::optional<Rank> saver_in(const View& view) {
+// A rank that is leaving saves only if all others are too. The deputy is the same choice among
+// those that are not on the `saver`'s node.
+std::optional<Rank> saver_in(const View& view, std::optional<Rank> saver = std::nullopt) {
+  const Layout& layout = view.layout();
   std::optional<Rank> leaver;
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (saver && layout.node_of(rank) == layout.node_of(*saver)) continue;
     if (!view.state(rank).is_down()) return rank;
     if (!leaver && view.is_up(rank)) leaver = rank;
   }
@@ -43,6 +47,14 @@ std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
     }
   }
   return std::nullopt;
+}
+
+// A rank may wake long after its job was given up, and run again.
+bool has_successor(const SavePlan& plan) {
+  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
+    return entry.number > plan.lineage.newest_at_launch && entry.origin &&
+           entry.origin->lineage.launch != plan.lineage.launch;
+  });
 }
 
 // For a rank that has not seen the closing view, as it was cut off or the council had died.
@@ -88,7 +100,9 @@ Autosaver::Duty Autosaver::duty() {
     if (peer.replaced() || peer.job_ended()) return;
     const View& view = peer.view();
     const Rank self = rank_.self().rank;
-    duty = {saver_in(view) == self, view.state(self).finished, view.is_sealed()};
+    const std::optional<Rank> saver = saver_in(view);
+    duty = {saver == self, saver && saver_in(view, saver) == self, view.state(self).finished,
+            view.is_sealed()};
     duty.dead_to_declare = peer.dead_to_declare();
     if (view.awaits_last_save()) duty.last_save = view.last_save().sealed_in;
     if (duty.last_save && duty.is_saver) duty.dead_range = dead_range_in(view, self);
@@ -121,6 +135,7 @@ void Autosaver::work() {
 void Autosaver::recover(const std::vector<Rank>& dead) {
   std::string failure;
   try {
+    if (has_successor(plan_)) throw SnapshotError("another job has saved in its directory since");
     Recovery recovery = rank_.recovery_of(dead);
     Status status{};
     // A rank that has left may not have heard so yet. It then answers, and has a vote.
@@ -152,7 +167,7 @@ void Autosaver::step(const Duty& duty) {
     if (!failure) return watch_for_stall(duty);
     conclude(*std::exchange(attempt_, nullptr), *failure);
   }
-  if (!duty.is_saver) return;
+  if (!duty.is_saver && !duty.is_deputy) return;
   const Instant now = steady_clock::now();
   const bool is_due =
       duty.last_save ? duty.last_save != reported_ && now >= last_due_
@@ -163,6 +178,7 @@ void Autosaver::step(const Duty& duty) {
 void Autosaver::begin(const Duty& duty) {
   attempt_ = std::make_unique<Attempt>();
   attempt_->last_save = duty.last_save;
+  attempt_->as_deputy = duty.is_deputy;
   attempt_->stepped = steady_clock::now();
   const auto run = [this, attempt = attempt_.get()] {
     std::string failure = save(*attempt);
@@ -174,22 +190,46 @@ void Autosaver::begin(const Duty& duty) {
   try {
     attempt_->thread = Thread("holdfast-saving", run);
   } catch (const std::exception&) {
+    if (duty.is_deputy) return attempt_.reset();
     run();
   }
+}
+
+// A saver touches the series every second while it works. Its view cannot show a hung disk.
+void Autosaver::await_stuck_saver(Duration limit, const std::function<void()>& on_step) {
+  std::string activity;
+  for (Instant changed = steady_clock::now(); steady_clock::now() < changed + limit;) {
+    if (std::unique_lock lock(mutex_);
+        changed_.wait_for(lock, kDeputyInterval, [this] { return stopped_; })) {
+      throw Relieved();
+    }
+    on_step();
+    const std::string now = activity_in(plan_.series.directory);
+    if (std::exchange(activity, now) != now) changed = steady_clock::now();
+  }
+  log_(fmt::format("the saver has not touched {} for {:.0f} s, so rank {} saves in its place",
+                   quoted_path(plan_.series.directory),
+                   std::chrono::duration<double>(limit).count(), rank_.self().rank.value));
 }
 
 std::string Autosaver::save(Attempt& attempt) {
   const auto on_step = [&] {
     attempt.stepped = steady_clock::now();
     const Duty now = duty();
-    if (!now.is_saver || now.last_save != attempt.last_save) throw Relieved();
+    const bool has_role = attempt.as_deputy ? now.is_deputy : now.is_saver;
+    if (!has_role || now.last_save != attempt.last_save) throw Relieved();
     if (!now.dead_range) return;
     throw SnapshotError(
         fmt::format("too many holders of range {} have died", now.dead_range->value));
   };
-  const Instant began = steady_clock::now();
   try {
-    const SnapshotSummary saved = extend_series(rank_, plan_.series, {on_step, log_, true});
+    if (attempt.as_deputy) {
+      await_stuck_saver(kSavePatience + (attempt.last_save ? Duration{} : plan_.series.every),
+                        on_step);
+    }
+    const Instant began = steady_clock::now();
+    const SnapshotSummary saved =
+        extend_series(rank_, plan_.series, {on_step, log_, !attempt.as_deputy});
     const std::chrono::duration<double> took = steady_clock::now() - began;
     log_(fmt::format("saved {} keys in {} ({:.1f} MB, {:.1f} s)", saved.keys,
                      quoted_path(saved.path), static_cast<double>(saved.bytes) / 1e6,
@@ -206,6 +246,10 @@ std::string Autosaver::save(Attempt& attempt) {
 
 void Autosaver::conclude(const Attempt& attempt, const std::string& failure) {
   if (attempt.was_relieved) return;
+  if (attempt.as_deputy) {  // Only the saver gives a save up, as it may yet succeed.
+    if (attempt.last_save && failure.empty()) report(*attempt.last_save, failure);
+    return;
+  }
   const Instant now = steady_clock::now();
   const Duration every = plan_.series.every;
   periodic_retry_ =

@@ -14,7 +14,7 @@ namespace holdfast::core {
 
 // Saves the job every so often, and when the view asks for its last snapshot
 // (membership/view/view_last_save.cpp). Each rank has one, and that of the lowest rank that is up
-// does the work.
+// does the work. A deputy on another node steps in if that one hangs.
 class Autosaver {
  public:
   using Log = std::function<void(std::string_view)>;
@@ -33,6 +33,7 @@ class Autosaver {
   // What the view asks of this rank.
   struct Duty {
     bool is_saver = false;
+    bool is_deputy = false;
     bool has_finished = false;
     bool is_sealed = false;
     std::optional<Epoch> last_save;     // The seal that awaits one.
@@ -44,6 +45,7 @@ class Autosaver {
     std::optional<Epoch> last_save;
     std::atomic<Instant> stepped;
     std::optional<std::string> failure;  // Set when it ends, under mutex_. Empty for success.
+    bool as_deputy = false;              // It first waits for the saver to be stuck.
     bool was_relieved = false;
     bool has_stalled = false;
     Thread thread;
@@ -54,6 +56,7 @@ class Autosaver {
   void recover(const std::vector<Rank>& dead);
   void step(const Duty& duty);
   void begin(const Duty& duty);
+  void await_stuck_saver(Duration limit, const std::function<void()>& on_step);
   std::string save(Attempt& attempt);
   void conclude(const Attempt& attempt, const std::string& failure);
   void watch_for_stall(const Duty& duty);

@@ -7,6 +7,7 @@
 
 #include "api/failure.h"
 #include "api/process_exit.h"
+#include "peer/peer.h"
 #include "runtime/caller_state.h"
 #include "wire/codec.h"
 
@@ -163,7 +164,17 @@ void Session::close(Duration timeout) {
     way_out_.ask_to_leave(Leaving::kInGoodOrder);
     throw;
   }
-  if (closed) return check_last_snapshot();
+  if (closed) {
+    bool was_put_out = false;
+    if (autosaver_) {
+      local_->inspect(
+          [&](const Peer& peer) { was_put_out = peer.replaced() && !peer.job_ended(); });
+    }
+    if (!was_put_out) return check_last_snapshot();
+    throw Failure(HOLDFAST_CLOSED,
+                  "this rank was drained or replaced, so the job goes on without it, and has yet "
+                  "to save its last snapshot");
+  }
   way_out_.ask_to_leave(Leaving::kInGoodOrder);
   throw Failure(HOLDFAST_TIMEOUT,
                 gave_up_before ? "this rank is still handing its copies over; wait for longer"

@@ -22,12 +22,13 @@ class LookSchedule {
   void tell_host() {
     if (!told_) told_.emplace(name_);
   }
-  void note_look() { was_told_ = Presence::exists(name_); }
+  void note_look() { was_told_ = watch_.exists(); }
   // Whether a rank of this host has registered since the last look.
-  [[nodiscard]] bool has_news() const { return !was_told_ && Presence::exists(name_); }
+  [[nodiscard]] bool has_news() const { return !was_told_ && watch_.exists(); }
 
  private:
   std::string name_;
+  PresenceWatch watch_{name_};
   Duration period_;
   Duration turn_;  // Within the period, by the host's clock.
   std::optional<Presence> told_;

@@ -57,9 +57,10 @@ void Ranges::on(Request&& request) {
   // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
   const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
                      request.op != Op::kSettle;
-  // The job's last snapshot would lack it.
-  const bool late =
-      services_.context.view->is_sealed() && is_write(request.op) && request.op != Op::kSettle;
+  // The job's last snapshot would lack it, or has left the range too few holders.
+  const View& view = *services_.context.view;
+  const bool late = is_write(request.op) && request.op != Op::kSettle && primary != nullptr &&
+                    (view.is_sealed() || view.awaits_copy(request.range));
   if (primary == nullptr || !primary->serves() || early || late) {
     services_.context.count("request_refused");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
@@ -109,7 +110,8 @@ void Ranges::on_filling(Carrier& carrier) {
   Primary* primary = range != nullptr ? range->primary() : nullptr;
   if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank &&
       request->path.origin.rank.value < services_.context.layout().size() &&
-      !services_.context.view->is_sealed()) {
+      !services_.context.view->is_sealed() &&
+      !services_.context.view->awaits_copy(request->range)) {
     primary->on_filling(std::move(*request));
   }
 }

@@ -223,7 +223,7 @@ Time Repair::review_pause() {
 void Repair::thin_if_needed() {
   const Context& context = services_.context;
   const View& view = *context.view;
-  if (view.serves(term_.range)) return;
+  if (view.serves(term_.range) && !view.awaits_copy(term_.range)) return;
   const bool no_room =
       std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
   if (view.lacks_only_the_dead(term_.range)) {

@@ -1,9 +1,9 @@
 #include "runtime/presence.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-
-#include <cerrno>
+#include <unistd.h>
 
 namespace holdfast::core {
 namespace {
@@ -16,18 +16,25 @@ int with_name(const Descriptor& socket, const std::string& name, decltype(connec
 }
 
 Descriptor local_socket() {
-  return Descriptor([] { return socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
+  return Descriptor([] { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
 }
 
 }  // namespace
 
 Presence::Presence(const std::string& name) : socket_(local_socket()) {
-  with_name(socket_, name, bind);
+  if (with_name(socket_, name, bind) == 0) listen(socket_.get(), SOMAXCONN);
 }
 
-bool Presence::exists(const std::string& name) {
-  const Descriptor probe = local_socket();
-  return with_name(probe, name, connect) == 0 || errno != ECONNREFUSED;
+bool PresenceWatch::exists() const {
+  if (pollfd end{.fd = link_.get()}; end.fd >= 0 && poll(&end, 1, 0) <= 0) return true;
+  link_ = local_socket();
+  ucred holder{};
+  socklen_t size = sizeof holder;
+  const bool is_ours = with_name(link_, name_, connect) == 0 &&
+                       getsockopt(link_.get(), SOL_SOCKET, SO_PEERCRED, &holder, &size) == 0 &&
+                       holder.uid == geteuid();
+  if (!is_ours) link_ = {};
+  return is_ours;
 }
 
 }  // namespace holdfast::core

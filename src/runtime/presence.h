@@ -11,11 +11,20 @@ class Presence {
  public:
   // The name has at most 100 bytes. If another process holds it, this one does not.
   explicit Presence(const std::string& name);
-  // Also true if that cannot be found out.
-  static bool exists(const std::string& name);
 
  private:
   Descriptor socket_;
+};
+
+// Whether a process of this user holds a name. Any user can take one, so its owner is checked.
+class PresenceWatch {
+ public:
+  explicit PresenceWatch(std::string name) : name_(std::move(name)) {}
+  [[nodiscard]] bool exists() const;
+
+ private:
+  std::string name_;
+  mutable Descriptor link_;  // To the holder, which never accepts it. So there is only ever one.
 };
 
 }  // namespace holdfast::core

@@ -60,6 +60,23 @@ std::vector<SeriesEntry> list_series(const fs::path& directory) {
   return entries;
 }
 
+std::string activity_in(const fs::path& directory) {
+  std::error_code ignored;
+  const auto time_of = [&](const fs::path& path) {
+    // Opening it gets past a network file system's cached times.
+    const fs::directory_iterator afresh(path, ignored);
+    return fmt::format("{} ", last_write_time(path, ignored).time_since_epoch().count());
+  };
+  std::string activity = time_of(directory);
+  for (fs::directory_iterator file(directory, ignored); file != end(file);
+       file.increment(ignored)) {
+    if (file->path().filename().native().find(kPartialMark) != std::string::npos) {
+      activity += time_of(file->path());
+    }
+  }
+  return activity;
+}
+
 // The numbers tell a later run from an old job that happened to have the same ID.
 bool supersedes(const SeriesEntry& other, const Lineage& lineage) {
   return other.origin && other.origin->lineage.batch_job.supersedes(lineage.batch_job) &&

@@ -23,6 +23,9 @@ std::optional<uint64_t> series_number(std::string_view name);
 // Newest first. A directory that does not exist is empty. Throws SnapshotError.
 std::vector<SeriesEntry> list_series(const std::filesystem::path& directory);
 
+// Changes whenever a saver touches the series. It reports no failure.
+std::string activity_in(const std::filesystem::path& directory);
+
 // Whether `other` was made by a later run of the batch job, after `lineage` was launched.
 bool supersedes(const SeriesEntry& other, const Lineage& lineage);
 

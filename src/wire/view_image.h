@@ -121,11 +121,12 @@ struct RangeState {
   Members holders;      // Closest first.
   bool thin = false;    // The list is below the floor, as no other rank has room for a copy.
   bool waived = false;  // The user has recovered the job, so even a thin list may store values.
+  bool only_for_save = false;     // It is thin for the last snapshot, and there may be room.
   std::optional<Epoch> reset_in;  // The view in which a recovery last emptied it.
 
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
-  HOLDFAST_FIELDS(generation, born, holders, thin, waived, reset_in)
+  HOLDFAST_FIELDS(generation, born, holders, thin, waived, only_for_save, reset_in)
 };
 
 // The least that the holders that are up must span for a range to serve.

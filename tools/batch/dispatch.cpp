@@ -81,6 +81,15 @@ class Dispatcher {
                                [](const auto& each) { return !each.first.is_member; });
   }
 
+  // The store has died, and its restarts can resume only once the lost nodes' ranks are there too.
+  [[nodiscard]] bool all_others_wait() const {
+    const std::set<uint32_t>& waiting = evidence_.store.waiting;
+    return 2 * waiting.size() > roster_.size() &&
+           std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
+             return count_in(waiting, slot) == slot.ranks || has_lost_node(slot);
+           });
+  }
+
   void review_slot(size_t index) {
     Slot& slot = roster_.slots[index];
     const bool was_lost = std::exchange(slot.is_lost, has_lost_node(slot));
@@ -99,7 +108,7 @@ class Dispatcher {
     const char* obstacle = nullptr;
     if (spare == roster_.spares.end()) {
       obstacle = "no spare is ready";
-    } else if (!evidence_.store.is_running) {
+    } else if (!evidence_.store.is_running && !all_others_wait()) {
       obstacle = "no store is running";
     } else if (!roster_.members.empty() && !evidence_.can_start_steps) {
       obstacle = "no step can start without the batch node";
@@ -113,7 +122,8 @@ class Dispatcher {
     lines_.push_back(
         fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
     // Ranks that came back would shut their successors out. A last copy must be able to, though.
-    if (evidence_.store.is_sound && count_in(evidence_.store.silent, slot) > 0) {
+    if (!evidence_.store.is_running ||
+        (evidence_.store.is_sound && count_in(evidence_.store.silent, slot) > 0)) {
       roster_.evicted.push_back(slot.node);
     }
     slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};
@@ -142,7 +152,8 @@ class Dispatcher {
       run.exit_code = 1;
     } else if (const bool is_cut_short = std::ranges::any_of(slots, &Slot::is_lost);
                is_cut_short || (code.value_or(0) != 0 && !evidence_.can_start_steps)) {
-      if (evidence_.can_start_steps && evidence_.store.is_running && has_spare_to_come()) return;
+      const bool has_store = evidence_.store.is_running || !evidence_.store.waiting.empty();
+      if (evidence_.can_start_steps && has_store && has_spare_to_come()) return;
       if (evidence_.may_requeue) {
         roster_.needs_nodes = true;
         return;

@@ -32,6 +32,7 @@ struct StoreNews {
   std::set<uint32_t> absent;     // Likewise: those that have not called close.
   std::set<uint32_t> drained;    // Likewise: those that have handed over.
   std::set<uint32_t> restarted;  // Of the ranks that have moved, those that have rejoined.
+  std::set<uint32_t> waiting;    // If no rank answers: restarts that have yet to open.
 };
 
 struct Evidence {

@@ -76,8 +76,9 @@ struct Roster {
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
   std::vector<std::string> evicted;  // Nodes that must end their ranks, as a spare has them now.
   std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
+  bool has_stranded_ranks = false;  // See DeadStoreWatch.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
-                  evicted, awaited)
+                  evicted, awaited, has_stranded_ranks)
 
   [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }
   [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }

@@ -119,7 +119,8 @@ StoreNews Supervisor::ask_store() {
   }
   if (!view) {
     store_.reset();
-    return {.is_unreachable = true, .launch = launch};
+    return {
+        .is_unreachable = true, .launch = launch, .waiting = JobNotes(directory).waiting_ranks()};
   }
   StoreNews news{.is_running = !view->closing,
                  .is_loading = !view->restore.shares.empty(),
@@ -258,6 +259,13 @@ bool Supervisor::run_round() {
     roster_.cut_off = own_slurm_node();
     board_.post(roster_);
     return false;
+  }
+  if (evidence.store.is_unreachable && (orders_.respawns || orders_.members > 0) &&
+      dead_store_.review(board_.job_directory(), roster_.size())) {
+    board_.announce(DeadStoreWatch::kNews);
+    roster_.has_stranded_ranks = true;
+  } else if (evidence.store.launch != roster_.launch) {
+    roster_.has_stranded_ranks = false;
   }
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;

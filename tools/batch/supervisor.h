@@ -7,6 +7,7 @@
 #include "tools/batch/dispatch.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/save_errands.h"
+#include "tools/launcher/dead_store.h"
 
 namespace holdfast::tools {
 
@@ -42,6 +43,7 @@ class Supervisor {
   Noticeboard board_;
   Orders orders_;
   Roster roster_;
+  DeadStoreWatch dead_store_;
   std::map<std::string, Pulse> pulses_;
   std::map<std::string, uint32_t> silent_rounds_;  // By node, once its ranks have been up.
   std::unique_ptr<core::Endpoint> store_;

@@ -23,6 +23,7 @@ using core::Presence;
 constexpr core::Duration kTaskTick = 100ms;
 constexpr const char* kWaiting = "/waiting";
 constexpr const char* kEvicted = "/evicted";
+constexpr const char* kStranded = "/stranded";
 constexpr int kCannotRun = 127;
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
@@ -50,7 +51,7 @@ class Task {
           next_round = Clock::now() + time_to_next_round();
           run_round();
         }
-        if (!children_.empty() && Presence::exists(name_of(0) + kEvicted)) children_.clear();
+        if (!children_.empty() && is_held(name_of(0) + kEvicted)) children_.clear();
         reap();
         end_latecomers();
       } catch (const std::exception& error) {
@@ -76,7 +77,7 @@ class Task {
   [[nodiscard]] bool is_over() const {
     if (roster_ && roster_->exit_code) return true;
     return children_.empty() &&
-           (is_terminated_ || (has_slot_ && !is_lead() && !Presence::exists(name_of(0))));
+           (is_terminated_ || (has_slot_ && !is_lead() && !is_held(name_of(0))));
   }
 
   [[nodiscard]] std::string name_of(uint32_t seat) const {
@@ -84,10 +85,14 @@ class Task {
                        seat);
   }
 
+  [[nodiscard]] bool is_held(const std::string& name) const {
+    return watches_.try_emplace(name, name).first->second.exists();
+  }
+
   // Only the lead polls the file system. The others of its node read once it has a slot, or is
   // gone.
   [[nodiscard]] bool wants_roster() const {
-    return is_lead() || (!has_slot_ && !Presence::exists(name_of(0) + kWaiting));
+    return is_lead() || (!has_slot_ && !is_held(name_of(0) + kWaiting));
   }
 
   // Ranks that start together open the store sooner, and more so if rank 0 is first.
@@ -100,7 +105,7 @@ class Task {
   void watch_other_tasks() {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
     for (uint32_t seat = 1; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
-      if (Presence::exists(name_of(seat))) {
+      if (is_held(name_of(seat))) {
         seen_seats_.insert(seat);
       } else if (seen_seats_.erase(seat) > 0) {
         for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
@@ -131,6 +136,8 @@ class Task {
     if (!evicted_ && std::ranges::count(roster_->evicted, node_) > 0) {
       evicted_.emplace(name_of(0) + kEvicted);
     }
+    if (!roster_->has_stranded_ranks) stranded_.reset();
+    if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStranded);
     watch_other_tasks();
     if (!roster_->members.empty() && roster_->launch != 0) follow_members();
     // Each further wait allows for a successor that claimed its term and then failed too.
@@ -237,6 +244,7 @@ class Task {
   void end_latecomers() {
     if (Clock::now() < next_look_for_latecomers_) return;
     next_look_for_latecomers_ = Clock::now() + orders_.period;
+    if (is_held(name_of(0) + kStranded)) end_stranded();
     std::erase_if(children_, [&](Child& child) {
       const uint32_t rank = child.ending.number;
       if (child.restarted_for && notes_.has_opened(rank)) child.restarted_for.reset();
@@ -245,6 +253,14 @@ class Task {
       board_.post(child.ending, orders_.members > 0 ? 0 : *child.restarted_for);
       return true;
     });
+  }
+
+  void end_stranded() {
+    for (const Child& child : children_) {
+      if (child.process && !child.ending.is_member && notes_.is_stranded(child.ending.number)) {
+        child.process->signal(SIGKILL);
+      }
+    }
   }
 
   bool deserves_respawn(Child& child, int code) {
@@ -318,6 +334,8 @@ class Task {
   const Presence presence_{name_of(seat_)};
   std::optional<Presence> waiting_;
   std::optional<Presence> evicted_;
+  std::optional<Presence> stranded_;
+  mutable std::map<std::string, core::PresenceWatch> watches_;
   std::set<uint32_t> seen_seats_;
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;

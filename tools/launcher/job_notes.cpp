@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kDraining = "draining";
 constexpr std::string_view kDrained = "drained";
 constexpr std::string_view kMoved = "moved";
+constexpr std::string_view kRespawned = "respawned";
+constexpr std::string_view kStranded = "stranded";
 
 struct DrainNote {
   fs::path path;
@@ -104,6 +106,45 @@ bool JobNotes::may_restart(uint32_t rank) const {
   const auto job = own_job();
   if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
   return !is_draining(rank);
+}
+
+// A full disk must not stop a restart, so this ignores a failure.
+void JobNotes::mark_rank(std::string_view kind, uint32_t rank) const {
+  const fs::path folder = note(kind);
+  if (folder.empty()) return;
+  std::error_code ignored;
+  fs::create_directory(folder, ignored);
+  std::ofstream{folder / std::to_string(rank)};
+}
+
+void JobNotes::note_restarting(uint32_t rank) const {
+  marks_.forget_opened({rank});
+  std::error_code ignored;
+  if (is_stranded(rank)) fs::remove(note(kStranded) / std::to_string(rank), ignored);
+  mark_rank(kRespawned, rank);
+}
+
+std::set<uint32_t> JobNotes::respawned_ranks() const {
+  std::set<uint32_t> ranks;
+  std::error_code missing;
+  for (const fs::path& path : fs::directory_iterator(note(kRespawned), missing)) {
+    if (uint32_t rank = 0; absl::SimpleAtoi(path.filename().native(), &rank)) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+std::set<uint32_t> JobNotes::waiting_ranks() const {
+  std::set<uint32_t> ranks = respawned_ranks();
+  std::erase_if(ranks, [&](uint32_t rank) { return has_opened(rank); });
+  return ranks;
+}
+
+void JobNotes::note_stranded(uint32_t rank) const { mark_rank(kStranded, rank); }
+
+bool JobNotes::is_stranded(uint32_t rank) const {
+  const fs::path folder = note(kStranded);
+  std::error_code ignored;
+  return !folder.empty() && fs::exists(folder / std::to_string(rank), ignored);
 }
 
 bool JobNotes::came_too_late(uint32_t rank) const {

@@ -30,7 +30,12 @@ class JobNotes {
   // False if the rank is being drained, or the job has finished or is lost for good.
   [[nodiscard]] bool may_restart(uint32_t rank) const;
 
-  void note_restarting(uint32_t rank) const { marks_.forget_opened({rank}); }
+  void note_restarting(uint32_t rank) const;
+  [[nodiscard]] std::set<uint32_t> respawned_ranks() const;
+  [[nodiscard]] std::set<uint32_t> waiting_ranks() const;  // Those that have yet to open again.
+  // The rank's launcher is to kill it and start it again; see DeadStoreWatch.
+  void note_stranded(uint32_t rank) const;
+  [[nodiscard]] bool is_stranded(uint32_t rank) const;
   [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
   // Whether the rank's restart has nothing left to join, and would wait for a new job.
   [[nodiscard]] bool came_too_late(uint32_t rank) const;
@@ -43,6 +48,7 @@ class JobNotes {
   [[nodiscard]] std::optional<core::JobRecord> own_job() const;
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
   [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
+  void mark_rank(std::string_view kind, uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> ranks_at(std::string_view stage) const;
 
   std::filesystem::path directory_;

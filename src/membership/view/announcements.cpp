@@ -227,7 +227,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   if (!view.closing()) add("leaving without close", leaving);
   add("now gone", ranks_in(left));
   for (const Recovery& recovery : change.recoveries) {
-    add("declared dead by the user", recovery.dead);
+    add("declared dead by a recovery", recovery.dead);
     if (recovery.reset_lost) parts.emplace_back("any lost ranges were reset and are empty");
   }
   const Outage after = outage_of(view);

@@ -196,6 +196,7 @@ bool View::serves(RangeId id) const {
 }
 
 bool View::needs_urgent_copy(RangeId id) const {
+  if (primary(id) && awaits_copy(id)) return true;
   return primary(id) && std::ranges::any_of(range(id).holders, [&](Member holder) {
            return !is_up(holder) || is_leaving(holder.rank);
          });

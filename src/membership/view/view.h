@@ -139,6 +139,11 @@ class View {
   [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
+  // A list that was thinned for the last snapshot takes no write if the job goes on after all, as
+  // if it did not serve.
+  [[nodiscard]] bool awaits_copy(RangeId id) const {
+    return range(id).only_for_save && !range(id).waived && !is_sealed();
+  }
   [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // Its other holders are up.
   // Ranks whose departure is confirmed do not count towards the floor, so a list that spans all the
   // nodes and domains that stay meets it.

@@ -31,7 +31,7 @@ size_t entries_in(const Change& change) {
 // For a list that meets the floor.
 void set_full_list(RangeState& range, Members holders) {
   range.holders = std::move(holders);
-  range.thin = range.waived = false;
+  range.thin = range.waived = range.only_for_save = false;
 }
 
 }  // namespace
@@ -221,6 +221,7 @@ void View::apply_promotion(const Promotion& promotion) {
     if (!lacks_only_the_dead(promotion.range) && !awaits_last_save()) return;
     range.holders = those_up(range.holders);
     range.thin = !meets_floor(range.holders);
+    range.only_for_save = range.thin && awaits_last_save();
     return;
   }
 

@@ -2,8 +2,6 @@
 does not resume from its snapshot.
 """
 
-# Expected to fail: bug 142.
-
 import time
 
 from saving import CONTROL, main, until
