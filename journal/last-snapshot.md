@@ -28,3 +28,8 @@ The rules for when a job may close are untouched, and apply twice.
 A failed save fails `close` on every rank. The manual said one, but with no council the survivors cannot agree on which.
 
 While the view is sealed, leavers stay and keep their seats, a list that no copy can fill [turns thin](bugs/260-one-death-costs-last-snapshot.md), and repair makes only the copies that a range needs, as either would cost the save its cut.
+
+## The runbook's job
+
+`cases.operator.runbook_job_through_faults` takes it through a real Slurm 22.05 with a warning signal, a crash of all ranks, a drained rank 0 and two requeues.
+In one run after the fixes of bugs 260 to 270, it ended with a calm run's result, and its watcher always found a whole snapshot.

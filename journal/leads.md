@@ -5,10 +5,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Part | Lead |
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
-| Snapshots | If the saver's own disk hangs, no other rank takes over |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
-| Security | Abstract sockets have predictable names, and their owner is not checked. Event files have mode 0644 |
 
 ## Not bugs
 
@@ -19,3 +17,4 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |
 | A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |
+| Events and snapshots can be read by other users | They get the modes that the umask gives, like the job's other output. Files with the secret have mode 0600 |

@@ -18,4 +18,4 @@ Rank: 1. Status: open. Tests: `cases.snapshots.batch_node_set_down_loses_writes`
 | Save before the ranks end | Slurm sends SIGTERM to the ranks themselves. The library installs no handler, and a launcher that blocked the signal for them would disable the program's own |
 | Keep ranks outside the job | Slurm ends all of a job's processes, and the nodes then belong to others |
 
-A program that handles SIGTERM by closing saves within `KillWait`, if it has `HOLDFAST_SNAPSHOT_DIR`; the case's `--closes` shows that. The runbook has the safe way to take that node out.
+A program that closes on SIGTERM (the case's `--closes`) was not saved either, in one run with `KillWait=2`. A longer wait was not tried. The runbook has the safe way to take that node out.
