@@ -5,8 +5,15 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Part | Lead |
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
-| `launch` | A lost node that returns can shut out its spare if it may hold a last copy. A `%n` in `HOLDFAST_DIR` fails the launch. `scontrol resume` causes a needless takeover |
+| `launch` | A lost node that returns can shut out its spare if it may hold a last copy. `scontrol resume` causes a needless takeover |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
+| `launch` | A warning SIGTERM may end it while it starts its step. Members may get a warning signal twice. A drain that was never granted may leave a note that blocks `--respawn` |
+| Snapshots | A scratch store of the job's size saves in the job's series, so a later batch job may start from it. Restarts of rank 0 may put periodic saves off |
+| Checkpoints | A reset that loses `member.f90`'s counter could give a life's number twice. `resume` does not forget a handle's failed puts, so one could be skipped. A put that is killed half way leaves its part |
+| Ledger | If a reset takes a live ledger's header in a job that was restored at another size, the new header may have another page size |
+| Links | With hops, one rank's waits once woke 6.7 s late after two cuts. With 35% loss between two domains, nodes on both sides were suspended and puts waited 9 to 17 s |
+| Memory | Freeing an overwritten table returned 170 of its 420 MB |
+| Membership | Seed 340002510 of the simulator once ended with a council that was seated worse than at launch |
 
 ## Not bugs
 

@@ -12,7 +12,7 @@ A rank gets 0.76% of a core there, and its most delayed thread waits for a proce
 | 12 s | 2.8 million | 7.6 s | 1.39 s |
 | 48 s, with a node killed | 11.6 million | 8.4 s | 1.61 s |
 
-No library can return while its caller does not run. So the first case has the same load, and holds the last column to 2 s.
+No library can return while its caller does not run. The first case holds the last column to 2 s. It still counts the whole time as the fault, as an independent check found that taking the wait off had made it weaker.
 
 **The stall is open.** The second run's probes alone are 5,120 calls a second, each repeated until it succeeds, and the two cores served 1,138 in all. A queue that grows so makes its last call wait, in any order: the stall was 49 s.
 The processors went to about 240,000 tries a second that were turned away, in the harness and the library. A cheaper refusal would serve more, and was not tried.

@@ -4,7 +4,7 @@ Rank: 3. Status: open. Tests: `cases.stress.crowded_core`, `cases.promises.crowd
 
 The promises' checks found it (F22 and F28 in [promises.md](../promises.md)). Six ranks share a core with 90 busy processes, and three of them also flood a queue from another Python thread.
 
-The case now times each put inside the library, and takes off the kernel's count of that thread's wait for a processor (`schedstat`). The promises' checks take that off too, in jobs that they confine to one core. The loads are unchanged.
+The case also times each put inside the library, less the kernel's count of that thread's wait for a processor (`schedstat`). Its verdict goes by the whole time.
 
 | The longest put of each rank, in three runs | In all | In the library, less its wait for a processor |
 |---|---|---|

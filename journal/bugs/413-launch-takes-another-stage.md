@@ -1,6 +1,6 @@
 # After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.next_case_gets_failed_cases_data`, `cases.snapshots.new_launch_steals_interrupted_stage`, `batch.Stages.AnotherProgramWithAnotherSeriesIsNew`, `batch.Stages.ALaunchGetsItsStageBackFromOneThatOnlyResembledIt`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.same_program_loads_interrupted_stage`, `cases.snapshots.next_case_gets_failed_cases_data`, `cases.snapshots.new_launch_steals_interrupted_stage`, `batch.Stages.AnotherProgramWithAnotherSeriesIsNew`, `batch.Stages.ALaunchGetsItsStageBackFromOneThatOnlyResembledIt`.
 
 **Found by** a model that tried to break the fix of bug 261. That fix caused it, and was never released.
 
@@ -13,5 +13,5 @@ Each had its own `HOLDFAST_SNAPSHOT_DIR`.
 
 **Considered.** Counting every failed stage as ended. A program may exit with an error in order to be requeued, and Slurm's SIGTERM makes most do so.
 
-**Cost and limits.** A new launch of the *same* program, with another series, ahead of the interrupted stage, still loads that stage's snapshot, and says which. Those are exactly the calls of a script that names
+**Still open.** A new launch of the *same* program, with another series, ahead of the interrupted stage, still loads that stage's snapshot, and says which. Those are exactly the calls of a script that names
 a new series in each run.

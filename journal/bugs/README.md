@@ -14,29 +14,31 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [88](088-members-resume-apart.md) | 1 | One restart's processes resumed from different steps, and `member.f90` ended with a wrong result (partly fixed) |
-| [133](133-fortran-array-from-intrinsic.md) | 1 | After `a = cshift(b, 1)`, Fortran's `put` stored other bytes (partly fixed) |
-| [169](169-restored-record-forgets-notes.md) | 1 | After the job's directory was deleted and restored, `recover` brought an erased key back without its flag (partly fixed) |
 | [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order (partly fixed) |
-| [191](191-rollback-with-halo-mixes.md) | 1 | Ranks that rolled back and also read a neighbour's part made a mixed step whole (partly fixed) |
-| [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives (partly fixed) |
-| [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed (partly fixed) |
-| [45](045-recover-among-the-dead.md) | 2 | `recover` can time out among dozens of silent nodes (partly fixed) |
+| [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole (partly fixed) |
+| [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` (partly fixed) |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
+| [413](413-launch-takes-another-stage.md) | 1 | After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted (partly fixed) |
+| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completes a hung writer's step if the successor is a standby that had polled (partly fixed) |
+| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended |
+| [424](424-simulated-steps-are-mixed.md) | 1 | `holdfast sim ensemble` reports a mixed step in about 1 seed in 100 |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waits until it is killed |
-| [110](110-repeated-call-starves.md) | 2 | A repeated call starves for over 30 s beside nodes that cannot carry their share |
-| [128](128-error-exit-from-thread.md) | 2 | `exit(3)` from a worker thread made a static store close instead of leave (partly fixed) |
-| [138](138-guest-of-cut-off-node.md) | 2 | If a cut-off node has several ranks, a guest can still stay with one of them |
-| [139](139-handler-drains-queue.md) | 2 | A Python signal handler that drains the queue whose submit it interrupted hangs |
-| [142](142-staggered-deaths-never-resume.md) | 2 | If all ranks die within a second, and one restart rejoins before the last has died, the job does not resume |
-| [194](194-read-back-restarts-model.md) | 2 | A writer that read its own part back gave the others `Conflict` (partly fixed) |
-| [196](196-guests-that-only-look.md) | 2 | A model of guests in which all call `latest` and only some put can never save a step |
-| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)` (partly fixed) |
+| [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
+| [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
+| [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
+| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
-| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 8 s and keys stall for over 40 s |
-| [115](115-calls-late-on-a-crowded-core.md) | 3 | Calls take up to 2.6 s on a crowded core |
+| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 8 s and keys stall for over 40 s (partly fixed) |
+| [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
 | [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
-| [199](199-abandoned-life-refuses-the-next.md) | 3 | A life that resumed from an outdated step, and died in its first, costs the next life a `Conflict` |
+| [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
+| [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
+| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reaches only one or two nodes fails some of its own calls |
+| [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that loses the packets that it sends is not suspended for that |
+| [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
+| [425](425-death-during-open.md) | 3 | A node that dies during `open` fails the whole start |
 
 ## Fixed
 
@@ -56,16 +58,6 @@ Numbers are not consecutive. All testers were models.
 | [12](012-marker-in-key.md) | 1 | A scan left out a user's key that contained the library's marker |
 | [13](013-list-of-masked-arrays.md) | 1 | A list of masked arrays was stored without its masks |
 | [14](014-second-loop-over-cursor.md) | 1 | In C++, a `break` and a second loop over a cursor dropped keys |
-| [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
-| [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
-| [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
-| [18](018-cancelled-thread.md) | 2 | `pthread_cancel` of a thread in `holdfast_wait` crashed the rank |
-| [19](019-ctrl-c-with-retry-for.md) | 2 | Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit` |
-| [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
-| [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
-| [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
-| [24](024-erase-prefix-patience.md) | 3 | `erase_prefix` ended with an error at one failover after a long scan with no match |
-| [25](025-close-on-frozen-directory.md) | 3 | With `HOLDFAST_DIR` on a frozen file system, `close` outlasted its timeout |
 | [26](026-restart-in-place-closes-job.md) | 1 | The restart of the last working rank, on its own node, closed the job |
 | [27](027-close-ends-job-under-working-rank.md) | 1 | With one link cut, the job closed under a rank that worked |
 | [28](028-stale-roll-ends-live-job.md) | 1 | A rank in `close` that woke from a pause ended a live job, after a rolling restart |
@@ -83,14 +75,6 @@ Numbers are not consecutive. All testers were models.
 | [40](040-floor-stays-low-after-reset.md) | 1 | After `--reset-lost`, a job that was safe again acknowledged writes on two nodes |
 | [41](041-recover-brings-back-erased-key.md) | 1 | `recover` brought an erased key back, without asking for its flag |
 | [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
-| [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
-| [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
-| [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
-| [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
-| [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
-| [50](050-drain-expels-ranks-from-spares.md) | 3 | `drain` expelled the drained ranks' restarts from their spares |
-| [51](051-drained-paused-node-comes-back.md) | 3 | A paused node was reported as drained, and then came back with copies |
-| [52](052-drained-rank-is-never-closed.md) | 3 | A drained program's calls did not end `Closed` |
 | [53](053-respawn-starts-empty-store.md) | 1 | When all ranks crashed together under `--respawn`, an empty store started and deleted every good snapshot |
 | [54](054-warning-signal-kills-servers.md) | 1 | Slurm's warning signal killed every `serve`, and the store with them |
 | [55](055-requeue-with-new-directory.md) | 1 | A requeued job with a new `HOLDFAST_DIR` started empty, and deleted its own snapshots |
@@ -107,16 +91,6 @@ Numbers are not consecutive. All testers were models.
 | [66](066-snapshot-goes-to-other-job.md) | 1 | `holdfast snapshot` saved one job into another's series, from which that one then resumed |
 | [67](067-save-before-limit-is-lost.md) | 1 | The save before the time limit was lost to a full `HOLDFAST_DIR`, to one brief fault, or to an inherited `SQUEUE_PARTITION` |
 | [68](068-failed-rank-gives-success.md) | 1 | A failed rank gave exit code 0: under `run --respawn`, and on a spare |
-| [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
-| [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
-| [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
-| [72](072-second-launch-hangs.md) | 2 | The second `launch` of a batch script never started |
-| [73](073-serve-does-not-stop.md) | 2 | `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung |
-| [74](074-large-job-has-no-fallback.md) | 3 | Beyond 256 ranks a broken newest snapshot failed `open`, with no fall-back to a whole one |
-| [75](075-restart-needs-snapshot-files.md) | 3 | A rank could not rejoin once the snapshot's files were gone |
-| [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
-| [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
-| [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
 | [80](080-rollback-mixes-checkpoint.md) | 1 | After one kill and a respawn, `latest` named a step with parts of two lives |
 | [81](081-paused-first-cycle-joins-successor.md) | 1 | A member that was paused before its first put mixed its part into its successor's step |
 | [82](082-one-part-writer-overwrites.md) | 1 | With one part, a replaced writer overwrote acknowledged steps |
@@ -128,43 +102,24 @@ Numbers are not consecutive. All testers were models.
 | [89](089-rewritten-step-is-mixed.md) | 1 | Saving a whole step again left it mixed after one kill |
 | [90](090-copied-large-array-is-lost.md) | 1 | `store[a] = store[b]` copied only a large array's head, so a rename lost it |
 | [91](091-reset-leaves-lost-data-whole.md) | 1 | After `--reset-lost`, `latest` named a step that was gone, and a ledger was complete with results missing |
-| [92](092-unfinished-steps-fill-the-store.md) | 2 | Steps that were not whole filled the store, and no restart could save again |
-| [93](093-monitor-makes-endless-restarts.md) | 2 | A guest that only polled `latest` made the writers restart each other for ever |
-| [94](094-unknown-claim-strands-task.md) | 2 | A claim that ended `Unknown` stranded its task |
-| [95](095-polled-barrier-never-opens.md) | 2 | A barrier that was polled with short timeouts never opened |
-| [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
-| [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
 | [99](099-blocks-pile-up-in-holders.md) | 1 | Blocks that waited for a follower, or had lost a race, grew all holders of a range without bound |
 | [100](100-full-with-room-to-spare.md) | 1 | A put ended `Full` with one byte in the store |
 | [101](101-checksum-of-a-changing-buffer.md) | 1 | A buffer that changed during a put was stored with a wrong checksum |
 | [102](102-locked-pages-reused-while-lent.md) | 1 | Under `mlockall`, a page could be used again while a socket still read it |
 | [103](103-paused-follower-cuts-lease-short.md) | 1 | With leased reads, a follower's pause let the old primary serve stale values |
-| [104](104-idle-waits-storm.md) | 2 | Idle waits, well within their limit, took the whole job down |
-| [105](105-slow-puts-hold-up-repair.md) | 2 | Two slow puts held up an urgent repair for up to 55 s |
-| [106](106-two-gets-of-a-shared-block.md) | 2 | Two gets at once of a block that many ranks had read both failed, again and again |
-| [107](107-large-get-never-passes-a-cut.md) | 2 | Across one cut link, large gets failed for as long as it lasted |
-| [108](108-full-job-never-takes-a-rank-back.md) | 2 | A full job never took a paused rank back |
-| [109](109-large-put-starts-from-nothing.md) | 2 | A large put started from nothing at each try, so a poor path never delivered it |
-| [111](111-large-get-refused-at-rest.md) | 2 | A get of a large value from a healthy range was refused at rest |
-| [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
-| [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
 | [118](118-misspelt-setting-ignored.md) | 1 | A misspelt `HOLDFAST_TOPOLOGY` or `HOLDFAST_RESTORE` was ignored in silence |
 | [120](120-settle-of-ensemble-call.md) | 1 | `settle` reported success for a `finish` or a checkpoint's `put` that had not happened |
 | [121](121-multiprocessing-threads.md) | 1 | In a child of `multiprocessing` the store closed while the rank's threads still worked |
-| [122](122-guest-of-cut-off-rank.md) | 2 | A guest stayed with a rank that was cut off from the job |
-| [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
 | [124](124-erase-prefix-count.md) | 1 | After a stall, `erase_prefix` counted keys that another rank had erased |
 | [125](125-cpp-finish-always-true.md) | 1 | In C++, `if (task.finish(...))` was true for every claim |
 | [126](126-fortran-polymorphic-array.md) | 1 | Fortran stored only the declared type's part of a `class(t)` array |
 | [127](127-implicit-close-hides-failure.md) | 1 | If Python's exit or the C++ destructor closed the store, a failed last snapshot still gave exit code 0 |
-| [129](129-snapshot-queue.md) | 2 | On `open_snapshot`, one failing call failed its batch, and hung or crashed a queue |
 | [130](130-python-exit-drops-handlers.md) | 1 | Python ranks that waited in the close at exit died of a signal that their program handled |
 | [131](131-own-sequence-of-masked-arrays.md) | 1 | A sequence class of the user's own still lost the masks of its arrays |
-| [132](132-queue-refuses-in-calm-job.md) | 2 | The fix of bug 20 refused the puts of a program that submits for seconds and then collects |
+| [133](133-fortran-array-from-intrinsic.md) | 1 | After `a = cshift(b, 1)`, Fortran's `put` stored other bytes |
 | [134](134-constexpr-char-array.md) | 1 | C++ took every `constexpr char` array for a string literal |
 | [135](135-global-store-hides-failure.md) | 1 | With a store in a C++ global, a failed last snapshot still gave exit code 0 |
 | [136](136-multiprocessing-exit-0.md) | 1 | A child of `multiprocessing` that called `sys.exit(0)` still closed the store under its threads |
-| [137](137-cancel-of-short-waits.md) | 2 | `pthread_cancel` never ended a thread whose waits each lasted under 0.1 s |
 | [140](140-cleanup-makes-requeue-start-empty.md) | 1 | After an earlier job's snapshot was removed, a requeue ignored the job's own |
 | [141](141-damaged-snapshot-counts-as-kept.md) | 1 | Rotation kept a damaged snapshot, and deleted a whole one |
 | [143](143-failed-save-still-requeues.md) | 1 | An ensemble with no spare was requeued though its save had failed |
@@ -172,56 +127,172 @@ Numbers are not consecutive. All testers were models.
 | [145](145-lost-last-worker-is-success.md) | 1 | The job completed without the last worker, whose spare came too late |
 | [146](146-member-loses-colon-argument.md) | 1 | A member lost its arguments from a lone colon on |
 | [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
-| [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
 | [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
 | [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
 | [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
-| [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
 | [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
+| [158](158-stage-gets-another-stores-data.md) | 1 | After a requeue, a script's second store started from the first one's snapshot |
+| [159](159-requeue-misses-programs-series.md) | 1 | A requeue missed the snapshots of a program that named its own series, or did not know its batch job |
+| [166](166-drain-delays-last-snapshot.md) | 1 | For 30 s after a drain, servers that were told to stop neither saved nor exited |
+| [167](167-drain-passes-node-that-holds-copies.md) | 1 | `drain` said that a node could be switched off, while a rank that had restarted on it held copies |
+| [169](169-restored-record-forgets-notes.md) | 1 | After the job's notes were deleted, `recover` brought an erased key back without its flag |
+| [172](172-slow-drain-of-last-rank.md) | 1 | A drain of the last working rank that took over 30 s still ended the job as a success |
+| [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
+| [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
+| [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
+| [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
+| [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives |
+| [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
+| [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed |
+| [198](198-broken-step-evicts-intact-one.md) | 1 | After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one |
+| [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
+| [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
+| [231](231-guest-wait-ends-early.md) | 1 | A guest's wait ended up to 80 ms before its timeout |
+| [233](233-faulthandler-signal-at-exit.md) | 1 | A signal that `faulthandler` handled killed Python ranks in the close at exit |
+| [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
+| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
+| [261](261-stage-is-mistaken-after-requeue.md) | 1 | After a requeue, a `launch` resumed from another stage's snapshot, or missed its own |
+| [262](262-second-open-goes-back.md) | 1 | After a requeue, a program's second `open` went back to the old snapshot |
+| [263](263-job-resumes-from-private-store.md) | 1 | After a requeue, the job resumed from the snapshot of a rank's private store |
+| [264](264-inherited-restart-count.md) | 1 | A job that a requeued job had submitted started empty after its own requeue |
+| [266](266-savers-own-disk-hangs.md) | 1 | If the saver's own disk hung, no other rank took over |
+| [267](267-restart-in-last-save-gets-full.md) | 1 | A rank that was restarted during the last save got `Full` from a store with ample room |
+| [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
+| [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
+| [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
+| [295](295-lopsided-job-has-worse-odds.md) | 1 | A lopsided job's default copies left odds of loss of up to 1 in 160 |
+| [320](320-closed-guest-hides-restart.md) | 1 | A model's guest that closed its store before its put hid a restart |
+| [322](322-old-life-resumes-after-reset.md) | 1 | After a reset, an old life could resume and replace the present one |
+| [380](380-barrier-left-out-restarted-rank.md) | 1 | A woken gatherer opened a barrier without a rank that was up |
+| [381](381-ledger-loop-ended-at-reset.md) | 1 | A guest's loop over a ledger ended at a reset, with tasks unfinished |
+| [382](382-guest-evicted-intact-step.md) | 1 | A put just after a reset erased the last intact checkpoint |
+| [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
+| [400](400-node-lost-after-close.md) | 1 | A job completed with 0, though a node was lost while its rank wrote its results |
+| [404](404-full-directory-hides-failure.md) | 1 | With `HOLDFAST_DIR` full as the ranks ended, a rank's exit code 7 became the job's 0 |
+| [407](407-stream-of-keys.md) | 1 | C++'s `get_many` over a stream of keys read the last key for all |
+| [410](410-drained-spare-not-replaced.md) | 1 | A drained spare's rank was not restarted, if its node's first rank had ended before the move |
+| [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
+| [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
+| [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
+| [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
+| [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
+| [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
+| [18](018-cancelled-thread.md) | 2 | `pthread_cancel` of a thread in `holdfast_wait` crashed the rank |
+| [19](019-ctrl-c-with-retry-for.md) | 2 | Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit` |
+| [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
+| [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
+| [45](045-recover-among-the-dead.md) | 2 | `recover` could time out among dozens of silent nodes |
+| [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
+| [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
+| [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
+| [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
+| [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
+| [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
+| [72](072-second-launch-hangs.md) | 2 | The second `launch` of a batch script never started |
+| [73](073-serve-does-not-stop.md) | 2 | `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung |
+| [92](092-unfinished-steps-fill-the-store.md) | 2 | Steps that were not whole filled the store, and no restart could save again |
+| [93](093-monitor-makes-endless-restarts.md) | 2 | A guest that only polled `latest` made the writers restart each other for ever |
+| [94](094-unknown-claim-strands-task.md) | 2 | A claim that ended `Unknown` stranded its task |
+| [95](095-polled-barrier-never-opens.md) | 2 | A barrier that was polled with short timeouts never opened |
+| [104](104-idle-waits-storm.md) | 2 | Idle waits, well within their limit, took the whole job down |
+| [105](105-slow-puts-hold-up-repair.md) | 2 | Two slow puts held up an urgent repair for up to 55 s |
+| [106](106-two-gets-of-a-shared-block.md) | 2 | Two gets at once of a block that many ranks had read both failed, again and again |
+| [107](107-large-get-never-passes-a-cut.md) | 2 | Across one cut link, large gets failed for as long as it lasted |
+| [108](108-full-job-never-takes-a-rank-back.md) | 2 | A full job never took a paused rank back |
+| [109](109-large-put-starts-from-nothing.md) | 2 | A large put started from nothing at each try, so a poor path never delivered it |
+| [110](110-repeated-call-starves.md) | 2 | A repeated call starved for over 30 s beside lossy nodes, and for over 4 s in an overloaded job |
+| [111](111-large-get-refused-at-rest.md) | 2 | A get of a large value from a healthy range was refused at rest |
+| [122](122-guest-of-cut-off-rank.md) | 2 | A guest stayed with a rank that was cut off from the job |
+| [128](128-error-exit-from-thread.md) | 2 | `exit(3)` from a worker thread made a static store close instead of leave |
+| [129](129-snapshot-queue.md) | 2 | On `open_snapshot`, one failing call failed its batch, and hung or crashed a queue |
+| [132](132-queue-refuses-in-calm-job.md) | 2 | The fix of bug 20 refused the puts of a program that submits for seconds and then collects |
+| [137](137-cancel-of-short-waits.md) | 2 | `pthread_cancel` never ended a thread whose waits each lasted under 0.1 s |
+| [138](138-guest-of-cut-off-node.md) | 2 | If a cut-off node had several ranks, a guest could still stay with one of them |
+| [139](139-handler-drains-queue.md) | 2 | A Python signal handler that drained the queue whose submit it had interrupted hung |
+| [142](142-staggered-deaths-never-resume.md) | 2 | If all ranks died within a second, and one restart rejoined before the last had died, the job did not resume |
+| [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
+| [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
 | [154](154-survived-sigterm-ends-spares.md) | 2 | A SIGTERM that the ranks outlived ended the spares |
 | [155](155-unfinished-drain-never-uses-spare.md) | 2 | A drain that outlasted its command never moved its ranks to a spare |
 | [156](156-mpi-open-hangs-if-one-cannot-save.md) | 2 | With MPI, if one rank could not create `HOLDFAST_SNAPSHOT_DIR`, the others hung in `open` |
 | [157](157-full-disk-stops-requeue.md) | 2 | A requeued job could not start while its snapshots' disk was full |
-| [158](158-stage-gets-another-stores-data.md) | 1 | After a requeue, a script's second store started from the first one's snapshot |
-| [159](159-requeue-misses-programs-series.md) | 1 | A requeue missed the snapshots of a program that named its own series, or did not know its batch job |
 | [160](160-one-cut-link-stops-reseating.md) | 2 | One cut link between two seats kept the council from ever filling a seat |
 | [161](161-rank-0-cannot-rejoin-by-rendezvous.md) | 2 | With a rendezvous, rank 0 could not rejoin once all other ranks had restarted |
 | [162](162-cut-node-keeps-keys-down.md) | 2 | One node lost three links, the council suspended the healthy ends, and keys stayed unavailable |
-| [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
-| [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
-| [165](165-random-loss-passes-for-a-cut.md) | 3 | A node that lost packets at random was now and then suspended as cut off |
-| [166](166-drain-delays-last-snapshot.md) | 1 | For 30 s after a drain, servers that were told to stop neither saved nor exited |
-| [167](167-drain-passes-node-that-holds-copies.md) | 1 | `drain` said that a node could be switched off, while a rank that had restarted on it held copies |
 | [168](168-drained-process-blocks-close.md) | 2 | A drained process that ran on kept a job without a council from closing |
 | [170](170-full-directory-keeps-range-down.md) | 2 | With the directory full, a range that had no room for a copy could be neither read nor erased |
 | [171](171-guest-sticks-to-drained-process.md) | 2 | After a rolling drain, a guest stayed with a drained process and got `Unavailable` |
-| [172](172-slow-drain-of-last-rank.md) | 1 | A drain of the last working rank that took over 30 s still ended the job as a success |
 | [173](173-interrupted-drain-ends-rank.md) | 2 | After `drain --timeout` ran out, the drained rank ended `Closed` and was never restarted |
-| [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
-| [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
 | [182](182-suspended-rank-never-ends-put.md) | 2 | A suspended rank's `put_array` of over 10 s began again for ever |
 | [183](183-barrier-never-opens-after-reset.md) | 2 | After `--reset-lost`, a barrier that ranks were waiting in never opened |
+| [187](187-get-array-starves.md) | 2 | `get_array` neither returned nor failed while the array kept being replaced |
+| [195](195-one-shot-monitor-voids-first-step.md) | 2 | A monitor that was a new process at each poll kept a model from ever saving |
+| [201](201-slow-readers-pin-old-values.md) | 2 | Each slow reader of a key that kept changing held another old value in its primary's memory |
+| [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
+| [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
+| [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
+| [221](221-plan-leaves-no-room-after-loss.md) | 2 | `plan`'s memory setting left no room for the loss of a domain |
+| [234](234-rank-closes-under-its-children.md) | 2 | A rank that `multiprocessing` started closed the job under its own child processes |
+| [235](235-parent-waits-for-child-ranks.md) | 2 | A Python rank hung at exit if its child processes were ranks too |
+| [236](236-cancel-in-loop-of-barriers.md) | 2 | `pthread_cancel` never ended a thread whose barriers each lasted under 0.1 s |
+| [239](239-handler-in-ensemble-call.md) | 2 | A Python signal handler hung in a call on the handle whose call it had interrupted |
+| [265](265-lost-node-blocks-resume.md) | 2 | If all ranks died over a lost node, `launch` never used its spare, and could not resume |
+| [270](270-foreign-abstract-socket-is-trusted.md) | 2 | `launch` trusted abstract sockets of any user |
+| [291](291-empty-word-names-rank-0.md) | 2 | `recover --dead-ranks ""` declared rank 0 dead |
+| [293](293-unfinished-drain-beside-crashed-rank.md) | 2 | A drain that outlasted its command never moved a node's ranks, if one of them had crashed |
+| [323](323-polling-guests-taken-for-dead.md) | 2 | Guests that poll got `Conflict` if one had exited, or its gateway had failed |
+| [350](350-chain-hides-a-cut-from-blocks.md) | 2 | With one link cut that a range's chain does not use, its large puts failed for good |
+| [351](351-slow-reader-fails-other-readers.md) | 2 | One reader on a slow link made other ranks' gets of the same block fail |
+| [352](352-room-that-never-comes.md) | 2 | In a full store, writes waited for good for room that was never freed |
+| [354](354-large-packets-dropped-between-two.md) | 2 | If large packets were dropped between two nodes only, their ranges' large puts failed for good |
+| [401](401-warning-to-script-ends-job.md) | 2 | A warning SIGTERM to the batch script ended the job unsaved |
+| [405](405-second-launch-after-lost-node.md) | 2 | After a node was lost in a script's first `launch`, its second never started |
+| [408](408-python-refusal-strands-mpi-ranks.md) | 2 | With mpi4py, an option that Python refused on one rank left the others in `open` |
+| [411](411-second-launch-waits-for-dead-spare.md) | 2 | After an idle spare had died, a script's next `launch` stood still for 300 s |
+| [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
+| [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
+| [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
+| [24](024-erase-prefix-patience.md) | 3 | `erase_prefix` ended with an error at one failover after a long scan with no match |
+| [25](025-close-on-frozen-directory.md) | 3 | With `HOLDFAST_DIR` on a frozen file system, `close` outlasted its timeout |
+| [50](050-drain-expels-ranks-from-spares.md) | 3 | `drain` expelled the drained ranks' restarts from their spares |
+| [51](051-drained-paused-node-comes-back.md) | 3 | A paused node was reported as drained, and then came back with copies |
+| [52](052-drained-rank-is-never-closed.md) | 3 | A drained program's calls did not end `Closed` |
+| [74](074-large-job-has-no-fallback.md) | 3 | Beyond 256 ranks a broken newest snapshot failed `open`, with no fall-back to a whole one |
+| [75](075-restart-needs-snapshot-files.md) | 3 | A rank could not rejoin once the snapshot's files were gone |
+| [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
+| [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
+| [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
+| [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
+| [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
+| [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
+| [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
+| [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
+| [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
+| [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
+| [165](165-random-loss-passes-for-a-cut.md) | 3 | A node that lost packets at random was now and then suspended as cut off |
 | [184](184-reset-lets-old-writer-back.md) | 3 | After `--reset-lost`, a replaced checkpoint writer's puts were accepted |
 | [185](185-latest-fails-in-full-store.md) | 3 | In a full store a guest's `latest` ended `Full` |
 | [186](186-progress-forgets-late-finishes.md) | 3 | `progress` forgot tasks that were finished during `retire` |
-| [187](187-get-array-starves.md) | 2 | `get_array` neither returned nor failed while the array kept being replaced |
-| [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
-| [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
-| [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
-| [195](195-one-shot-monitor-voids-first-step.md) | 2 | A monitor that was a new process at each poll kept a model from ever saving |
-| [198](198-broken-step-evicts-intact-one.md) | 1 | After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one |
+| [199](199-abandoned-life-refuses-the-next.md) | 3 | A life that resumed from an outdated step, and died in its first, cost the next life a `Conflict` |
 | [200](200-one-put-wakes-too-many-waits.md) | 3 | One put that woke thousands of waits overflowed a link, and the waits failed |
-| [201](201-slow-readers-pin-old-values.md) | 2 | Each slow reader of a key that kept changing held another old value in its primary's memory |
 | [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
 | [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
-| [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
 | [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
-| [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
-| [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
-| [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
 | [220](220-plan-ignores-uneven-blocks.md) | 3 | `plan`'s memory setting was too small for blocks, so planned puts ended `Full` with no fault |
-| [221](221-plan-leaves-no-room-after-loss.md) | 2 | `plan`'s memory setting left no room for the loss of a domain |
-| [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
 | [223](223-status-watch-fails-at-end.md) | 3 | `status --watch` exited with 1 when a healthy job ended |
 | [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
 | [225](225-nested-subcommand-words.md) | 3 | `holdfast sim overload --load .5` was refused |
+| [237](237-dropped-python-guests.md) | 3 | Python guests that were dropped without `close` were never freed |
+| [240](240-unknown-without-ticket.md) | 3 | A write that its caller gave up ended `Unknown` with no ticket |
+| [269](269-drained-close-succeeds-unsaved.md) | 3 | `close` succeeded on a rank that was drained in it, with no last snapshot |
+| [296](296-drain-leaves-write-unknown.md) | 3 | A drain ended its rank's writes `Unknown`, in a healthy job |
+| [353](353-two-ranks-pull-from-each-other.md) | 3 | Two ranks pulled one block from each other for ever |
+| [355](355-rejected-link-flaps.md) | 3 | A node that was suspended for a link that rejects connections kept returning across it |
+| [356](356-freeing-a-table-silences-a-rank.md) | 3 | A rank that dropped a large range was suspended for silence |
+| [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
+| [403](403-earlier-record-stops-respawn.md) | 3 | `--respawn` restarted no rank that failed before `open`, if the directory had had a job |
+| [406](406-drained-server-not-restarted.md) | 3 | Under `launch`, a drained `holdfast serve` was not restarted on the spare |
+| [409](409-short-wait-in-queue-is-late.md) | 3 | A queue handed over the result of a wait of 1.5 s after 2.9 s |
+| [412](412-interrupted-launch-leaves-ranks.md) | 3 | SIGINT ended `launch` but not its ranks, so the script's next `launch` was refused |
+| [423](423-resume-ends-full.md) | 3 | In a full store, `resume` ended `Full` after a life that had saved nothing |
+| [426](426-returned-node-accuses-the-healthy.md) | 3 | A node that had lost packets got healthy ones suspended when it returned |

@@ -115,8 +115,12 @@ void ListRules::on_view(const Process& /*process*/) {
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.holders, view), least) != least;
     };
+    const bool lost_none_that_is_up = std::ranges::all_of(before.holders, [&](Member who) {
+      return !view.is_up(who) || std::ranges::count(now.holders, who) > 0;
+    });
     // The last snapshot may also do without the silent.
-    const bool may_be_thin = lost_only_the_dead || (last_->awaits_last_save() && view.serves(id));
+    const bool may_be_thin = lost_only_the_dead ||
+                             (last_->awaits_last_save() && view.serves(id) && lost_none_that_is_up);
     if (now.holders != before.holders && !(now.thin && may_be_thin) && is_below(floor)) {
       fail("floor");
     }

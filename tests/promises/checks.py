@@ -149,10 +149,10 @@ class Checks:
                         yield f"{show(wait)} was due by {due:.4f}"
 
     def running_time(self, call: Call, end: float) -> float:
-        """The call's length, less the time for which its caller was stopped or had no processor."""
+        """The call's length, less the time for which its own process was stopped."""
         pauses = self._pauses.get(call.process, [])
         stopped = sum(max(0, min(end, until) - max(call.begin, since)) for since, until in pauses)
-        return end - call.begin - stopped - call.starved
+        return end - call.begin - stopped
 
     def prompt(self) -> Breaches:
         killed = {process.name: process.killed_at for process in self.record.processes}

@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import Any
 
 import holdfast
-from starvation import starved_seconds
 
 Fields = dict[str, Any]
 LABEL_BYTES = 24
@@ -76,23 +75,14 @@ class Client:
         common = {"begin": began, "phase": self.phase}
         self._write([{"id": id, **common, **ask} for id, ask in zip(ids, asks)])
         # The time that it took to write that down is not the call's.
-        is_confined = len(os.sched_getaffinity(0)) == 1
         began = time.monotonic()
-        starved = starved_seconds() if is_confined else 0
         try:
             results = run()
         except holdfast.Error as error:
             results = [error] * len(asks)
-        starved = starved_seconds() - starved if is_confined else 0
         ended = time.monotonic()
         answers = [
-            {
-                "id": id,
-                "begin": began,
-                "end": ended,
-                "starved": starved,
-                **describe(ask["op"], result),
-            }
+            {"id": id, "begin": began, "end": ended, **describe(ask["op"], result)}
             for id, ask, result in zip(ids, asks, results)
         ]
         self._write(answers)

@@ -48,8 +48,6 @@ class Call:
     # The value and the version of each key in a snapshot.
     items: dict[str, tuple[str, int]] = field(default_factory=dict)
     message: str = ""
-    # How long its thread waited for a processor, if its job was confined to one on purpose.
-    starved: float = 0.0
 
 
 @dataclass

@@ -343,7 +343,8 @@ void act_at_random(Play& play, std::mt19937& dice, int depth) {
 
 // Larger models, whose puts are also interrupted between their plain calls, and fail there.
 // `depart` changes a cast that follows the recipe.
-void play_random_orders(const std::function<void(Cast&, std::mt19937&)>& depart) {
+void play_random_orders(const std::function<void(Cast&, std::mt19937&)>& depart,
+                        size_t first_shapes = 9) {
   const std::vector<std::vector<std::vector<uint32_t>>> shapes{{{0}, {1}, {2}},
                                                                {{0, 1}, {2, 3}, {4, 5}},
                                                                {{0, 1, 2}, {3, 4, 5}},
@@ -360,8 +361,7 @@ void play_random_orders(const std::function<void(Cast&, std::mt19937&)>& depart)
   for (uint32_t seed = first; seed < first + 4000; ++seed) {
     std::mt19937 dice(seed);
     const auto coin = [&] { return dice() % 2 == 0; };
-    Cast cast{
-        shapes[seed % shapes.size()], 2, static_cast<int>(dice() % 4), coin(), coin(), coin()};
+    Cast cast{shapes[seed % first_shapes], 2, static_cast<int>(dice() % 4), coin(), coin(), coin()};
     depart(cast, dice);
     Play play(cast);
     while (!play.choices().empty()) act_at_random(play, dice, 0);
@@ -382,6 +382,7 @@ void vary_polls(Cast& cast, std::mt19937& dice) {
 }
 
 TEST(CheckpointLives, RandomOrdersOfThreeLivesNeverMix) {
+  play_random_orders([](Cast& /*cast*/, std::mt19937& /*dice*/) {}, 7);
   play_random_orders([](Cast& cast, std::mt19937& dice) { cast.are_killed = dice() % 2 == 0; });
 }
 

@@ -53,11 +53,11 @@ void LossyNodes::tick() {
   }
   for (auto entry = tallies_.begin(); entry != tallies_.end();) {
     Tally& tally = entry->second;
-    const bool complains = clean_beyond_lossy >= 0 && tally.bad_periods >= kBadPeriods &&
-                           tally.all >= kLeastPackets && context_.view->is_up(context_.self);
-    // What a node lost before it was suspended says nothing once it has returned.
-    const bool is_over =
-        tally.all < 1 || (tally.bad_periods > 0 && !context_.view->is_up(tally.last_losing));
+    const bool complains =
+        clean_beyond_lossy >= 0 && tally.bad_periods >= kBadPeriods && tally.all >= kLeastPackets;
+    // What was lost while either end was out says nothing once it has returned.
+    const bool is_over = tally.all < 1 || !context_.view->is_up(context_.self) ||
+                         (tally.bad_periods > 0 && !context_.view->is_up(tally.last_losing));
     if (tally.reported && (is_over || !complains)) {
       council_client_.withdraw(*std::exchange(tally.reported, std::nullopt), PathFault::kLoss);
     } else if (complains && !is_over && !tally.reported) {

@@ -12,7 +12,7 @@ import time
 
 from lab import CONTROL, get, put, run, say
 
-SECONDS = 20
+SECONDS = 35
 
 
 def keep_busy(store, keys):

@@ -12,7 +12,7 @@ from lab import CONTROL, put, run, say
 
 def put_blocks(store, key):
     began, results = time.monotonic(), []
-    while time.monotonic() < began + 25:
+    while time.monotonic() < began + 35:
         results.append((round(time.monotonic() - began), put(store, key, 200_000)[0]))
         time.sleep(0.3)
     return results

@@ -1,4 +1,4 @@
-"""On a crowded core, calls take over 2 s beyond their callers' waits for a processor."""
+"""Calls take over 2 s on a crowded core."""
 
 # Expected to fail in some runs: bug 115.
 
@@ -104,8 +104,8 @@ def scenario(job):
     longest, whole = zip(*(rank.answer() for rank in ranks[:6]))
     say("the longest put of each rank:", whole, "; in the library, with a processor:", longest)
     assert min(longest) > 0, "no call was timed"
-    if max(longest) > 2:
-        return f"a put took {max(longest)} s"
+    if max(whole) > 2:
+        return f"a put took {max(whole)} s"
 
 
 if __name__ == "__main__":

@@ -1,0 +1,38 @@
+"""After a requeue, a new launch of the same program loads the interrupted stage's snapshot."""
+
+# Expected to fail: bug 413.
+# Needs: slurm.
+# Each launch has its own HOLDFAST_SNAPSHOT_DIR. The script runs a check after a requeue, and in the
+# control in every run.
+
+from slurm import CONTROL, give_up, play, verdict
+
+PROGRAM = """
+import holdfast, os, sys, time
+task, run = sys.argv[1], int(os.environ.get("SLURM_RESTART_COUNT", 0))
+with holdfast.open(retry_for=30) as store:
+    if store.rank == 0:
+        found = store.get("state")
+        print(f"RUN {run} {task} finds {found and found.value}", flush=True)
+        store.put("state", task.encode())
+        open(f"{task}-{run}", "w").close()
+    while task == "model" and run == 0: time.sleep(0.05)
+"""
+SCRIPT = f"""#!/bin/bash
+#SBATCH --no-kill --requeue --open-mode=append
+if {"true" if CONTROL else '[ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]'}; then
+  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch "$PYTHON" both.py check
+fi
+HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" both.py model
+"""
+output = play(
+    """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
+    scontrol requeue 1; release_requeued; await test -e model-1; await job_has_ended""",
+    {"two.sbatch": SCRIPT, "both.py": PROGRAM},
+    ["KillWait=1"],
+    timeout=90,
+)
+print(output)
+if "RUN 1 model finds b'model'" not in output:
+    give_up("the model did not get its own data back")
+verdict("RUN 1 check finds b'model'" in output and "the check began with the model's keys")
