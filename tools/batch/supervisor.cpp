@@ -239,6 +239,16 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
                             "--ntasks-per-node=1", "--nodelist=" + own_slurm_node(), "true"}));
 }
 
+void Supervisor::look_for_stranded_ranks(const StoreNews& store) {
+  if (store.is_unreachable && (orders_.respawns || orders_.members > 0) &&
+      dead_store_.review(board_.job_directory(), roster_.size())) {
+    board_.announce(DeadStoreWatch::kNews);
+    roster_.has_stranded_ranks = true;
+  } else if (store.launch != roster_.launch) {
+    roster_.has_stranded_ranks = false;
+  }
+}
+
 bool Supervisor::run_round() {
   // Nobody could answer while this process was stopped, as it is when the job is suspended.
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
@@ -260,13 +270,7 @@ bool Supervisor::run_round() {
     board_.post(roster_);
     return false;
   }
-  if (evidence.store.is_unreachable && (orders_.respawns || orders_.members > 0) &&
-      dead_store_.review(board_.job_directory(), roster_.size())) {
-    board_.announce(DeadStoreWatch::kNews);
-    roster_.has_stranded_ranks = true;
-  } else if (evidence.store.launch != roster_.launch) {
-    roster_.has_stranded_ranks = false;
-  }
+  look_for_stranded_ranks(evidence.store);
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   const std::vector<std::string> lines = dispatch(roster_, evidence);

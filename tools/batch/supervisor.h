@@ -39,6 +39,7 @@ class Supervisor {
   void follow_slurm();
   void on_status(const std::string& output);
   void stand_in_for_script(const Evidence& evidence);
+  void look_for_stranded_ranks(const StoreNews& store);
 
   Noticeboard board_;
   Orders orders_;
