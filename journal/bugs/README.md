@@ -174,6 +174,7 @@ Numbers are not consecutive. All testers were models.
 | [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
 | [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
 | [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
+| [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |

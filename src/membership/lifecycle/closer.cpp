@@ -23,14 +23,15 @@ constexpr Duration kOpenWritesPoll = milliseconds(10);
 void Closer::on_call(CallId id, const Call& call) {
   if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
   const bool leaves = call.op == Op::kLeave;
-  finished_ = true;
+  // A parting rank's program has been told Closed, so its end does not mean that its work is done.
+  finished_ = finished_ || !context_.is_parting;
   if (leaves && !std::exchange(leaving_, true)) report_at_ = context_.now + kExpectedBack;
   if (leaves && call.argument == kAfterError) {
     release_at_ = std::min(release_at_, context_.now + kHandOverAfterError);
   }
   pending_.push_back(
       {id, context_.now + (leaves ? kLongestTimeout : std::min(call.timeout, kLongestTimeout))});
-  if (context_.job_ended()) return;
+  if (context_.job_ended() || !finished_) return;
   council_client_.request({.finished = {context_.self}});
   roll_call_.on_finished();
   on_view();
