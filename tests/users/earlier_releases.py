@@ -30,7 +30,7 @@ with holdfast.open() as store:
     if store.rank == 0:
         for key in sorted(store.scan(b"")):
             item = store.get(key)
-            print(key, item.version, hashlib.sha256(item.value).hexdigest())
+            print("key", key, item.version, hashlib.sha256(item.value).hexdigest())
 """
 
 
@@ -130,8 +130,8 @@ class Release:
         job(self.build, sys.executable, "-c", SAVE, saved)
         expected = job(self.build, sys.executable, "-c", LIST, HOLDFAST_RESTORE=saved)
         got = job(BUILD, sys.executable, "-c", LIST, nodes=5, HOLDFAST_RESTORE=saved)
-        self.assertEqual(len(lines_with("b", expected)), 3000)
-        self.assertEqual(lines_with("b", got), lines_with("b", expected))
+        self.assertEqual(len(lines_with("key b", expected)), 3000)
+        self.assertEqual(lines_with("key b", got), lines_with("key b", expected))
 
 
 class First(Release, Test):
