@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kSeatsToOutliveTwoNodes = 5;
 constexpr uint32_t kMostRanksRolled = 12;
-constexpr Span kPollInterval = 20ms;
+constexpr Span kFinalePoll = 20ms;
 
 bool outlives_any_domain(const Layout& layout, const std::vector<Member>& council) {
   std::map<DomainId, size_t> seats;
@@ -90,7 +90,7 @@ class Closing : public std::enable_shared_from_this<Closing> {
         return cluster_.give_up(joiner);
       throw Violation("close", "the job has ended under a restart that had claimed its rank");
     }
-    cluster_.agenda().after(kPollInterval, [self = shared_from_this(), delay, &joiner] {
+    cluster_.agenda().after(kFinalePoll, [self = shared_from_this(), delay, &joiner] {
       self->close_once_joined(delay, joiner);
     });
   }

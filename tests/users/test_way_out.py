@@ -89,7 +89,7 @@ class HandOvers(WayOutTest):
         time.sleep(0.3)
         self.signal(signal.SIGINT, 1)
         self.assertEqual(self.ranks[1].stdout.readline(), "stopped\n")
-        self.assertIn("holdfast", thread_names(self.ranks[1]))
+        self.assertIn("holdfast", [name.split(":")[0] for name in thread_names(self.ranks[1])])
         self.signal(signal.SIGCONT, *others)
 
 
