@@ -93,3 +93,12 @@ The simulator then got its missing faults and audits. Each was tried by removing
 | Any rank reports a suspended one that it hears (bug 27) | 12. None did until the worker was suspended before its link was cut |
 | A roll heeds restarts, and an old farewell is ignored (bug 28) | 27 |
 | `put_if` compares versions on an absent key after a reset or a new era | 26 |
+
+## At 185743d
+
+74,250 fresh seeds from 322000001 ran before the machine was needed for other tests. None lost a write. Twelve failed the checks of overload (bug 116), and two failed otherwise:
+
+| Seed | What failed |
+|---|---|
+| 322013555 | A get from a healthy range was not answered: [bug 428](bugs/428-simulated-get-is-not-answered.md) |
+| 322063011 | After `--accept-old-values`, a get gave a put's value at version 1:12, where the dead majority had acknowledged that put as 2:12. The survivor had kept its earlier, uncommitted copy. The value was written and the version is unique, but the check wants the acknowledged version. It has not been changed |

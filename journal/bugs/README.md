@@ -39,6 +39,7 @@ Numbers are not consecutive. All testers were models.
 | [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that loses the packets that it sends is not suspended for that |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [425](425-death-during-open.md) | 3 | A node that dies during `open` fails the whole start |
+| [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
 
 ## Fixed
 
