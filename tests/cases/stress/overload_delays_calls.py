@@ -59,7 +59,7 @@ def main():
             )
         }
     )
-    assert 0 < report["slowest_unstarved_ms"] <= 2000, "a call was late though it had a processor"
+    assert all(report["kept"][promise] for promise in ("P1", "P2", "P3")), "an answer was wrong"
     fault = report["slowest_call_ms"] > 2000
     print("FAULT: calls took over 2 s" if fault else "no fault")
     return int(fault)

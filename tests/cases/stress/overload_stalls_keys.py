@@ -61,6 +61,7 @@ def main():
             )
         }
     )
+    assert all(report["kept"][promise] for promise in ("P1", "P2", "P3")), "an answer was wrong"
     fault = report["stall_ms"] > 30000
     print("FAULT: keys stalled for over 30 s" if fault else "no fault")
     return int(fault)
