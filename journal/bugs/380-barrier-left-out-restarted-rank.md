@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.ensemble.barrier_leaves_out_restarted_rank
 **Fix.** `Client::crew` gives no view that is older than an answer: see [views-and-reads](../views-and-reads.md). A barrier leaves a rank out only if one view held from before the counters were read until after.
 
 **Cost.** An epoch in each request and answer.
+
+**Test.** Both unit tests fail if the client ignores the epochs of answers.

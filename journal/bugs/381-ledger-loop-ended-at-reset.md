@@ -12,3 +12,5 @@ Rank: 1. Status: fixed. Tests: `cases.ensemble.guest_ledger_ends_early_after_res
 **Fix.** A watcher says "over" only if it is. The reader's view is now as new as the seat: see [views-and-reads](../views-and-reads.md). `progress` counts again if a reset came to light meanwhile.
 
 **Cost.** That of bug 380.
+
+**Test.** The unit test fails if the client ignores the epochs of answers.

@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.ensemble.guest_evicts_intact_step_just_aft
 **Fix.** The view is now as new as the checkpoints' record that was just read: see [views-and-reads](../views-and-reads.md).
 
 **Cost.** That of bug 380. A guest also fetches a view whenever an answer shows a newer one.
+
+**Test.** If the client ignores the epochs of answers, the case fails for 8 of 145 models.

@@ -15,3 +15,5 @@ begins again, and repeating it restores the lost keys. If only seals of an earli
 the ranges is lost, the chance is 8^-9, under 1 in 10^8, by calculation.
 
 **Cost.** A small retired ledger leaves 9 keys, not 2. In a job that has had a reset, opening a ledger and `progress` read 8 more keys.
+
+**Test.** Both unit tests fail with the fix undone.

@@ -152,7 +152,9 @@ void CheckpointRecord::begin(NamedLife next) {
   writers = {};
   drop_steps(*this, [](const SavedStep& step) { return !step.is_whole; });
   if (const SavedStep* newest = newest_whole()) next.base = newest->id;
-  life = next;
+  const NamedLife longest{INT64_MIN, {UINT32_MAX}, UINT64_MAX, {INT64_MIN, UINT64_MAX}};
+  next.padding.resize(encoded_size(longest) - encoded_size(next));
+  life = std::move(next);
 }
 
 void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t random) {

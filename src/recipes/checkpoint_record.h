@@ -33,7 +33,8 @@ struct NamedLife {
   Generation job;   // Numbers begin afresh in a restored job.
   uint64_t id = 0;  // Unlike that of any other life.
   StepId base;      // What all its processes resume from.
-  HOLDFAST_FIELDS(number, job, id, base)
+  std::string padding;  // Gives all lives one length, so that one follows another in a full store.
+  HOLDFAST_FIELDS(number, job, id, base, padding)
 };
 
 // The one record through which all handles of a model's checkpoints agree. No change that drops
@@ -69,7 +70,7 @@ struct CheckpointRecord {
   [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
 
   void drop(StepId id);
-  void begin(NamedLife next);  // Fills in its base.
+  void begin(NamedLife next);  // Fills in its base and padding.
   // These three rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
   void drop_stale_parts(uint64_t random);

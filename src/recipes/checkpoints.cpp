@@ -72,8 +72,7 @@ std::optional<int64_t> Checkpoints::resume(int64_t life) {
   const std::scoped_lock lock(mutex_);
   Record record = read();
   drop_broken_steps(record);
-  // All IDs have one length, so that one life follows another in a full store.
-  const NamedLife next{life, client_.crew()->job(), client_.random() | uint64_t{1} << 63};
+  const NamedLife next{life, client_.crew()->job(), client_.random() | 1};
   record.update([&](CheckpointRecord& state) {
     if (state.is_named_in(next.job) && state.life->number >= life) return false;
     state.begin(next);

@@ -144,6 +144,19 @@ TEST_F(SavedModel, ANamedLifeBeginsInAStoreThatUnfinishedStepsHaveFilled) {
   for (const uint32_t part : {0, 1}) EXPECT_EQ(next.put(1, part, {2}), Status::kOk);
 }
 
+TEST_F(SavedModel, OneLifeFollowsAnotherInAFullStore) {
+  ModelProcess process(job_, 2);
+  process.resume(1);
+  for (const uint32_t part : {0, 1}) process.put(1, part, {1});
+  process.resume(2);
+  job_.room = job_.bytes();
+  for (int64_t life = 3; life < 200; ++life) {
+    ASSERT_EQ(status_of([&] { process.resume(life); }), Status::kOk) << life;
+  }
+  job_.restore();
+  EXPECT_EQ(process.resume(INT64_MAX), 1);
+}
+
 TEST_F(SavedModel, ReadersThatOpenWithKeep0DisturbNobody) {
   const auto poll = [&] { ModelProcess(job_, 2, {}, 0).latest(); };
   poll();
