@@ -13,7 +13,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Ledger | If a reset takes a live ledger's header in a job that was restored at another size, the new header may have another page size |
 | Links | With hops, one rank's waits once woke 6.7 s late after two cuts. With 35% loss between two domains, nodes on both sides were suspended and puts waited 9 to 17 s |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
-| Membership | Seed 340002510 of the simulator once ended with a council that was seated worse than at launch |
 
 ## Not bugs
 
@@ -25,3 +24,4 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |
 | A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |
 | Events and snapshots can be read by other users | They get the modes that the umask gives, like the job's other output. Files with the secret have mode 0600 |
+| Seed 340002510 ended with a council that was seated worse than at launch | Two of its five nodes had just been drained, which the check had missed. See [seeds-that-failed](seeds-that-failed.md#a-drain-after-the-storm) |

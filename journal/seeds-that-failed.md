@@ -80,7 +80,7 @@ They ran at `038c8d6`, at 0.034 core-seconds each. None lost a write or gave a w
 | Seeds | Symptom | Cause |
 |---|---|---|
 | 18 | Overload alone left writes unknown, or suspended a rank | Bug 116 |
-| 320044137, 320145284, 320150529, 320156329 | `close` had not returned after a minute | The check's. A dead rank's message, which the network may hold for 60 s, arrived late, and the job rightly waited 30 s more. The limit now allows for that seed's delay, and with only that change all four pass |
+| 320044137, 320145284, 320150529, 320156329 | `close` had not returned after a minute | The check's. A dead rank's message, which the network may hold for 60 s, arrived late, and the job rightly waited 30 s more. The limit is still a minute, or 35 s from the arrival of such a message. No rank can tell its age, and to ignore a lone message could close the job under a rank that can only send |
 | 320110045, 320150478, 320182882 | A range did not serve | The product's. Writes waited for room that a spare copy or an uncommitted tail never freed |
 | 320169147 | A block was pulled for ever | In the transfer of blocks |
 | 320194796 | A get at rest was never sent | In the admission of calls |
@@ -101,4 +101,19 @@ The simulator then got its missing faults and audits. Each was tried by removing
 | Seed | What failed |
 |---|---|
 | 322013555 | A get from a healthy range was not answered: [bug 428](bugs/428-simulated-get-is-not-answered.md) |
-| 322063011 | After `--accept-old-values`, a get gave a put's value at version 1:12, where the dead majority had acknowledged that put as 2:12. The survivor had kept its earlier, uncommitted copy. The value was written and the version is unique, but the check wants the acknowledged version. It has not been changed |
+| 322063011 | After `--accept-old-values`, a get gave a put's value at version 1:12, where the dead majority had acknowledged that put as 2:12. It was the check's: see below |
+
+### A write that both sides decided
+
+In 322063011 a put waited in the socket of a paused primary (in 510047353, a mute one had it). Its origin sent it again to the next primary, which acknowledged it as 2:12. That side then died. The old primary woke, put the
+write in its log as 1:12, and `recover --accept-old-values` made that log the range's.
+
+The survivors cannot avoid this. The end of a survivor's log holds writes that were acknowledged, whose commit it has not heard of, and looks just the same if the dead decided them again.
+To drop it would lose acknowledged writes in the usual case, where the dead did nothing. Only a process that knew the later views had the other answer, and that is dead or gets `Closed`.
+
+The check now also accepts a value and version that stood uncommitted in a survivor's log when the flag was given, if its writer had had an answer from a view that was given up.
+
+### A drain after the storm
+
+In 340002510 two drains of a job of five nodes were granted 2 s after the healing, while the check waited for its second strike. It then killed two of the three nodes that were left, and demanded the council of five.
+It now restarts the drained ranks first.

@@ -69,9 +69,8 @@ class Trial final : Observer {
     }
   }
 
-  void on_old_values(RangeId range) override {
+  void on_old_values(RangeId /*range*/) override {
     result_.rare_paths["(old values accepted)"] = 1;
-    lives_.note_old_values(range, history_time(cluster_.now()));
   }
 
   bool attempt(void (Trial::*step)()) {
@@ -190,7 +189,7 @@ class Trial final : Observer {
   std::optional<MemoryFaults> memory_faults_;
   std::optional<OverloadFaults> overloads_;
   std::optional<Trace> trace_;
-  SecondLives lives_{history_, cluster_.layout()};
+  SecondLives lives_{history_, cluster_};
   TrialResult result_;
 };
 

@@ -23,6 +23,13 @@ bool outlives_any_domain(const Layout& layout, const std::vector<Member>& counci
   return std::ranges::all_of(seats, [&](const auto& in) { return in.second * 2 < council.size(); });
 }
 
+bool has_lost_ranks_to_a_drain(const View& view) {
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.state(rank).drained) return true;
+  }
+  return false;
+}
+
 // Strikes while `worker` is the only rank that has yet to call close. Returns when it is all over.
 Span trouble_the_close(Cluster& cluster, Injector& injector, Rank worker, Dice& dice) {
   const Span start = 1s + dice.up_to(1s);
@@ -151,6 +158,12 @@ void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& afte
     first_council.push_back({rank});
   }
   cluster.agenda().run_for(3s);  // Seats are reviewed once a second.
+  // A drain that was asked for in the storm may have been granted only now.
+  if (has_lost_ranks_to_a_drain(cluster.view())) {
+    aftermath.demand_everyone_back();
+    aftermath.demand_full_copies();
+    return strike_within_promise(cluster, injector, aftermath, dice);
+  }
 
   const Rank first = dice.pick(cluster.view().council()).rank;
   const Rank second = dice.pick(cluster.view().range({first.value}).holders).rank;
@@ -234,11 +247,16 @@ void close_job(Cluster& cluster, Injector& injector, Clients& clients, Dice& dic
     closing->close_after(dice.magnitude(1ms, 1s) + (rank == worker ? worker_is_late : Span{}),
                          *cluster.find(cluster.view().member(rank)));
   }
-  // A message of the storm may come that late, and the job waits anew for a rank that it hears.
-  const Span limit = std::max<Span>(1min, cluster.model().lateness + kExpectedBack + 5s);
-  if (!cluster.agenda().run_until([&] { return closing->is_over(); }, worker_is_late + limit)) {
-    throw Violation("close", "it never returned");
+  const auto is_over = [&] { return closing->is_over(); };
+  if (cluster.agenda().run_until(is_over, worker_is_late + 1min)) return;
+  // The job must wait anew for a rank that it hears, and cannot tell that the message is old.
+  const auto time_left = [&] {
+    return cluster.network().last_from_the_dead() + kExpectedBack + 5s - cluster.now();
+  };
+  while (time_left() > Span{}) {
+    if (cluster.agenda().run_until(is_over, time_left())) return;
   }
+  throw Violation("close", "it never returned");
 }
 
 }  // namespace holdfast::sim

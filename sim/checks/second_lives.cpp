@@ -4,15 +4,33 @@
 
 #include <set>
 
+#include "replication/replica.h"
 #include "sim/checks/invariants.h"
+#include "sim/faults/injector.h"
 
 namespace holdfast::sim {
 
 using harness::Record;
 
-void SecondLives::note_old_values(RangeId range, Time time) {
+void SecondLives::on_call(const Process& at, const Call& /*call*/, const Outcome* outcome) {
+  if (outcome == nullptr) return;
+  Epoch& latest = answered_in_[at.member()];
+  latest = std::max(latest, outcome->epoch);
+}
+
+void SecondLives::on_old_values(RangeId range) {
   Time& from = breaks_[range].excused_from;
-  from = std::min(from, time);
+  from = std::min(from, history_time(cluster_.now()));
+  for (const Process& process : cluster_.processes()) {
+    const Replica* replica = process.live() ? process.peer().replica(range) : nullptr;
+    if (replica == nullptr) continue;
+    for (const Entry& entry : replica->tail()) {
+      if (stores(entry.effect) && answered_in_[entry.id.origin] > cluster_.view().epoch()) {
+        uncommitted_.emplace(entry.key, entry.result.version,
+                             harness::Fingerprint::of(entry.value));
+      }
+    }
+  }
 }
 
 void SecondLives::note_reset(RangeId range) {
@@ -38,7 +56,9 @@ std::optional<Record> SecondLives::origin_of(size_t read) const {
            (response.status == Status::kUnknown ||
             (response.status == Status::kOk && response.version == found.response.version));
   };
-  if (std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {
+  if (!uncommitted_.contains(
+          {history_.key(found.key), found.response.version, found.response.value}) &&
+      std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {
     throw Violation("old values", fmt::format("\"{}\": nobody wrote what this found: {}",
                                               history_.key(found.key), describe(found)));
   }
@@ -56,7 +76,7 @@ void SecondLives::check() const {
   std::set<harness::KeyIndex> reborn;
   for (size_t index = 0; index < history_.records.size(); ++index) {
     const Record& record = history_.records[index];
-    const auto found = breaks_.find(layout_.range_of(history_.key(record.key)));
+    const auto found = breaks_.find(cluster_.layout().range_of(history_.key(record.key)));
     const Break broken = found == breaks_.end() ? Break{} : found->second;
     if (index < broken.first_record) {
       first.records.push_back(record);

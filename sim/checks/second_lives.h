@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "harness/history/history.h"
 #include "sim/cluster.h"
@@ -10,17 +11,18 @@ namespace holdfast::sim {
 
 // Checks a history in which the user has emptied some ranges, or let them go back to old values.
 // Their keys have two lives, each of which must be linearizable.
-class SecondLives {
+class SecondLives final : Observer {
  public:
-  SecondLives(const harness::History& history, const Layout& layout)
-      : history_(history), layout_(layout) {}
+  SecondLives(const harness::History& history, Cluster& cluster)
+      : history_(history), cluster_(cluster) {
+    cluster.watch(*this);
+  }
 
-  // Answers about the range are excused from `time` until its second life begins.
-  void note_old_values(RangeId range, Time time);
   // These two need a job at rest. A reset range's second life begins now, empty.
   void note_reset(RangeId range);
   // The others' begin with the next call on each key. That must be a get, and may give any value
-  // that the key has ever had.
+  // that the key has ever had, or that a survivor had yet to commit for a writer that went on in
+  // the views which were given up.
   void begin_on_old_values();
 
   [[nodiscard]] bool empty() const { return breaks_.empty(); }
@@ -33,11 +35,17 @@ class SecondLives {
     bool is_reset = false;
   };
 
+  void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
+  // Answers about the range are excused from now until its second life begins.
+  void on_old_values(RangeId range) override;
   [[nodiscard]] std::optional<harness::Record> origin_of(size_t read) const;
 
   const harness::History& history_;
-  const Layout& layout_;
+  Cluster& cluster_;
   std::map<RangeId, Break> breaks_;
+  std::map<Member, Epoch> answered_in_;  // The latest view of any answer that each has had.
+  // The dead may have decided these writes once more, in another way.
+  std::set<std::tuple<std::string, Version, harness::Fingerprint>> uncommitted_;
 };
 
 }  // namespace holdfast::sim

@@ -17,6 +17,9 @@ constexpr int kLeastSegmentsInQueue = 8;
 
 bool would_bounce(const Socket& from) { return from.other().is_gone() || from.connection().broken; }
 
+// A real socket breaks after 2 s without progress. Model::stall_limit may be far longer.
+constexpr uint32_t kMostRealTimeouts = 3;
+
 bool joins(const Connection& connection, const Process& a, const Process& b) {
   const auto& [dialer, listener] = connection.ends;
   return connection.holders > 0 && !connection.broken &&
@@ -296,7 +299,9 @@ void Network::arrive(Packet& stray) {
   Process& to = stray.from->other().process();
   const bool from_own_kernel = stray.signal == Signal::kReset || stray.signal == Signal::kRefusal;
   const bool passes = from_own_kernel || can_pass(*stray.from, false);
-  passes && !to.dead() ? to.arrive(stray) : recycle(stray);
+  if (!passes || to.dead()) return recycle(stray);
+  if (stray.signal == Signal::kMessage && stray.from->process().dead()) last_from_the_dead_ = now();
+  to.arrive(stray);
 }
 
 // Only the sender's kernel gives up. The other end stays half open until it next sends.
@@ -358,6 +363,13 @@ void Network::calm() {
   model_.packet_gap = {};
   set_rate(Model{}.node_bytes_per_second);
   model_.hiccup_chance = model_.break_chance = model_.late_chance = model_.double_chance = 0;
+  // A resend that a full port has dropped would leave its connection idle for many seconds more.
+  for (Connection& connection : connections_) {
+    for (TcpFlow& flow : connection.flows) {
+      if (flow.is_abandoned() || flow.timeouts_in_a_row() <= kMostRealTimeouts) continue;
+      if (can_pass(flow.from(), true)) flow.resend_now();
+    }
+  }
 }
 
 bool Network::linked(const Process& a, const Process& b) const {

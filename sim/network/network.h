@@ -72,6 +72,8 @@ class Network {
 
   [[nodiscard]] NetworkCounts& counts() { return counts_; }
   [[nodiscard]] Instant last_bulk_arrival() const { return last_bulk_arrival_; }
+  // When a late message last arrived whose sender had died.
+  [[nodiscard]] Instant last_from_the_dead() const { return last_from_the_dead_; }
   [[nodiscard]] bool linked(const Process& a, const Process& b) const;
   // The most connections that any process has open on the small lane.
   [[nodiscard]] uint32_t most_links() const;
@@ -127,6 +129,7 @@ class Network {
   std::vector<Ports> ports_;
   uint32_t segment_packets_ = 0;
   Instant last_bulk_arrival_{};
+  Instant last_from_the_dead_{};
   std::list<Obstacle> obstacles_;
   std::set<uint32_t> obstructed_;  // The numbers of sockets whose segments have met an obstacle.
   NetworkCounts counts_;

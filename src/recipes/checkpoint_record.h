@@ -30,9 +30,9 @@ struct SavedStep {
 // A life that its processes have named by `resume`. Only they may write.
 struct NamedLife {
   int64_t number = 0;
-  Generation job;   // Numbers begin afresh in a restored job.
-  uint64_t id = 0;  // Unlike that of any other life.
-  StepId base;      // What all its processes resume from.
+  Generation job;       // Numbers begin afresh in a restored job.
+  uint64_t id = 0;      // Unlike that of any other life.
+  StepId base;          // What all its processes resume from.
   std::string padding;  // Gives all lives one length, so that one follows another in a full store.
   HOLDFAST_FIELDS(number, job, id, base, padding)
 };

@@ -112,6 +112,21 @@ TEST(Network, ALoneMessageThatIsDroppedWaits200MillisecondsAndThenTwiceThat) {
   }
 }
 
+TEST(Network, CalmEndsALongBackOff) {
+  Wires wires({.stall_limit = 30s});
+  wires.send({0}, {1}, 10);
+  wires.seconds_to_arrive();
+  Obstacle narrows{
+      .from = std::vector(8, false), .to = std::vector(8, false), .largest_packet = 1000};
+  narrows.from[0] = narrows.to[1] = true;
+  const auto obstacle = wires.cluster.network().add(narrows);
+  wires.send({0}, {1}, 1300);
+  wires.cluster.agenda().run_for(7s);
+  obstacle->largest_packet = 2000;  // Unlike its removal, this wakes no connection.
+  wires.cluster.network().calm();
+  EXPECT_LT(wires.seconds_to_arrive(), 0.1);
+}
+
 TEST(Network, AConnectionBreaksWhenItsReceiverReadsNothingForTheLimit) {
   Wires wires({.receive_buffer = 100'000, .stall_limit = 2s});
   wires.send({0}, {1}, 10);

@@ -94,6 +94,12 @@ TEST(Search, WritesDoNotWaitForRoomThatNeverComes) {
   }
 }
 
+TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
+  for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137}) {
+    EXPECT_EQ(run_trial(seed).violation, "") << seed;
+  }
+}
+
 TEST(Search, ASeedReplaysExactly) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     EXPECT_EQ(run_trial(seed).digest, run_trial(seed).digest) << "seed " << seed;
