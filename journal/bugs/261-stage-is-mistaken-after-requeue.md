@@ -9,12 +9,10 @@ Stages that shared a series all resumed from its newest snapshot. All exited wit
 
 **Cause.** A stage was named by its command and its order. A requeue may change both. And any snapshot with the batch job's ID counted as the stage's own.
 
-**Fix.** Each launch records how it was called, and whether it succeeded. After a requeue it carries on the nearest stage that this run has not yet taken (`tools/batch/stages`).
+**Fix.** Each launch records how it was called, and whether it succeeded. [Bug 413](413-launch-takes-another-stage.md) has how it finds its stage again after a requeue.
 It passes over snapshots that another stage is known to have saved, unless `HOLDFAST_RESTORE` names the shared series.
 The test for that showed one more mistake: a snapshot counted as saved after its run's requeue as soon as a later run had saved any. Now that one must have a lower number.
 
-**What was considered.** Every exact key fails some script: order one that skips, the command one with a new argument, the series one with new folders. Never carrying on a stage that has succeeded
-would break a script that requeues itself after each year of a model, which the last release resumed. So the series decides there.
+**What failed.** Every exact key fails some script: order one that skips, the command one with a new argument, the series one with new folders. So the first fix took the nearest stage, which caused bug 413.
 
-**Cost.** Two scripts cannot be told apart from what `launch` sees. If a stage has succeeded, is skipped, and shares its series with one that had never begun, that one carries it on, as in the last release.
-If a stage has succeeded and is run again with another `HOLDFAST_SNAPSHOT_DIR`, it starts from the beginning, and says so.
+**Cost.** See that bug.

@@ -1,17 +1,27 @@
 # After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted
 
-Rank: 1. Status: partly fixed. Tests: `cases.snapshots.same_program_loads_interrupted_stage`, `cases.snapshots.next_case_gets_failed_cases_data`, `cases.snapshots.new_launch_steals_interrupted_stage`, `batch.Stages.AnotherProgramWithAnotherSeriesIsNew`, `batch.Stages.ALaunchGetsItsStageBackFromOneThatOnlyResembledIt`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.same_program_loads_interrupted_stage`, `cases.snapshots.next_case_gets_failed_cases_data`, `cases.snapshots.new_launch_steals_interrupted_stage`, `cases.snapshots.stages_share_a_series`, `batch.Stages.*`.
 
 **Found by** a model that tried to break the fix of bug 261. That fix caused it, and was never released.
 
 **How it showed.** A sweep's third case began with the keys of its first, which had failed. A check that ran only after a requeue loaded the model's snapshot, and the model then started empty.
 Each had its own `HOLDFAST_SNAPSHOT_DIR`.
 
-**Cause.** So that a script may name new folders in each run, any launch could carry on any stage that had not succeeded.
+**Cause.** A launch carried on the stage that it resembled most. But a new launch ahead of an interrupted one makes exactly the calls of a script that names new folders or arguments in each run. No measure of likeness tells them apart.
 
-**Fix.** A launch with another series carries a stage on only if it runs the same program and script, and the stage was its run's last. A launch that names the stage's own series gets it back in any case.
+**Fix.** Nothing is guessed. A launch carries on only the stage with its own series, command and working directory, or with its own `--stage` name. Any other is new. If a new one could also be read as carrying on a stage
+that has a snapshot, it fails, and names the snapshot and the cure. A launch that the script starts with `exec` is known by its series alone, as a run has only one.
+The measure of likeness, the comparison of programs and the taking back of a stage are gone.
 
-**Considered.** Counting every failed stage as ended. A program may exit with an error in order to be requeued, and Slurm's SIGTERM makes most do so.
+The same mistake was in the search for snapshots: one whose store had left no note, as the program named its own directory, counted for every stage of its series. It now belongs to the last launch that began before it.
 
-**Still open.** A new launch of the *same* program, with another series, ahead of the interrupted stage, still loads that stage's snapshot, and says which. Those are exactly the calls of a script that names
-a new series in each run.
+| Tried or considered | Why not |
+|---|---|
+| Carry a stage on only for the same program (the first fix) | One program may both check and compute |
+| Count every failed stage as ended | A program may exit with an error in order to be requeued, and Slurm's SIGTERM makes most do so |
+| Let the series alone name the stage | Stages share the default one |
+| Compare variables too | Many change from run to run, such as `TMPDIR` and host names |
+| Start empty when in doubt, and say so | A job that names new folders would never get further |
+
+**Cost.** A script that changes its series from run to run, or without `exec` its command, is refused after a requeue until it has `--stage`. The last release resumed it if the series stayed.
+Two stages that differ only in variables or input files still count as one if no run has begun both. The manual says to name those.

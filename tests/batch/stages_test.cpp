@@ -5,55 +5,64 @@
 namespace holdfast::tools {
 namespace {
 
-using Words = std::vector<std::string>;
-
-Invocation named(const std::string& series, const Words& command, const Words& variables = {}) {
-  return describe_invocation(series, true, command, "/work", variables);
+Invocation call(const std::string& series, const std::string& command) {
+  return {"", series, command};
+}
+Stage done(Invocation invocation, uint32_t run = 1) {
+  return {"", run, std::move(invocation), true};
+}
+Stage interrupted(Invocation invocation, uint32_t run = 1) {
+  return {"", run, std::move(invocation), false};
 }
 
-Stage done(Invocation invocation) { return {"", 1, std::move(invocation), true}; }
-Stage interrupted(Invocation invocation) { return {"", 1, std::move(invocation), false}; }
+// What a launch in the second run makes of them.
+std::string reading(const std::vector<Stage>& stages, const Invocation& invocation) {
+  if (const auto index = find_stage(stages, invocation, 2)) return "is " + std::to_string(*index);
+  std::string text = "new";
+  for (const size_t index : doubtful_stages(stages, invocation, 2)) {
+    text += " or " + std::to_string(index);
+  }
+  return text;
+}
 
 TEST(Stages, OneThatIsSkippedIsNotTakenForTheNext) {
-  const std::vector stages{done(named("/land", {"model"})), interrupted(named("/sea", {"model"}))};
-  EXPECT_EQ(find_stage(stages, named("/sea", {"model"}, {"TMPDIR=/new"}), 2), 1U);
-  EXPECT_EQ(find_stage({stages.data(), 1}, named("/sea", {"model"}), 2), std::nullopt);
-}
-
-TEST(Stages, NewFoldersAndArgumentsInEachRunChangeNothing) {
-  const auto in = [](const std::string& path) { return named(path, {"model", "--out", path}); };
-  const std::vector stages{done(in("/run-0/stage-1")), interrupted(in("/run-0/stage-2"))};
-  EXPECT_EQ(find_stage(stages, in("/run-1/stage-2"), 2), 1U);
-  EXPECT_NE(find_stage(stages, in("/run-1/stage-1"), 2), 1U);
+  const Invocation land = call("/land", "model"), sea = call("/sea", "model");
+  EXPECT_EQ(reading({done(land), interrupted(sea)}, sea), "is 1");
+  EXPECT_EQ(reading({done(land)}, sea), "new");
 }
 
 TEST(Stages, ThoseThatShareASeriesKeepApart) {
-  const auto of = [](const std::string& part, const std::string& run) {
-    return named("/saved", {"model"}, {"PART=" + part, "RUN=" + run});
-  };
-  std::vector stages{done(of("land", "0")), interrupted(of("sea", "0"))};
-  EXPECT_EQ(find_stage(stages, of("land", "1"), 2), 0U);
-  EXPECT_EQ(find_stage(stages, of("sea", "1"), 2), 1U);
-  for (Stage& stage : stages) stage.last_run = 2;
-  EXPECT_EQ(find_stage(stages, of("ice", "1"), 2), std::nullopt);
+  const Invocation land = call("", "land"), sea = call("", "sea"), ice = call("", "ice");
+  EXPECT_EQ(reading({done(land), interrupted(sea)}, land), "is 0");
+  EXPECT_EQ(reading({done(land), interrupted(sea)}, sea), "is 1");
+  EXPECT_EQ(reading({done(land), done(sea, 2)}, ice), "new");
+  EXPECT_EQ(reading({done(land), interrupted(sea, 2)}, ice), "new");
 }
 
-TEST(Stages, AnotherProgramWithAnotherSeriesIsNew) {
-  const std::vector stages{interrupted(named("/saved", {"/run-0/model"}))};
-  EXPECT_EQ(find_stage(stages, named("/checked", {"check"}), 2), std::nullopt);
-  EXPECT_EQ(find_stage(stages, named("/saved-1", {"/run-1/model"}), 2), 0U);
+TEST(Stages, AnotherCallMayOrMayNotCarryOnAnInterruptedOne) {
+  const std::vector stages{interrupted(call("/saved", "model"))};
+  EXPECT_EQ(reading(stages, call("/checked", "model")), "new or 0");
+  EXPECT_EQ(reading(stages, call("/saved", "model --check")), "new or 0");
+  EXPECT_EQ(reading(stages, call("/checked", "check")), "new or 0");
 }
 
-TEST(Stages, ALaunchGetsItsStageBackFromOneThatOnlyResembledIt) {
-  Stage taken{"", 2, named("/checked", {"model", "--check"})};
-  taken.runs = {{"/checked"}, {"/saved"}};
-  EXPECT_EQ(find_stage({&taken, 1}, named("/saved", {"model"}), 2), 0U);
-  EXPECT_EQ(find_stage({&taken, 1}, named("/third", {"model"}), 2), std::nullopt);
+TEST(Stages, AnotherCallMayOrMayNotCarryOnTheLastInItsSeries) {
+  EXPECT_EQ(reading({done(call("/saved", "year 1"))}, call("/saved", "year 2")), "new or 0");
 }
 
-TEST(Stages, AScriptThatRequeuesItselfAfterEachPieceCarriesOn) {
-  const std::vector stages{done(named("/saved", {"model", "--year", "1"}))};
-  EXPECT_EQ(find_stage(stages, named("/saved", {"model", "--year", "2"}), 2), 0U);
+TEST(Stages, OneCallThatARunMakesTwiceIsInDoubt) {
+  const Invocation model = call("", "model");
+  EXPECT_EQ(reading({done(model), interrupted(model)}, model), "new or 1 or 0");
+  EXPECT_EQ(reading({interrupted(model, 2)}, model), "new or 0");
+  EXPECT_EQ(reading({done(model, 2)}, model), "new");
+}
+
+TEST(Stages, ANameLeavesNoDoubt) {
+  const Invocation model{"model"}, check{"check"}, unnamed = call("", "model");
+  EXPECT_EQ(reading({interrupted(model)}, model), "is 0");
+  EXPECT_EQ(reading({interrupted(model, 2)}, model), "is 0");
+  EXPECT_EQ(reading({interrupted(model)}, unnamed), "new");
+  EXPECT_EQ(reading({interrupted(unnamed)}, check), "new");
 }
 
 }  // namespace

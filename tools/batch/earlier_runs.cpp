@@ -3,11 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
-#include "snapshot/series_entries.h"
 #include "snapshot/writer.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"
@@ -25,44 +24,111 @@ std::vector<Stage> read_stages(const fs::path& folder) {
     if (path.extension() != kStageExtension) continue;
     if (auto stage = core::decode<Stage>(read_file(path))) stages.push_back(*std::move(stage));
   }
-  std::ranges::sort(stages, {}, &Stage::name);
+  std::ranges::sort(stages, {}, &Stage::file);
   return stages;
 }
 
-std::set<uint64_t> launches_of(std::span<const Stage> stages) {
-  std::set<uint64_t> launches;
-  for (const Stage& stage : stages) {
-    for (const RunPlaces& run : stage.runs) {
-      for (const auto& noted : core::noted_series(run.notes)) launches.insert(noted.first);
-    }
+// Latest first. The series of the last run comes last, as that run may have yet to save.
+std::vector<std::string> series_of(const Stage& stage) {
+  std::vector<std::string> all;
+  const auto add = [&](const std::string& series) {
+    if (std::ranges::count(all, series) == 0) all.push_back(series);
+  };
+  for (const RunPlaces& run : stage.runs) {
+    for (const auto& noted : core::noted_series(run.notes)) add(noted.second);
+    if (&run != &stage.runs.front()) add(run.series);
   }
-  return launches;
+  add(stage.runs.front().series);
+  return all;
+}
+
+std::optional<fs::path> newest_of(const Stage& stage, const core::SeriesSearch& search) {
+  for (const std::string& series : series_of(stage)) {
+    if (auto newest = core::newest_in_series(series, search)) return newest;
+  }
+  return std::nullopt;
+}
+
+// In the same run and series. The snapshot must have an origin.
+bool began_before(const RunPlaces& run, const core::SeriesEntry& snapshot) {
+  std::error_code ignored;
+  return snapshot.origin->lineage.batch_job.run == run.run && run.newest_before < snapshot.number &&
+         equivalent(snapshot.path.parent_path(), run.series, ignored);
+}
+
+uint64_t newest_whole_number(const fs::path& series) {
+  const std::vector<core::SeriesEntry> entries = core::list_series(series);
+  const auto newest = std::ranges::find(entries, false, &core::SeriesEntry::is_partial);
+  return newest == entries.end() ? 0 : newest->number;
 }
 
 }  // namespace
 
 EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invocation& invocation,
-                         const fs::path& notes_folder)
+                         const Places& places)
     : folder_(folder),
       job_(std::move(job)),
       stages_(read_stages(folder)),
       index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
+  if (index_ == stages_.size()) {
+    if (job_.run > 1) rule_out_doubt(invocation, places.restore);
+    stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
+  }
   for (Stage& before : stages_) {
     if (before.last_run == job_.run && !std::exchange(before.has_ended, true)) store(before);
   }
-  if (index_ == stages_.size()) {
-    stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix())});
-  }
   Stage& stage = stages_[index_];
-  if (stage.last_run == job_.run && stage.invocation.series != invocation.series) {
-    stage.runs.erase(stage.runs.begin());  // It was another stage's after all.
-  }
   stage.last_run = job_.run;
-  stage.invocation = invocation;
   stage.has_ended = false;
-  const fs::path notes = notes_folder / fmt::format("launch-{}.saves", core::unique_suffix());
-  stage.runs.insert(stage.runs.begin(), {invocation.series, notes, job_.run});
+  const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
+  stage.runs.insert(stage.runs.begin(),
+                    {places.series, notes, job_.run, newest_whole_number(places.series)});
   store(own());
+}
+
+void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& restore) {
+  for (const size_t index : doubtful_stages(stages_, invocation, job_.run)) {
+    Stage& stage = stages_[index];
+    const auto is_its_own = [&](const core::SeriesEntry& entry) {
+      return saver_of(entry) == &stage;
+    };
+    const std::optional<fs::path> newest = newest_of(stage, {is_its_own});
+    if (!newest) continue;
+    std::error_code ignored;
+    if (!equivalent(restore, newest->parent_path(), ignored) &&
+        !equivalent(restore, *newest, ignored)) {
+      throw std::runtime_error(fmt::format(
+          "the job has been requeued, and this launch may or may not be meant to carry on the one "
+          "that saved {:?}; give each launch of the script a --stage NAME that is the same in "
+          "every run, and submit it again, with that snapshot in HOLDFAST_RESTORE where it is "
+          "wanted",
+          newest->native()));
+    }
+    stage.has_ended = true;  // The script itself passes its data on.
+    store(stage);
+  }
+}
+
+// A store leaves no note if that finds no room, or if the program names a directory itself. Its
+// launch is then the last that began before the save. But if that has noted a store, this is
+// another that it opened on the side.
+const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
+  if (!entry.origin) return nullptr;
+  const core::Lineage& lineage = entry.origin->lineage;
+  const Stage* saver = nullptr;
+  uint64_t began = 0;
+  for (const Stage& stage : stages_) {
+    for (const RunPlaces& run : stage.runs) {
+      const auto noted = core::noted_series(run.notes);
+      if (std::ranges::count(noted | std::views::keys, lineage.launch) > 0) return &stage;
+      if (lineage.batch_job.id == job_.id && began_before(run, entry) &&
+          run.newest_before >= began) {
+        saver = noted.empty() ? &stage : nullptr;
+        began = run.newest_before;
+      }
+    }
+  }
+  return saver;
 }
 
 void EarlierRuns::note_success() {
@@ -72,7 +138,7 @@ void EarlierRuns::note_success() {
 
 void EarlierRuns::store(const Stage& stage) const {
   try {
-    const fs::path path = folder_ / (stage.name + std::string(kStageExtension));
+    const fs::path path = folder_ / (stage.file + std::string(kStageExtension));
     const fs::path draft = path.native() + ".new";
     write_file(draft, core::encode(stage));
     rename(draft, path);
@@ -82,16 +148,9 @@ void EarlierRuns::store(const Stage& stage) const {
 
 std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::path& old_mark,
                                                      std::vector<std::string>& news) const {
-  const std::vector<RunPlaces>& runs = own().runs;
-  std::vector<std::string> places;
-  for (const RunPlaces& run : runs) {
-    for (const auto& noted : core::noted_series(run.notes)) places.push_back(noted.second);
-    // This run has yet to save, so its series has only what the others saved there.
-    if (&run != &runs.front()) places.push_back(run.series);
+  for (const std::string& series : series_of(own())) {
+    if (fs::exists(series)) core::claim_series(series, job_);
   }
-  places.push_back(runs.front().series);
-  const std::set<uint64_t> own_launches = launches_of({&own(), 1});
-  const std::set<uint64_t> all_launches = launches_of(stages_);
   std::optional<uint64_t> before;
   if (exists(old_mark)) {
     const std::filesystem::path marked = read_file(old_mark);
@@ -99,23 +158,15 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::pat
   }
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
     if (!entry.origin) return before && entry.number > *before;
-    const core::Lineage& lineage = entry.origin->lineage;
-    if (all_launches.contains(lineage.launch)) {
-      return chained || own_launches.contains(lineage.launch);
-    }
-    // Its note may have found no room, or the program names a directory itself. But if that run has
-    // noted a store, this is another that it opened on the side.
-    return lineage.batch_job.id == job_.id && std::ranges::none_of(runs, [&](const RunPlaces& run) {
-             return run.run == lineage.batch_job.run && !core::noted_series(run.notes).empty();
+    if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
+    // The list of stages may have found no room either, or may have been removed.
+    return entry.origin->lineage.batch_job.id == job_.id &&
+           std::ranges::none_of(stages_, [&](const Stage& stage) {
+             return std::ranges::any_of(
+                 stage.runs, [&](const RunPlaces& run) { return began_before(run, entry); });
            });
   };
-  const auto log = [&](std::string_view line) { news.emplace_back(line); };
-  for (std::set<std::string> seen; const std::string& series : places) {
-    if (!seen.insert(series).second) continue;
-    if (std::filesystem::exists(series)) core::claim_series(series, job_);
-    if (auto newest = core::newest_in_series(series, {is_its_own, log})) return newest;
-  }
-  return std::nullopt;
+  return newest_of(own(), {is_its_own, [&](std::string_view line) { news.emplace_back(line); }});
 }
 
 }  // namespace holdfast::tools

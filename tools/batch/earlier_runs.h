@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "snapshot/series_entries.h"
 #include "tools/batch/stages.h"
 #include "wire/batch_job.h"
 
@@ -14,15 +15,22 @@ namespace holdfast::tools {
 // stages are listed in a folder that stays. A failure to write there is ignored.
 class EarlierRuns {
  public:
-  // Adds this run, whose stores are to leave their notes in `notes_folder`.
+  struct Places {
+    std::filesystem::path series;
+    std::filesystem::path restore;  // The script's HOLDFAST_RESTORE.
+    std::filesystem::path notes;    // The folder in which its stores are to leave theirs.
+  };
+
+  // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
+  // has a snapshot.
   EarlierRuns(const std::filesystem::path& folder, core::BatchJob job, const Invocation& invocation,
-              const std::filesystem::path& notes_folder);
+              const Places& places);
 
   [[nodiscard]] const std::string& notes() const { return own().runs.front().notes; }
   void note_success();
 
   // The newest snapshot that an earlier run has saved. That of another stage counts only if the
-  // stages are `chained`. It claims each series that it looks in, and adds to `news` what it passes
+  // stages are `chained`. It claims each series of the stage, and adds to `news` what it passes
   // over. The last release recorded no origins, and noted in `old_mark` which snapshot was there
   // before the job.
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
@@ -31,6 +39,9 @@ class EarlierRuns {
 
  private:
   [[nodiscard]] const Stage& own() const { return stages_[index_]; }
+  void rule_out_doubt(const Invocation& invocation, const std::filesystem::path& restore);
+  // The stage whose launch saved it, if that is on record.
+  [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
   void store(const Stage& stage) const;
 
   std::filesystem::path folder_;

@@ -1,6 +1,7 @@
 #include "tools/batch/job_directory.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include "config/options.h"
@@ -74,10 +75,20 @@ std::filesystem::path lasting_folder(const core::BatchJob& job,
   return folder;
 }
 
+Invocation invocation_of(const Orders& orders, const std::string& series) {
+  if (!orders.stage.empty()) return {.name = orders.stage};
+  // A script that ends in `exec` can have only one such launch in a run, whatever its command.
+  if (core::process_environment("SLURM_TASK_PID") == std::to_string(getpid())) {
+    return {.series = series};
+  }
+  return {
+      .series = series,
+      .command = fmt::format("{:?} {}", std::filesystem::current_path().native(), orders.command)};
+}
+
 }  // namespace
 
-JobDirectory prepare_job_directory(const core::BatchJob& job,
-                                   const std::vector<std::string>& command) {
+JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders) {
   namespace fs = std::filesystem;
   const auto variable = core::process_environment;
   // The ranks would not notice a misspelt HOLDFAST_SNAPSHOT_DIR, as they are given the default.
@@ -106,12 +117,9 @@ JobDirectory prepare_job_directory(const core::BatchJob& job,
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
-  std::vector<std::string> variables;
-  for (char** entry = environ; *entry != nullptr; ++entry) variables.emplace_back(*entry);
   const EarlierRuns& runs = made.runs.emplace(
-      made.lasting, job,
-      describe_invocation(series.directory, !is_default, command, fs::current_path(), variables),
-      made.path);
+      made.lasting, job, invocation_of(orders, is_default ? "" : series.directory),
+      EarlierRuns::Places{series.directory, variable("HOLDFAST_RESTORE"), made.path});
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
@@ -128,8 +136,8 @@ JobDirectory prepare_job_directory(const core::BatchJob& job,
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
   } else {
     made.news.push_back(
-        fmt::format("the job has been requeued, but has saved no snapshot in {:?}; it starts from "
-                    "the beginning",
+        fmt::format("the job has been requeued, but this stage has saved no snapshot in {:?}; it "
+                    "starts from the beginning",
                     series.directory));
   }
   return made;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tools/batch/earlier_runs.h"
+#include "tools/batch/roster.h"
 #include "wire/batch_job.h"
 
 namespace holdfast::tools {
@@ -24,8 +25,8 @@ struct JobDirectory {
 };
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if
-// it belongs to another user or another job's store runs in it.
-JobDirectory prepare_job_directory(const core::BatchJob& job,
-                                   const std::vector<std::string>& command);
+// it belongs to another user or another job's store runs in it. Throws too if the stage is in
+// doubt.
+JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders);
 
 }  // namespace holdfast::tools

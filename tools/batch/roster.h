@@ -13,6 +13,7 @@ namespace holdfast::tools {
 // What the user asked for. It does not change.
 struct Orders {
   std::vector<std::string> command;
+  std::string stage;  // The name by which a requeued job knows this launch again; may be empty.
   uint32_t spares = 0;
   uint32_t members = 0;  // If not 0, the ranks only store, and `command` runs as so many MPI jobs.
   bool respawns = false;
@@ -31,7 +32,7 @@ struct Orders {
   uint32_t member_tasks_per_node = 1;
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
-  HOLDFAST_FIELDS(command, spares, members, respawns, requeues, lost_after, save_before, job,
+  HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period)
 };

@@ -139,7 +139,7 @@ class Script {
   }
 
   void prepare_directory(const std::string& id) {
-    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1}, orders_.command);
+    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1}, orders_);
     directory_ = std::move(prepared.path);
     board_prefix_ = "launch-" + prepared.run_name;
     environment_ = std::move(prepared.environment);

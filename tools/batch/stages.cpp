@@ -1,89 +1,35 @@
 #include "tools/batch/stages.h"
 
-#include <absl/strings/str_split.h>
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
-#include <algorithm>
-#include <filesystem>
-
-#include "base/checksum.h"
-
 namespace holdfast::tools {
-namespace {
-
-// In words, as a path may name both the stage and the run.
-void add_traits(std::vector<uint64_t>& traits, std::string_view label, const std::string& text) {
-  size_t place = 0;
-  for (const auto word : absl::StrSplit(text, absl::ByAnyChar("/-_.,:= "))) {
-    traits.push_back(core::hash_of(fmt::format("{} {} {}", label, place++, std::string(word))));
-  }
-}
-
-size_t differences(const Invocation& one, const Invocation& other) {
-  std::vector<uint64_t> different;
-  std::ranges::set_symmetric_difference(one.traits, other.traits, std::back_inserter(different));
-  return different.size();
-}
-
-std::string program_of(std::span<const std::string> command) {
-  namespace fs = std::filesystem;
-  std::error_code ignored;
-  const bool has_script = command.size() > 1 && fs::is_regular_file(command[1], ignored);
-  return fs::path(command.front()).filename() / (has_script ? fs::path(command[1]).filename() : "");
-}
-
-// Whether another launch of this run has carried the stage on, in a series of its own.
-bool was_taken_from(const Stage& stage, const Invocation& now) {
-  return now.names_series && stage.invocation.series != now.series && stage.runs.size() > 1 &&
-         stage.runs[1].series == now.series;
-}
-
-// A launch with another series is a new stage, unless the same program was interrupted, or it is
-// the same command and only the default has moved.
-bool may_carry_on(const Stage& stage, const Invocation& now) {
-  const Invocation& before = stage.invocation;
-  return before.series == now.series || (!stage.has_ended && before.program == now.program) ||
-         (!before.names_series && !now.names_series && before.command == now.command);
-}
-
-}  // namespace
-
-Invocation describe_invocation(std::string series, bool names_series,
-                               std::span<const std::string> command, const std::string& directory,
-                               std::span<const std::string> variables) {
-  Invocation invocation{std::move(series), names_series,
-                        core::hash_of(fmt::format("{:?} {:?}", directory, fmt::join(command, " "))),
-                        program_of(command)};
-  add_traits(invocation.traits, "", directory);
-  for (size_t index = 0; index < command.size(); ++index) {
-    add_traits(invocation.traits, std::to_string(index), command[index]);
-  }
-  for (const std::string& variable : variables) {
-    if (variable.starts_with("SLURM")) continue;
-    add_traits(invocation.traits, variable.substr(0, variable.find('=')), variable);
-  }
-  std::ranges::sort(invocation.traits);
-  return invocation;
-}
 
 std::optional<size_t> find_stage(std::span<const Stage> stages, const Invocation& invocation,
                                  uint32_t run) {
-  std::optional<size_t> nearest;
-  std::pair<bool, size_t> least;
+  std::vector<size_t> same;
   for (size_t index = 0; index < stages.size(); ++index) {
-    const Stage& stage = stages[index];
-    // Launches that nothing tells apart are one stage.
-    if (stage.invocation == invocation) return index;
-    if (stage.last_run == run && was_taken_from(stage, invocation)) return index;
-    if (stage.last_run >= run) continue;
-    const std::pair distance(stage.invocation.series != invocation.series,
-                             differences(stage.invocation, invocation));
-    if (nearest && distance >= least) continue;
-    nearest = index;
-    least = distance;
+    if (stages[index].invocation == invocation) same.push_back(index);
   }
-  return nearest && may_carry_on(stages[*nearest], invocation) ? nearest : std::nullopt;
+  // One call may do other work each time that a run makes it, as with another input file.
+  if (same.size() != 1 || (invocation.name.empty() && stages[same[0]].last_run >= run)) return {};
+  return same[0];
+}
+
+std::vector<size_t> doubtful_stages(std::span<const Stage> stages, const Invocation& invocation,
+                                    uint32_t run) {
+  std::vector<size_t> doubtful;
+  if (!invocation.name.empty()) return doubtful;
+  bool is_passed = false;  // This run has reached this stage, or a later one.
+  for (size_t index = stages.size(); index-- > 0;) {
+    const Stage& stage = stages[index];
+    const bool is_of_this_run = stage.last_run >= run;
+    is_passed |= is_of_this_run;
+    if (!stage.invocation.name.empty()) continue;
+    // The script may be trying again, or going on with its work under another call.
+    const bool is_unfinished =
+        !stage.has_ended && (!is_of_this_run || stage.invocation == invocation);
+    const bool shares_series = !is_passed && stage.invocation.series == invocation.series;
+    if (is_unfinished || shares_series) doubtful.push_back(index);
+  }
+  return doubtful;
 }
 
 }  // namespace holdfast::tools

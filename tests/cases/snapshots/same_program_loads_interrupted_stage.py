@@ -1,9 +1,8 @@
 """After a requeue, a new launch of the same program loads the interrupted stage's snapshot."""
 
-# Expected to fail: bug 413.
 # Needs: slurm.
-# Each launch has its own HOLDFAST_SNAPSHOT_DIR. The script runs a check after a requeue, and in the
-# control in every run.
+# The script runs three checks after a requeue, and in the control in every run: with a series of its
+# own, with the model's, and with a name. It then has a new argument for a stage that has a name.
 
 from slurm import CONTROL, give_up, play, verdict
 
@@ -21,8 +20,12 @@ with holdfast.open(retry_for=30) as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 if {"true" if CONTROL else '[ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]'}; then
-  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch "$PYTHON" both.py check
+  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch "$PYTHON" both.py check; echo "EXIT $?"
+  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" both.py shared; echo "EXIT $?"
+  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --stage named "$PYTHON" both.py named
 fi
+run=${{SLURM_RESTART_COUNT:-0}}
+HOLDFAST_SNAPSHOT_DIR=$PWD/run-$run holdfast launch --stage inputs "$PYTHON" both.py inputs $run
 HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" both.py model
 """
 output = play(
@@ -33,6 +36,12 @@ output = play(
     timeout=90,
 )
 print(output)
+for check in ("check", "shared", "named"):
+    if f"RUN 1 {check} finds b'model'" in output:
+        verdict(f"the launch '{check}' began with the model's keys")
 if "RUN 1 model finds b'model'" not in output:
     give_up("the model did not get its own data back")
-verdict("RUN 1 check finds b'model'" in output and "the check began with the model's keys")
+if "RUN 1 named finds" not in output or "RUN 1 inputs finds b'inputs'" not in output:
+    verdict("a stage with a name was refused, or did not get its own data")
+refusals = min(output.count("--stage NAME"), output.count("EXIT 1"))
+verdict(refusals != (0 if CONTROL else 2) and f"{refusals} launches were refused")

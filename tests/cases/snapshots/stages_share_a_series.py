@@ -1,13 +1,14 @@
 """After a requeue, stages that share the default series all resume from the last one's snapshot."""
 
 # Needs: slurm.
+# The first two stages name a directory themselves, so that their stores leave `launch` no note.
 
 from slurm import CONTROL, give_up, play, verdict
 
 MODEL = """
 import holdfast, os, sys, time
 name, run = sys.argv[1], int(os.environ.get("SLURM_RESTART_COUNT", 0))
-with holdfast.open(retry_for=30) as store:
+with holdfast.open(dir=None if name in ("land", "ocean") else name, retry_for=30) as store:
     if store.rank == 0:
         found = store.get("state")
         print(f"RUN {run} STAGE {name} finds {found and found.value}", flush=True)
@@ -17,7 +18,7 @@ with holdfast.open(retry_for=30) as store:
 """
 SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
-for stage in land ocean; do
+for stage in ice air land ocean; do
   {"export HOLDFAST_SNAPSHOT_DIR=$PWD/$stage" if CONTROL else ""}
   HOLDFAST_SNAPSHOT_EVERY=1800 holdfast launch "$PYTHON" model.py $stage
 done
@@ -32,6 +33,9 @@ print(output)
 if "RUN 1 STAGE ocean finds" not in output:
     give_up("the second stage did not run again")
 verdict(
-    any(f"RUN 1 STAGE {name} finds b'{name}'" not in output for name in ("land", "ocean"))
+    any(
+        f"RUN 1 STAGE {name} finds b'{name}'" not in output
+        for name in ("ice", "air", "land", "ocean")
+    )
     and "a stage resumed from the other's snapshot"
 )
