@@ -93,7 +93,7 @@ The last column names the entries that supersede a part of one. Read those first
 
 | Entry | Subject | Superseded in part by |
 |---|---|---|
-| [bindings](bindings.md) | One API for four languages | [installing](installing.md): Fortran's arguments |
+| [bindings](bindings.md) | One API for four languages | [installing](installing.md) and [fortran-arguments](fortran-arguments.md): Fortran's arguments |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |

@@ -15,4 +15,5 @@ the array's descriptor lies. Allocating the array first avoids it, and the error
 | `class(*)`, `bind(c)`, or no `target` | The unset spacing arrives in 16. In 12, `class(*)` gives the wrong address for `cells%depth` |
 | `contiguous` | Tells them apart, as the caller packs the pointer. But under `-Ofast` it packs sections on the stack, and a large one crashes every rank |
 
+Arguments of a declared type take such an array, but silently read the wrong elements through the pointer ([fortran-arguments.md](../fortran-arguments.md)).
 So the library has no safe fix. The compiler would have to set the spacing.

@@ -13,7 +13,6 @@ found that `transpose(z%re)` does the same, in `put_array` too.
 
 **Cost.** `transpose(cells)` and `transpose(z)` themselves are refused. So is a single row that is written with a stride beyond its column, such as `cells(1::9, :)` of 3 rows.
 
-**Left.** A matrix of one cell, and one that is transposed twice, have the descriptor of plain `cells`, so no check can tell. An argument of a declared type gets
-the right elements, but one generic name cannot have both those and the argument of any type that derived types need. Dropping `target` and using assumed rank changed nothing.
-Only refusing every matrix of a derived type would close the gap. Refusing those of one cell would break valid programs for little: one that transposes a
-component is now refused at every other size.
+**Left.** A matrix of one cell, and one that is transposed twice, have the descriptor of plain `cells`, so no check can tell. The compiler is at fault: it gives a
+program's own `real(8) :: v(:, :)` the wrong elements too. Procedures for each intrinsic type, and `contiguous` arguments, were built: the first stored wrong values, and the second overflowed the stack under `-Ofast`.
+[fortran-arguments.md](../fortran-arguments.md) has those tries, and what each remaining option would break.
