@@ -9,4 +9,6 @@ a thin list then goes where `recover` does not look, or nowhere, and [bug 41](04
 
 **Fix.** Each rank says whether it sees rank 0's meeting in its own directory. Rank 0 leaves the first note only if all do.
 
+**Test.** It fails if rank 0 leaves the note on its own word.
+
 **Cost.** In a start from a communicator that has a directory, each rank reads one more file.

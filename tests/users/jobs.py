@@ -121,6 +121,19 @@ class JobTest(Test):
 
     size = 6
 
+    def run(self, result=None):
+        self.result = result
+        return super().run(result)
+
+    def leave(self, store):
+        """After a failure the job may have no council, and leave or exit would wait for one."""
+        if self.result.wasSuccessful():
+            return store.leave()
+        self.doCleanups()
+        self.result.printErrors()
+        sys.stdout.flush()
+        os._exit(1)
+
     def start_program(self, program, stdin=None, stderr=subprocess.STDOUT, **variables):
         """Starts a Python script, with HOLDFAST_ put before each variable's name."""
         settings = {"DIR": self.scratch, "ADDRESS": "127.0.0.1", "LOG": "off", **variables}
@@ -164,7 +177,7 @@ class JobTest(Test):
             log="off",
             **options,
         )
-        self.addCleanup(self.store.leave)
+        self.addCleanup(self.leave, self.store)
         return self.store
 
     def signal(self, number, *ranks):
