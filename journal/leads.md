@@ -4,7 +4,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 | Part | Lead |
 |---|---|
-| Calls | Without memory, the one call that is running the rank may be late. Only read in the code: in 3 runs of 4 such ranks, the slowest call took 1.61 s |
+| Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
 | `launch` | A lost node that returns can shut out its spare if it may hold a last copy. `scontrol resume` causes a needless takeover |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
 | `launch` | A warning SIGTERM may end it while it starts its step. Members may get a warning signal twice. A drain that was never granted may leave a note that blocks `--respawn` |
