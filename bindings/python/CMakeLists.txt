@@ -7,7 +7,8 @@ find_package(Threads REQUIRED)
 
 set(package ${PROJECT_BINARY_DIR}/python/holdfast)
 Python3_add_library(holdfast_python MODULE WITH_SOABI
-  arguments.cpp batch.cpp ensemble_calls.cpp exit.cpp module.cpp outcomes.cpp)
+  arguments.cpp batch.cpp ensemble_calls.cpp exit.cpp module.cpp outcomes.cpp thread_end.cpp)
+target_link_options(holdfast_python PRIVATE LINKER:--wrap=__gxx_personality_v0) # thread_end.cpp
 set_target_properties(holdfast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package})
 target_link_libraries(holdfast_python PRIVATE holdfast pybind11::headers Threads::Threads)

@@ -22,8 +22,7 @@ constexpr int kOpBits = 4;
 template <class Number>
 Number number_of(py::handle number, const char* rule) {
   py::detail::make_caster<Number> caster;
-  const auto load = [&] { return caster.load(number, std::is_floating_point_v<Number>); };
-  if (!parking_at_exit(load)) refuse(rule);
+  if (!caster.load(number, std::is_floating_point_v<Number>)) refuse(rule);
   return caster;
 }
 
@@ -43,11 +42,9 @@ bool hides_elements(py::handle data) {
   PyObject* masked = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy.ma");
   PyObject* numpy = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy");
   if (masked == nullptr || numpy == nullptr) return false;
-  const Owned mask =
-      owned([&] { return PyObject_CallMethod(masked, "getmask", "(O)", data.ptr()); });
-  const Owned count =
-      owned([&] { return PyObject_CallMethod(numpy, "count_nonzero", "(O)", mask.get()); });
-  return PyObject_IsTrue(count.get()) != 0;
+  const py::object mask = owned(PyObject_CallMethod(masked, "getmask", "(O)", data.ptr()));
+  const py::object count = owned(PyObject_CallMethod(numpy, "count_nonzero", "(O)", mask.ptr()));
+  return PyObject_IsTrue(count.ptr()) != 0;
 }
 
 py::bytes packed(Py_buffer& view) {
@@ -112,7 +109,7 @@ void Argument::view(py::handle data, const char* what) {
   if (PyObject_CheckBuffer(data.ptr()) == 0) {
     refuse(std::string(what) + " must be bytes, an array of numbers or another buffer", data);
   }
-  if (parking_at_exit([&] { return PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO); }) != 0) {
+  if (PyObject_GetBuffer(data.ptr(), &view_, PyBUF_FULL_RO) != 0) {
     const std::string reason = py::str(py::error_already_set().value());
     refuse(std::string(what) + " cannot be used as bytes (" + reason +
            "); pass an array of plain numbers");

@@ -52,9 +52,7 @@ class Argument {
     View() : Py_buffer{} {}
     View(const View&) = delete;
     ~View() { release(); }
-    void release() {
-      parking_at_exit([&] { PyBuffer_Release(this); });
-    }
+    void release() { PyBuffer_Release(this); }
   };
 
   void view(py::handle data, const char* what);

@@ -15,10 +15,10 @@ bool is_plain(py::handle source) {
 // A settle that ended Unavailable would say that its write never happened.
 bool has_settle(py::handle calls) {
   const py::int_ settle(static_cast<int>(HOLDFAST_SETTLE));
-  const Owned iterator = owned([&] { return PyObject_GetIter(calls.ptr()); });
-  while (const Owned call = owned([&] { return PyIter_Next(iterator.get()); })) {
-    if (PyTuple_Check(call.get()) && PyTuple_GET_SIZE(call.get()) > 0 &&
-        settle.equal(py::handle(PyTuple_GET_ITEM(call.get(), 0)))) {
+  const py::object iterator = owned(PyObject_GetIter(calls.ptr()));
+  while (const py::object call = owned(PyIter_Next(iterator.ptr()))) {
+    if (PyTuple_Check(call.ptr()) && PyTuple_GET_SIZE(call.ptr()) > 0 &&
+        settle.equal(py::handle(PyTuple_GET_ITEM(call.ptr(), 0)))) {
       return true;
     }
   }
@@ -29,7 +29,7 @@ bool has_settle(py::handle calls) {
 
 Batch::Batch(py::handle each, py::handle source, bool retries) {
   const bool plain = is_plain(source);
-  const size_t size = plain ? parking_at_exit([&] { return py::len(source); }) : 0;
+  const size_t size = plain ? py::len(source) : 0;
   if (size > HOLDFAST_MAX_BATCH) {
     calls.resize(HOLDFAST_MAX_BATCH + 1);  // The library refuses so many without reading them.
     return;
@@ -37,8 +37,8 @@ Batch::Batch(py::handle each, py::handle source, bool retries) {
   calls.reserve(size);
   bool may_skip = plain && !retries;
   Pace pace;
-  const Owned iterator = owned([&] { return PyObject_GetIter(each.ptr()); });
-  while (const Owned call = owned([&] { return PyIter_Next(iterator.get()); })) {
+  const py::object iterator = owned(PyObject_GetIter(each.ptr()));
+  while (const py::object call = owned(PyIter_Next(iterator.ptr()))) {
     if (pace.step() > HOLDFAST_LONGEST_CONVERSION && may_skip && !calls.empty() &&
         calls.size() < size) {
       may_skip = !each.is(source) || !has_settle(source);
@@ -49,7 +49,7 @@ Batch::Batch(py::handle each, py::handle source, bool retries) {
       }
     }
     const Argument* before = arguments.empty() ? nullptr : &arguments.back();
-    Argument& argument = arguments.emplace_back(py::handle(call.get()).cast<py::tuple>());
+    Argument& argument = arguments.emplace_back(call.cast<py::tuple>());
     if (!plain) argument.keep_value(before);
     calls.push_back(argument.call);
     if (calls.size() > HOLDFAST_MAX_BATCH) break;  // It will be refused, however long it is.

@@ -1,51 +1,25 @@
 #pragma once
 
-#include <cxxabi.h>
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <chrono>
 #include <ctime>
-#include <memory>
 
 // Sharing the interpreter's lock with the process's other threads.
 namespace holdfast::python {
-
-// At exit, Python ends a daemon thread wherever it next takes the GIL, which any Python code may
-// do. Unwinding our frames would then touch objects without the GIL, so the thread stays here
-// instead. `body` must own no Python object while such code runs.
-template <class Body>
-auto parking_at_exit(const Body& body) {
-  try {
-    return body();
-  } catch (const abi::__forced_unwind&) {
-    for (;;) pause();
-  }
-}
 
 template <class Body>
 auto without_gil(const Body& body) {
   PyThreadState* state = PyEval_SaveThread();
   const auto result = body();
-  parking_at_exit([&] { PyEval_RestoreThread(state); });
+  PyEval_RestoreThread(state);
   return result;
 }
 
-// Owns an object of the user's, whose finalizer may be Python code.
-struct Release {
-  void operator()(PyObject* object) const {
-    parking_at_exit([&] { Py_DECREF(object); });
-  }
-};
-using Owned = std::unique_ptr<PyObject, Release>;
-
-// Takes over the result of a function of Python's that may run Python code. Null only if that
-// raised nothing.
-template <class Make>
-Owned owned(const Make& make) {
-  Owned object(parking_at_exit(make));
-  if (!object && PyErr_Occurred() != nullptr) throw pybind11::error_already_set();
-  return object;
+// Takes over the result of a function of Python's. Null only if that raised nothing.
+inline pybind11::object owned(PyObject* made) {
+  if (made == nullptr && PyErr_Occurred() != nullptr) throw pybind11::error_already_set();
+  return pybind11::reinterpret_steal<pybind11::object>(made);
 }
 
 // Right to a few milliseconds, and cheap enough to read for every call of a batch.

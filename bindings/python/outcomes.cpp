@@ -68,9 +68,7 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
     message = py::str("{} ({} bytes)").format(message, result.size);
   }
   const py::object type = errors().attr(exception_name(result.status));
-  const Owned made =
-      owned([&] { return PyObject_CallFunctionObjArgs(type.ptr(), message.ptr(), nullptr); });
-  auto error = py::reinterpret_borrow<py::object>(made.get());
+  py::object error = type(message);
   if (result.status == HOLDFAST_CONFLICT) error.attr("version") = result.version;
   if (result.status == HOLDFAST_UNKNOWN) error.attr("ticket") = ticket_of(op, result.ticket);
   return error;

@@ -81,6 +81,32 @@ for call in (
     threading.Thread(target=repeat, args=(call,), daemon=True).start()
 time.sleep(0.2)
 """
+# Before Python 3.12, the collector runs the finalizer as `collect` makes its results.
+ENDS_WITH_DAEMON_IN_FINALIZER = """
+import gc, holdfast, threading, time
+store = holdfast.open()
+has_begun = threading.Event()
+
+class Garbage:
+    def __del__(self, sleep=time.sleep):
+        has_begun.set()
+        while True:
+            sleep(0.0002)
+
+def collect():
+    queue, results = store.queue(), []
+    queue.submit([holdfast.Call.get("absent")] * 20000)
+    time.sleep(0.5)
+    gc.collect()
+    garbage = Garbage()
+    garbage.cycle = garbage
+    del garbage
+    while True:
+        results.append(queue.collect())
+
+threading.Thread(target=collect, daemon=True).start()
+has_begun.wait()
+"""
 
 
 class Threads(Test):
@@ -93,4 +119,8 @@ class Threads(Test):
 
     def test_daemon_threads_in_python_code_do_not_crash_the_exit(self):
         output = run_job(sys.executable, "-c", ENDS_WITH_BUSY_DAEMONS, nodes=3)
+        self.assertNotIn("signal", output)
+
+    def test_a_daemon_thread_in_a_finalizer_does_not_crash_the_exit(self):
+        output = run_job(sys.executable, "-c", ENDS_WITH_DAEMON_IN_FINALIZER, nodes=6)
         self.assertNotIn("signal", output)
