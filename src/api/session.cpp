@@ -90,8 +90,10 @@ void Session::check_not_forked() const {
   if (forked()) throw ForkedError();
 }
 
+// The callback may take a signal, so a thread of the library's own must never ask it.
 bool Session::is_interrupted() const {
-  return interrupted_ && !CallMutex::puts_off_interruption() && interrupted_();
+  return interrupted_ && CallerState::is_callers_thread() && !CallMutex::puts_off_interruption() &&
+         interrupted_();
 }
 
 bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const {
