@@ -42,8 +42,9 @@ void declare(CLI::App& app, Arguments& given) {
                  "Run the program as so many MPI jobs, beside a rank on each node that only stores")
       ->check(count);
   app.add_flag("--respawn", given.orders.respawns, "Restart a rank that fails, on its own node");
-  app.add_flag("--requeue", given.orders.requeues,
-               "Save and requeue the job near its time limit, or when a member finds no spare");
+  app.add_flag(
+      "--requeue", given.orders.requeues,
+      "Save and requeue the job near its time limit, or when it cannot go on without a spare");
   app.add_option("--stage", given.orders.stage,
                  "A name by which to know this launch of the script again after a requeue");
   app.add_option("--lost-after", given.lost_after, "Seconds after which a silent node is replaced")

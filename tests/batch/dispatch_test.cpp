@@ -101,6 +101,25 @@ TEST_F(Dispatch, EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot) {
   EXPECT_THAT(roster.members, ElementsAre(MemberRun{1}, MemberRun{1}));
 }
 
+TEST_F(Dispatch, ADeadStoreThatLacksANodeAndASpareIsRequeuedOrFails) {
+  start();
+  roster.spares.clear();
+  evidence.nodes["d"] = NodeHealth::kSilent;
+  evidence.store = {.is_unreachable = true, .waiting = {0, 1, 2, 3, 4}};
+  evidence.may_requeue = true;
+  decide();
+  EXPECT_FALSE(roster.needs_nodes) << "rank 5 may still have data";
+  evidence.store.waiting.insert(5);
+  decide();
+  EXPECT_TRUE(roster.needs_nodes);
+  evidence.may_requeue = false;
+  decide();
+  EXPECT_EQ(roster.exit_code, std::nullopt) << "the node may return";
+  evidence.nodes["d"] = NodeHealth::kGone;
+  decide();
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
 TEST_F(Dispatch, MembersWaitForTheirStoreToLoadItsSnapshot) {
   start(2);
   evidence.store = {.is_running = true, .is_loading = true, .launch = 7};

@@ -21,6 +21,7 @@ class Dispatcher {
     for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
     if (evidence_.store.is_running && roster_.members.empty()) review_awaited();
     roster_.exit_code = exit_code();
+    if (!roster_.exit_code && roster_.members.empty()) review_dead_store();
     return std::move(lines_);
   }
 
@@ -88,6 +89,25 @@ class Dispatcher {
            std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
              return count_in(waiting, slot) == slot.ranks || has_lost_node(slot);
            });
+  }
+
+  // Without a lost node's ranks its restarts would wait until they are given up. A node that is
+  // only silent may yet return.
+  void review_dead_store() {
+    if (has_spare_to_come() || !all_others_wait()) return;
+    for (const Slot& slot : roster_.slots) {
+      if (!slot.is_lost) continue;
+      if (evidence_.may_requeue) {
+        roster_.needs_nodes = true;
+      } else if (health_of(slot.node) == NodeHealth::kGone) {
+        lines_.push_back(fmt::format(
+            "the job fails, as all ranks have died and no spare is left for {}; submit it again "
+            "with HOLDFAST_RESTORE, and with --requeue or more --spares",
+            ranks_of(slot)));
+        roster_.exit_code = 1;
+        return;
+      }
+    }
   }
 
   void review_slot(size_t index) {

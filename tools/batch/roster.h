@@ -17,7 +17,7 @@ struct Orders {
   uint32_t spares = 0;
   uint32_t members = 0;  // If not 0, the ranks only store, and `command` runs as so many MPI jobs.
   bool respawns = false;
-  bool requeues = false;  // At the time limit, or when a member finds no spare.
+  bool requeues = false;  // At the time limit, or when it cannot go on without a spare.
   core::Duration lost_after = std::chrono::seconds(30);
   core::Duration save_before = std::chrono::seconds(300);
 
@@ -72,7 +72,7 @@ struct Roster {
   std::vector<std::string> spares;
   std::vector<MemberRun> members;
   std::optional<uint32_t> exit_code;  // Of the whole launch, once it is over.
-  bool needs_nodes = false;           // A member cannot go on until the job is requeued.
+  bool needs_nodes = false;           // A member or a dead store cannot go on without a requeue.
   std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
   std::vector<std::string> evicted;  // Nodes that must end their ranks, as a spare has them now.

@@ -35,6 +35,18 @@ void SaveErrands::ask(Wish wish) {
   next_try_ = {};
 }
 
+void SaveErrands::requeue_unsaved(std::string reason) {
+  if (errand_ && is_requeueing_) return;
+  wish_ = {"", std::move(reason), true};
+  failures_ = kSavesBeforeRequeue;
+  start_requeue();
+}
+
+void SaveErrands::start_requeue() {
+  is_requeueing_ = true;
+  errand_.emplace(requeue_command(board_, job_, wish_->requeue_reason));
+}
+
 void SaveErrands::follow(bool is_store_sound) {
   if (errand_ && errand_->exit_code()) {
     const bool is_done = errand_->exit_code() == 0;
@@ -62,8 +74,7 @@ void SaveErrands::on_saved(bool is_whole, const std::string& output, bool is_sto
       wish_->requeues_unsaved && !is_store_sound && failures_ >= kSavesBeforeRequeue;
   if (!is_whole && !gives_up) return;
   if (!is_to_requeue()) return wish_.reset();
-  is_requeueing_ = true;
-  errand_.emplace(requeue_command(board_, job_, wish_->requeue_reason));
+  start_requeue();
 }
 
 // The job has run on meanwhile, so another try begins with another save.

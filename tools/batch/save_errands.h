@@ -24,7 +24,8 @@ class SaveErrands {
   SaveErrands(Noticeboard board, const Orders& orders)
       : board_(std::move(board)), job_(orders.job), series_(orders.series) {}
 
-  void ask(Wish wish);  // Takes the place of an earlier one.
+  void ask(Wish wish);                       // Takes the place of an earlier one.
+  void requeue_unsaved(std::string reason);  // The store is dead.
   void call_off() { wish_.reset(); }
   void follow(bool is_store_sound);  // Call it every round.
 
@@ -34,6 +35,7 @@ class SaveErrands {
  private:
   using Clock = std::chrono::steady_clock;
 
+  void start_requeue();
   void on_saved(bool is_whole, const std::string& output, bool is_store_sound);
   void on_requeued(bool is_granted, const std::string& output);
 

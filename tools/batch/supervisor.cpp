@@ -217,7 +217,7 @@ void Supervisor::follow_slurm() {
     query_.emplace(status_query(orders_.job));
     return;
   }
-  if (!save_at_ || now < *save_at_) {
+  if (!save_at_ || now < *save_at_ || is_between_stores_) {
     is_near_limit_ = false;
   } else if (!std::exchange(is_near_limit_, true)) {
     saves_.ask({"before the time limit", orders_.requeues ? "time is nearly up" : ""});
@@ -263,7 +263,8 @@ bool Supervisor::run_round() {
   follow_slurm();
   saves_.follow(is_store_sound_);
   const Evidence evidence = gather();
-  if (evidence.store.has_finished && !roster_.needs_nodes) saves_.call_off();
+  is_between_stores_ = evidence.store.has_finished;
+  if (is_between_stores_ && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
     board_.announce("this node reaches neither the store nor Slurm, so another must supervise");
     roster_.cut_off = own_slurm_node();
@@ -291,7 +292,9 @@ bool Supervisor::run_round() {
       notes.ask_servers_to_stop()) {
     stopped_launch_ = evidence.store.launch;
   }
-  if (roster_.needs_nodes && !needed_nodes) {
+  if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
+    saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
+  } else if (roster_.needs_nodes && !needed_nodes) {
     saves_.ask({"as a member cannot restart",
                 evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
   }

@@ -56,6 +56,7 @@ class Supervisor {
   std::optional<JobStatus> status_;
   std::optional<Clock::time_point> save_at_;  // Before the time limit.
   bool is_near_limit_ = false;
+  bool is_between_stores_ = false;  // One has finished. The next is saved if the limit is near.
   bool has_status_problem_ = false;
   bool suspects_ = false;  // Something is wrong, so Slurm is asked more often.
   bool is_store_sound_ = true;
