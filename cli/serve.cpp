@@ -33,13 +33,18 @@ struct Arguments {
 // The note reaches the ranks that share the directory, even without a council. The view reaches
 // all.
 int stop_servers(const std::string& dir) {
-  if (!tools::JobNotes(dir).ask_servers_to_stop()) {
-    throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
-  }
+  const core::Directory files(dir);
   std::unique_ptr<core::Endpoint> job;
   for (const auto deadline = Clock::now() + kTimeToConfirm; Clock::now() < deadline;
        std::this_thread::sleep_for(50ms)) {
-    if (const auto record = core::Directory(dir).read_job(); record && record->finished) return 0;
+    // While a job gathers, any record is an earlier job's. Its meeting goes once it has its own.
+    const std::optional<core::Meeting> meeting = files.read_meeting();
+    const std::optional<core::JobRecord> record = files.read_job();
+    if (meeting && meeting->failure.empty() && (!record || record->finished)) continue;
+    if (!tools::JobNotes(dir).ask_servers_to_stop()) {
+      throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+    }
+    if (record && record->finished) return 0;
     try {
       if (!job) job = core::attach({.dir = dir, .timeout = 1s});
     } catch (const core::StartError&) {
@@ -50,8 +55,8 @@ int stop_servers(const std::string& dir) {
     if (view && (view->servers_stop || view->closing)) return 0;
   }
   throw std::runtime_error(
-      "the job did not confirm the stop, so only ranks that share this directory know of it; see "
-      "`holdfast status`");
+      "the job did not confirm the stop, so only ranks that have opened the store and share this "
+      "directory know of it; see `holdfast status`");
 }
 
 core::LocalRank& rank_of(Store& store) {

@@ -11,6 +11,7 @@
 #include "directory/directory.h"
 #include "guest/attach.h"
 #include "tools/status/health_text.h"
+#include "tools/system/files.h"
 
 namespace holdfast::cli {
 namespace {
@@ -33,7 +34,7 @@ void print(const Arguments& arguments, const tools::HealthReport& health) {
     const char* before = !arguments.watch ? "" : isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "\n";
     fmt::print("{}{}", before, tools::health_text(health));
   }
-  std::fflush(stdout);
+  tools::checked(std::fflush(stdout), "cannot write the output");
 }
 
 // Empty if the job has closed. Its ranks then stop answering, which says nothing about its health.

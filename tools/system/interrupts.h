@@ -29,6 +29,11 @@ class Interrupts {
   Interrupts(std::initializer_list<int> numbers) {
     sigemptyset(&signals_);
     for (const int number : numbers) sigaddset(&signals_, number);
+    // As under nohup. A signal that is blocked is kept even if it is ignored.
+    if (struct sigaction inherited{};
+        sigaction(SIGHUP, nullptr, &inherited) == 0 && inherited.sa_handler == SIG_IGN) {
+      sigdelset(&signals_, SIGHUP);
+    }
     pthread_sigmask(SIG_BLOCK, &signals_, &previous_);
   }
   Interrupts(const Interrupts&) = delete;
