@@ -1,9 +1,18 @@
-# `holdfast sim ensemble` reports a mixed step in about 1 seed in 100
+# A restarted rank that was slow to call `latest` completed the step of the old life
 
-Rank: 1. Status: open. Tests: `cases.ensemble.simulated_steps_are_mixed`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.restarted_rank_looks_late`, `cases.ensemble.simulated_steps_are_mixed`, `recipes.SavedModel.ARestartedRankThatLooksLateDoesNotJoinThoseWhoHavePut`.
 
-**Found by** the simulator, in 3 of 300 fresh seeds and 2 of 130 others, while the ledger was being fixed. Three still fail: 3831011 and 3831051 with "step N is mixed", and 3832253 with "parts from
-both sides of a restart". The first two are of models that do not call `resume`.
+**Found by** the simulator: `holdfast sim ensemble` reported a mixed step in about 1 seed in 100. The reports were of two kinds.
 
-**Not traced.** Seed 3831011 has only one part, so the check itself must be wrong there. It takes a step for unchanged if two reads give one version, though they may be of two saves' keys. The others
-may be that too, or [bug 189](189-first-step-in-another-order.md) and its kin, or new. They count as wrong answers until that is known.
+**"Parts from both sides of a restart" was real** (seeds 3832253, 4401020, 4404048 and 4405004 were traced), in models without `resume`. A rank was restarted, joined the job, and was paused. The others put
+their parts. It then called `latest`, and put the last one.
+
+**Cause.** A late look counted as a restart only if the job's count of restarts had risen since the others' puts, and only if it was the last look of all.
+
+**Fix.** The count is taken at each writer's look, and every restarted writer is judged.
+
+**What failed.** Dropping the count, so that any restarted rank which looks late begins a life. That stops a model with no barrier whose ranks had restarted before it began, and
+`checkpoints_under_fire` failed.
+
+**"Step N is mixed" was the check's own fault** (seeds 3831011 and 3831051). It reads part 0 again after the others, to see if the step was saved anew meanwhile, and compared only versions. Each
+save has keys of its own, and the first writes to two ranges have the same version. It now compares the contents too.

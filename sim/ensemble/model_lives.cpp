@@ -137,7 +137,7 @@ class ModelLives {
   }
 
   // Returns the life that saved the latest step, or 0. Part 0 is read again last, which shows if
-  // the step was replaced meanwhile.
+  // the step was replaced meanwhile. Its version alone does not, as each save has keys of its own.
   uint64_t read_latest(Checkpoints& saved) {
     const std::optional<int64_t> step = surely([&] { return saved.latest(); });
     std::vector<Stamped> found;
@@ -145,8 +145,7 @@ class ModelLives {
       found.push_back(read_stamped(
           [&](const ArrayRead& how) { return saved.get(*step, part % parts(), how); }));
     }
-    if (!step || found.back().version == 0 || found.back().version != found.front().version)
-      return 0;
+    if (!step || found.back().version == 0 || found.back() != found.front()) return 0;
     for (const Stamped& part : found) {
       require(part.stamp == found.front().stamp, "lives", fmt::format("step {} is mixed", *step));
     }

@@ -29,6 +29,7 @@ inline void require(bool holds, std::string_view property, const std::string& de
 struct Stamped {
   uint64_t stamp = 0;
   Version version = 0;
+  bool operator==(const Stamped&) const = default;
 };
 
 inline Stamped read_stamped(absl::FunctionRef<Version(const ArrayRead&)> get) {

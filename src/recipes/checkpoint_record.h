@@ -41,7 +41,7 @@ struct NamedLife {
 // whole saves or writers makes it longer, so those need no room.
 struct CheckpointRecord {
   // The first format began with the number of parts, which is lower.
-  static constexpr uint32_t kFormat = 8195;
+  static constexpr uint32_t kFormat = 8196;
   // As a Part's `save` in `dropped`: the part has moved to another save, and stays.
   static constexpr uint64_t kMoved = 1;
 

@@ -179,16 +179,21 @@ bool PartWriters::have_met() const {
 PartWriters::Handles PartWriters::overtaken(HasDead has_dead) const {
   if (writers_.empty()) return {};
   const PartWriter& newest = writers_.back();
-  const bool is_restarted =
-      newest.owner.is_rank && newest.owner.member.incarnation != Incarnation{};
+  std::vector<const PartWriter*> restarted;
+  for (const PartWriter& writer : writers_) {
+    if (writer.owner.member.incarnation != Incarnation{}) restarted.push_back(&writer);
+  }
   bool is_restart = has_silent_look(tickets_);
   Handles earlier;
   for (const PartWriter& writer : writers_) {
     const bool is_of_ended_life = writer.look.at <= ended_looks_ && newest.look.at > ended_puts_;
     if (writer.joined >= newest.look.at && !is_of_ended_life) continue;
     earlier.push_back(writer.handle);
-    is_restart |= is_of_ended_life || has_started_again(writer, newest) ||
-                  (is_restarted && newest.restarts > writer.restarts);
+    is_restart |=
+        is_of_ended_life || has_started_again(writer, newest) ||
+        std::ranges::any_of(restarted, [&](const PartWriter* each) {
+          return writer.joined < each->look.at && writer.look.restarts < each->look.restarts;
+        });
   }
   std::ranges::sort(earlier);
   return is_restart || has_dead(earlier) ? earlier : Handles{};

@@ -45,7 +45,8 @@ struct ResumeLook {
   bool follows_another = false;  // Its process has looked before, perhaps in an earlier life.
   std::optional<StepId> base;    // Nothing if it has not called `latest`.
   std::optional<Epoch> view;     // Of a rank.
-  HOLDFAST_FIELDS(at, follows_another, base, view)
+  uint64_t restarts = 0;         // Of the job's ranks.
+  HOLDFAST_FIELDS(at, follows_another, base, view, restarts)
 };
 
 struct PartWriter {
@@ -53,8 +54,7 @@ struct PartWriter {
   ResumeLook look;
   Moment joined;  // Its first put.
   Owner owner;
-  uint64_t restarts = 0;  // Of the job's ranks, at that put.
-  uint64_t barrier = 0;   // The first of the store's that it passed between the look and that put.
+  uint64_t barrier = 0;  // The first of the store's that it passed between the look and that put.
   std::optional<GuestSeat> seat;  // At its last put, unless it has closed its store.
   Moment last_put;
   bool is_only_handle = false;  // Of its process, at its first put.
@@ -68,8 +68,8 @@ struct PartWriter {
   [[nodiscard]] bool has_read(uint32_t part) const {
     return part < read_parts.size() && read_parts[part];
   }
-  HOLDFAST_FIELDS(handle, look, joined, owner, restarts, barrier, seat, last_put, is_only_handle,
-                  has_closed, has_looked_again, has_put_after_look, has_read_back, parts)
+  HOLDFAST_FIELDS(handle, look, joined, owner, barrier, seat, last_put, is_only_handle, has_closed,
+                  has_looked_again, has_put_after_look, has_read_back, parts)
 };
 
 class PartWriters {

@@ -52,6 +52,7 @@ uint64_t Checkpoints::read_tickets() {
 void Checkpoints::note_opened(const Record& record) {
   IdleLooks& looks = client_.idle_looks();
   look_.at = record->writers.after(read_tickets());
+  if (parts_ > 1) look_.restarts = client_.crew()->restarts();
   const std::scoped_lock lock(looks.freeing());
   if (const uint64_t ticket = looks.freed(name_); ticket != 0) {
     SharedRecord<FreedLooks> freed(client_, hidden_key(name_, "freed"));
@@ -99,6 +100,7 @@ void Checkpoints::look(Record& record, StepId base) {
     };
     if (!unless_full([&] { write_marks(mark); })) write_marks(1);  // That takes no room.
     revisit_ = {{record->writers.after(read_tickets()), true, base}, mark, client_.next_barrier()};
+    revisit_->look.restarts = client_.crew()->restarts();
     read_parts_.clear();
     return;
   }
@@ -114,7 +116,9 @@ void Checkpoints::look(Record& record, StepId base) {
     if (idle_.ticket != 0) withdraw_ticket(idle_.ticket);
     idle_.ticket = look.at.tickets();
   }
-  if (client_.member()) look.view = client_.crew()->epoch();
+  const CrewPtr crew = client_.crew();
+  if (client_.member()) look.view = crew->epoch();
+  look.restarts = crew->restarts();
   idle_.count = std::min(idle_.count + 1, kMostLooksWithTicket);
   resume_as(look, client_.next_barrier());
 }
@@ -217,11 +221,7 @@ void Checkpoints::revoke_if_mixed(Record& record, int64_t step, uint32_t part) {
 }
 
 PartWriter Checkpoints::as_newcomer(const Record& record) {
-  PartWriter self{handle_,
-                  look_,
-                  record->writers.after(read_tickets()),
-                  client_.self(),
-                  client_.crew()->restarts(),
+  PartWriter self{handle_, look_, record->writers.after(read_tickets()), client_.self(),
                   next_barrier_->load()};
   if (!look_.follows_another && !has_joined_) self.read_parts = read_parts_;
   self.is_only_handle = client_.idle_looks().has_one_handle(name_);

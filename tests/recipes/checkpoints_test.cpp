@@ -52,6 +52,27 @@ TEST_F(SavedModel, ADeadWriterIsNotJoinedByOneThatLookedAfterItsPut) {
   EXPECT_EQ(reader_.latest(), 0);
 }
 
+TEST_F(SavedModel, ARestartedRankThatLooksLateDoesNotJoinThoseWhoHavePut) {
+  ModelProcess survivor(job_, 3, Member{{0}});
+  survivor.latest();
+  job_.restart({1});
+  survivor.put(1, 0, {1});
+  ModelProcess successor(job_, 3, Member{{1}, {1}});
+  ModelProcess slow(job_, 3, Member{{2}});
+  successor.put(successor.latest() + 1, 1, {2});
+  slow.put(slow.latest() + 1, 2, {2});
+  EXPECT_EQ(slow.latest(), 0);
+}
+
+TEST_F(SavedModel, ARankThatRestartedBeforeTheModelBeganMayBeASlowStarter) {
+  job_.restart({1});
+  ModelProcess early(job_, 2, Member{{0}});
+  early.put(early.latest() + 1, 0, {1});
+  ModelProcess late(job_, 2, Member{{1}, {1}});
+  late.put(late.latest() + 1, 1, {1});
+  EXPECT_EQ(reader_.latest(), 1);
+}
+
 TEST_F(SavedModel, RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier) {
   for (const bool is_in_time : {false, true}) {
     job_.table.clear();

@@ -18,6 +18,14 @@ void FakeJob::change_view(const Change& change) {
   crew = std::make_shared<Crew>(*view_);
 }
 
+void FakeJob::restart(Rank rank) {
+  ViewImage image = view_->image();
+  image.epoch = image.epoch.next();
+  ++image.ranks[rank.value].incarnation.value;
+  view_ = View::from_image(std::move(image));
+  crew = std::make_shared<Crew>(*view_);
+}
+
 void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
   std::erase_if(table, [&](const auto& entry) { return is_lost(entry.first); });
   ViewImage image = view_->image();

@@ -17,6 +17,7 @@ class FakeJob {
 
   Outcome apply(const Call& call);
   void change_view(const Change& change);
+  void restart(Rank rank);
   // Erases those keys, and gives a view that shows a reset.
   void reset(const std::function<bool(const std::string& key)>& is_lost);
   void restore();  // Starts the next job with all keys.
