@@ -146,8 +146,9 @@ std::optional<GuestSeat> SessionClient::seat() {
 }
 
 // It is asked once, as a rank that is silent may stay so.
-bool SessionClient::has_any_left(std::span<const GuestSeat> seats) {
-  if (seats.empty()) return false;
+Liveness SessionClient::liveness_of(std::span<const GuestSeat> seats) {
+  Liveness worst = Liveness::kAlive;
+  if (seats.empty()) return worst;
   std::vector<Call> calls;
   for (const auto& [gateway, name] : seats) {
     calls.push_back({.op = Op::kGuest, .argument = name, .target = gateway.rank.value});
@@ -156,11 +157,12 @@ bool SessionClient::has_any_left(std::span<const GuestSeat> seats) {
   flight.start(0, std::move(calls));
   for (size_t answered = 0; answered < seats.size();) {
     for (const auto& [index, outcome] : flight.collect(kCallDeadline)) {
-      if (outcome.status == Status::kNotFound) return true;
+      if (outcome.status == Status::kNotFound) return Liveness::kDead;
+      if (outcome.status != Status::kOk) worst = Liveness::kUnknown;
       ++answered;
     }
   }
-  return false;
+  return worst;
 }
 
 uint64_t SessionClient::random() {

@@ -25,7 +25,7 @@ class SessionClient final : public Client {
   uint64_t random() override;
   [[nodiscard]] uint64_t guest_name() const override { return guest_name_; }
   std::optional<GuestSeat> seat() override;
-  bool has_any_left(std::span<const GuestSeat> seats) override;
+  Liveness liveness_of(std::span<const GuestSeat> seats) override;
 
  private:
   CrewPtr held_crew(Epoch wanted) override;

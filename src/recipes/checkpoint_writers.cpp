@@ -175,8 +175,8 @@ bool PartWriters::have_met() const {
 }
 
 // A life's handles all look before any of them puts. A program that does not see to that has slow
-// starters, which pass unless something else points to a restart.
-PartWriters::Handles PartWriters::overtaken(HasDead has_dead) const {
+// starters, which pass if the others are known to live and nothing else points to a restart.
+PartWriters::Handles PartWriters::overtaken(LivenessOf liveness_of) const {
   if (writers_.empty()) return {};
   const PartWriter& newest = writers_.back();
   std::vector<const PartWriter*> restarted;
@@ -196,15 +196,15 @@ PartWriters::Handles PartWriters::overtaken(HasDead has_dead) const {
         });
   }
   std::ranges::sort(earlier);
-  return is_restart || has_dead(earlier) ? earlier : Handles{};
+  return is_restart || liveness_of(earlier) != Liveness::kAlive ? earlier : Handles{};
 }
 
 // If the writers up to `older` are of one life and the rest of a later one, then each of the two
 // has a handle that is not among them. The earlier life's looked before `newer`. The later life's
 // looked after that one and after `older`, and before `newer` put.
-PartWriters::Handles PartWriters::doubted(HasDead has_dead, bool has_looked_again,
+PartWriters::Handles PartWriters::doubted(LivenessOf liveness_of, bool has_looked_again,
                                           uint64_t tickets) const {
-  if (Handles earlier = overtaken(has_dead); !earlier.empty() || have_met()) return earlier;
+  if (Handles earlier = overtaken(liveness_of); !earlier.empty() || have_met()) return earlier;
   // Guests that closed their stores may stand for one of those two handles, but not for both.
   const SilentTickets silent(*this);
   const SilentTickets silent_or_closed(*this, {});

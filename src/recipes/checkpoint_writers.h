@@ -75,7 +75,7 @@ struct PartWriter {
 class PartWriters {
  public:
   using Handles = std::vector<uint64_t>;  // Sorted.
-  using HasDead = absl::FunctionRef<bool(const Handles&)>;
+  using LivenessOf = absl::FunctionRef<Liveness(const Handles&)>;
 
   [[nodiscard]] const PartWriter* find(uint64_t handle) const;
   [[nodiscard]] const PartWriter* writer_of(uint32_t part) const;
@@ -102,9 +102,10 @@ class PartWriters {
   [[nodiscard]] std::optional<Handles> in_the_way(const PartWriter& newcomer, uint32_t part) const;
   // Those that may be of an earlier life than the others. Ask once every part has a writer.
   // A writer that `has_looked_again` since its put may be its own successor.
-  [[nodiscard]] Handles doubted(HasDead has_dead, bool has_looked_again, uint64_t tickets) const;
+  [[nodiscard]] Handles doubted(LivenessOf liveness_of, bool has_looked_again,
+                                uint64_t tickets) const;
   // The same for those that had put before another looked. It may be asked at any time.
-  [[nodiscard]] Handles overtaken(HasDead has_dead) const;
+  [[nodiscard]] Handles overtaken(LivenessOf liveness_of) const;
   // The same if one may have gone back since its put, in a life that left no silent ticket. That
   // doubt ends if it goes on to put.
   [[nodiscard]] Handles awaited() const;

@@ -106,7 +106,9 @@ class Checkpoints {
   void check_bases(Record& record);
   Doubt doubt_in(const CheckpointRecord& state);
   void replace_overtaken(Record& record);
-  bool has_dead(const PartWriters& writers, const PartWriters::Handles& handles);
+  Liveness liveness_of(const PartWriters& writers, const PartWriters::Handles& handles,
+                       bool asks_down_gateways = true);
+  bool has_dead(const PartWriters& writers);
   bool has_held_look(const PartWriters& writers);
 
   Client& client_;

@@ -188,7 +188,7 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   for (uint32_t waits = 0; has_held_look(writers); client_.sleep(milliseconds(1 << waits++))) {
     if (waits == kMostWaitsOfSurvivor) return true;
   }
-  return has_dead(writers, writers.all());
+  return has_dead(writers);
 }
 
 void Checkpoints::judge_revisit(Record& record, int64_t step, uint32_t part) {
@@ -280,9 +280,9 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
   const PartWriters::Handles all = writers.all();
   if (all.size() == 1) return {};
   if (!writers.are_established()) {
-    const PartWriters::Handles doubted =
-        writers.doubted([&](const PartWriters::Handles& some) { return has_dead(writers, some); },
-                        state.has_stale_parts(), read_tickets());
+    const PartWriters::Handles doubted = writers.doubted(
+        [&](const PartWriters::Handles& some) { return liveness_of(writers, some); },
+        state.has_stale_parts(), read_tickets());
     // With no failure to explain a restart, this put fails too, so that the model is surely told.
     if (!doubted.empty()) return {writers.have_looked_in(client_.crew()->epoch()) ? all : doubted};
     const PartWriters::Handles awaited =
@@ -291,12 +291,12 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
   }
   if (writers.has_put_after_look()) {
     if (!writers.has_silent_look(read_tickets())) return {};
-    if (has_dead(writers, all)) return {all};
+    if (has_dead(writers)) return {all};
     return has_held_look(writers) ? Doubt{all, true} : Doubt{};
   }
   // The successor of a dead writer may have been given the step before this one.
-  const bool is_over = writers.are_established() && writers.has_silent_look(read_tickets()) &&
-                       has_dead(writers, all);
+  const bool is_over =
+      writers.are_established() && writers.has_silent_look(read_tickets()) && has_dead(writers);
   return is_over ? Doubt{all} : Doubt{};
 }
 
@@ -307,25 +307,31 @@ void Checkpoints::replace_overtaken(Record& record) {
     PartWriters with_self = state.writers;
     if (with_self.find(handle_) == nullptr) with_self.add(self, 0);
     const PartWriters::Handles earlier = with_self.overtaken(
-        [&](const PartWriters::Handles& some) { return has_dead(with_self, some); });
+        [&](const PartWriters::Handles& some) { return liveness_of(with_self, some); });
     if (!earlier.empty()) state.replace(earlier, client_.random());
     return !earlier.empty();
   });
 }
 
 // A guest counts as dead once its gateway is, or has lost it.
-bool Checkpoints::has_dead(const PartWriters& writers, const PartWriters::Handles& handles) {
+Liveness Checkpoints::liveness_of(const PartWriters& writers, const PartWriters::Handles& handles,
+                                  bool asks_down_gateways) {
   const CrewPtr crew = client_.crew();
   std::vector<GuestSeat> seats;
   for (const uint64_t handle : handles) {
     const PartWriter& writer = *writers.find(handle);
-    if (crew->has_died(writer.owner)) return true;
+    if (crew->has_died(writer.owner)) return Liveness::kDead;
     if (!writer.seat || writer.seat->name == client_.guest_name()) continue;
     const Owner gateway{writer.owner.job, true, writer.seat->gateway};
-    if (crew->has_died(gateway)) return true;
-    if (!crew->has_failed(gateway)) seats.push_back(*writer.seat);
+    if (crew->has_died(gateway)) return Liveness::kDead;
+    if (asks_down_gateways || !crew->has_failed(gateway)) seats.push_back(*writer.seat);
   }
-  return client_.has_any_left(seats);
+  return client_.liveness_of(seats);
+}
+
+// This may be asked at every step, so it waits for no gateway that is known to be down.
+bool Checkpoints::has_dead(const PartWriters& writers) {
+  return liveness_of(writers, writers.all(), /*asks_down_gateways=*/false) == Liveness::kDead;
 }
 
 bool Checkpoints::has_held_look(const PartWriters& writers) {

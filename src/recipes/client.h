@@ -71,8 +71,8 @@ class Client {
   // Only a guest has a name and a seat.
   [[nodiscard]] virtual uint64_t guest_name() const { return 0; }
   virtual std::optional<GuestSeat> seat() { return std::nullopt; }
-  // Whether any of their gateways says that the guest is connected no more.
-  virtual bool has_any_left(std::span<const GuestSeat> /*seats*/) { return false; }
+  // Asks their gateways whether the guests are still connected.
+  virtual Liveness liveness_of(std::span<const GuestSeat> /*seats*/) { return Liveness::kAlive; }
 
   // From a view that is no older than any answer that this client has had, nor than the view in
   // which what it has read was written. So ask after the reads that it is to be combined with.

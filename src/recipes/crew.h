@@ -23,6 +23,9 @@ struct GuestSeat {
   HOLDFAST_FIELDS(gateway, name)
 };
 
+// What is known of some processes, by the worst of them.
+enum class Liveness : uint8_t { kAlive, kUnknown, kDead };
+
 // What one view says about who still works.
 class Crew {
  public:

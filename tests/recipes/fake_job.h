@@ -64,8 +64,9 @@ class FakeProcess final : public Client {
   std::optional<GuestSeat> seat() override {
     return member_ ? std::nullopt : std::optional(GuestSeat{{{FakeJob::kRanks - 1}}, name_});
   }
-  bool has_any_left(std::span<const GuestSeat> seats) override {
-    return std::ranges::any_of(seats, [&](auto& at) { return job_.dead_guests.contains(at.name); });
+  Liveness liveness_of(std::span<const GuestSeat> seats) override {
+    const auto is_dead = [&](const GuestSeat& at) { return job_.dead_guests.contains(at.name); };
+    return std::ranges::any_of(seats, is_dead) ? Liveness::kDead : Liveness::kAlive;
   }
   void die() {
     member_ ? job_.change_view({.dead = {*member_}}) : void(job_.dead_guests.insert(name_));
