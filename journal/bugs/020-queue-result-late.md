@@ -14,6 +14,6 @@ exception is gone.
 **Test.** The case fails on e3f1ec6 and passes now.
 
 The scenario `streaming_queues`, which broke the bound only in some runs, kept it in 5 of 5. So did the three floods of `bench/overload open link=1g` that had taken up to 2.62 s:
-`op=get size=30KB times=10`, `queue=500 op=get size=1MB times=10` and `size=16MiB times=2`. The run of a returning chassis on full links was not repeated.
+`op=get size=30KB times=10`, `queue=500 op=get size=1MB times=10` and `size=16MiB times=2`. So did `bench/bad_links.py chassis-returns`, in 6 of 6.
 
 **Cost.** A large submit behind an uncollected result has less time to find room, so more of its calls can end `Unavailable`.
