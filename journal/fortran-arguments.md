@@ -31,5 +31,5 @@ The first two were built into `put`, for matrices, and called from a program und
 | Refusing matrices that might be a transposed part | That is every matrix of a complex or derived type |
 
 The last three would end the wrong answer, each by breaking programs that are ordinary and right. What they would catch is a component that is transposed twice,
-or in a program whose matrix always has one cell; at any other size it is refused. The stored value is then longer than the caller's, so `get_into` or `get_array` of the same shape fails.
+or whose matrix is one cell, or one row with a stride past its end. Among 70 more expressions in `put` and `put_array`, both compilers stored no other wrongly. The stored value is then longer than the caller's, so `get_into` or `get_array` of the same shape fails.
 We kept the interface.
