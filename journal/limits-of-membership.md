@@ -7,7 +7,7 @@
 | Small or lopsided jobs need `recover` | No fix is possible |
 | After ranks leave, a write needs fewer nodes | No fix is possible |
 | An error exit can leave a range with one copy | A choice. It could be changed |
-| A node that dies during `open` fails the start | **Open.** A fix for part of it is possible, and is not built |
+| A node that dies during `open` fails the start | Partly fixed: [bug 425](bugs/425-death-during-open.md) |
 
 ## A random 5%
 
@@ -46,8 +46,4 @@ No write has been acknowledged yet, so only the start is lost.
 |---|---|
 | Before its ranks register | Nothing tells it from a slow one, and its site is unknown. The job can only wait for those ranks to be started elsewhere, as it does |
 | With rank 0, or inside MPI's all-gather | Nobody else knows who has arrived, or the communicator is broken. The launcher must start again |
-| After its ranks have registered | The job could launch without them, as if they had died just after `open` |
-
-The last was designed and not built. After the last network has failed, rank 0 would wait for every rank to register again, which tells a dead node
-from one behind a firewall. If those that do hold most seats, span the floor and hold a copy of every range, it would send a roster that names the absent,
-under a new launch ID, down a tree without them. Ranks would also have to give up on a silent collector.
+| After its ranks have registered | The job launches without them: [bug 425](bugs/425-death-during-open.md) |

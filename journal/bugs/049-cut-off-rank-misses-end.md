@@ -17,6 +17,8 @@ both safe and live.
 | Go after a long time of refusals | The loss above. No timeout may cost a last copy |
 | Have rank 0 stay until the absent have heard | A node that is off for good would then hang rank 0 instead |
 | Leave a process behind at the rendezvous | The batch system ends it, or waits for it |
+| Go if another holder of each range is bound to stay | That holder then hangs instead, and a rank with an old view cannot know who holds its ranges now |
+| Tell a firewall's reset from a kernel's | `reject with tcp reset` sends the same packet |
 | Take a later launch at the rendezvous as proof | Safe, but it helps only if the job is run again. Not built |
 
 No data is at stake: the job has ended.

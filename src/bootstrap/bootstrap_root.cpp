@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "bootstrap/absent_ranks.h"
 #include "bootstrap/collector.h"
 #include "bootstrap/node_names.h"
 #include "directory/restart_notes.h"
+#include "membership/view/announcements.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
 
@@ -103,6 +105,8 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
         Progress::Stage::kTaken, {}, {here ? local.ip : address.ip, address.port}, held.process};
   }
   if (held.process == 0) ++arrived_;
+  has_newcomer_ = has_newcomer_ || held.process != registration.process;
+  unheard_.erase(registration.rank);
   held = std::move(registration);
   machines_[held.rank.value] = std::move(held.machine);
   if (job.id.empty()) job = held.batch_job;
@@ -251,8 +255,11 @@ Outset BootstrapRoot::choose_outset() {
   }
 }
 
-// Leaves every rank ready to run on the best network that connects them all.
-void BootstrapRoot::prepare_on_a_network(const Outset& outset) {
+// Leaves the ranks ready to run on the best network that connects them all, or says why none does.
+std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& outset,
+                                                               uint64_t launch_id,
+                                                               const std::vector<Rank>& absent) {
+  has_newcomer_ = false;
   std::vector<Site> sites;
   std::vector<uint64_t> budgets;
   for (const Registration& rank : ranks_) {
@@ -268,10 +275,10 @@ void BootstrapRoot::prepare_on_a_network(const Outset& outset) {
   for (const MachineFacts& machine : machines_) kernels.push_back(kernel_of(machine.kernel));
   std::vector<Network> all = networks();
   const std::vector<Network*> order = trial_order(all);
-  Trial trial{start_.process};
+  Trial trial{launch_id};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    Roster roster{{}, network->addresses, budgets, kernels, outset};
+    Roster roster{{}, network->addresses, budgets, kernels, outset, absent};
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);
     } catch (const std::invalid_argument& error) {
@@ -285,23 +292,57 @@ void BootstrapRoot::prepare_on_a_network(const Outset& outset) {
         config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
                                 describe_faults({all.data(), network})));
       }
-      return;
+      return std::nullopt;
     }
     if (progress.stage == Progress::Stage::kFailed) fail(std::move(progress.reason));
     network->fault = std::move(progress.reason);
     if (start_.expired()) break;
   }
-  fail(fmt::format(
+  return fmt::format(
       "no network connects all ranks: not {}; if they all still run, set HOLDFAST_ADDRESS to an "
       "interface that all nodes share, and HOLDFAST_PORTS to ports that no firewall blocks",
-      describe_faults(all)));
+      describe_faults(all));
+}
+
+// A rank behind a firewall cannot be dialed, but registers again. One that is still passing a
+// roster on does not register, but can be dialed.
+std::vector<Rank> BootstrapRoot::find_absent() {
+  for (Rank rank{1}; rank.value < config_.size; rank = rank.next()) unheard_.insert(rank);
+  start_.wait([&] { return unheard_.empty(); }, kAnswerTimeout + start_.poll_interval());
+  std::vector<Rank> absent = unreachable_among(start_, meeting_.secret, ranks_,
+                                               std::vector(unheard_.begin(), unheard_.end()));
+  std::erase_if(absent, [&](Rank rank) { return !unheard_.contains(rank); });
+  return absent;
+}
+
+void BootstrapRoot::prepare(const Outset& outset) {
+  std::vector<Rank> absent;
+  // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
+  // must join as a restart.
+  for (uint64_t launch_id = start_.process;; launch_id = random_number() | 1) {
+    const std::optional<std::string> fault = prepare_on_a_network(outset, launch_id, absent);
+    if (!fault) break;
+    if (!tree_ || start_.expired()) fail(*fault);
+    const std::vector<Rank> before = std::exchange(absent, find_absent());
+    check_meeting_is_ours();
+    if (!meeting_.failure.empty()) fail(meeting_.failure);
+    if (!can_start_without(*tree_->view(), absent)) {
+      fail(
+          fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
+                      describe_ranks(tree_->view()->layout(), absent)));
+    }
+    if (absent == before && !has_newcomer_) fail(*fault);
+  }
+  if (absent.empty() || !config_.log) return;
+  config_.log(fmt::format("the job starts without {}, which arrived and then died or lost touch",
+                          describe_ranks(tree_->view()->layout(), absent)));
 }
 
 ViewPtr BootstrapRoot::launch(IsOver is_over) {
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
   const Outset outset = choose_outset();
-  prepare_on_a_network(outset);
+  prepare(outset);
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
   JobRecord record = record_of(tree_->secret(), *tree_->view());

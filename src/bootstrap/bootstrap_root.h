@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "bootstrap/launch_tree.h"
 #include "bootstrap/network.h"
 
@@ -33,7 +35,10 @@ class BootstrapRoot {
   [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
   [[nodiscard]] std::optional<DeadJob> dead_job() const;
   Outset choose_outset();
-  void prepare_on_a_network(const Outset& outset);
+  std::optional<std::string> prepare_on_a_network(const Outset& outset, uint64_t launch_id,
+                                                  const std::vector<Rank>& absent);
+  std::vector<Rank> find_absent();
+  void prepare(const Outset& outset);
   ViewPtr launch(IsOver is_over);
   [[noreturn]] void fail(std::string reason);
 
@@ -43,7 +48,9 @@ class BootstrapRoot {
   std::vector<Registration> ranks_;     // Each has a process once it has arrived.
   std::vector<MachineFacts> machines_;  // Moved out of ranks_.
   uint32_t arrived_ = 1;
-  Address reached_at_;  // Where the first rank from another host found this one.
+  std::set<Rank> unheard_;     // Since find_absent began.
+  bool has_newcomer_ = false;  // A process has arrived since the last roster was made.
+  Address reached_at_;         // Where the first rank from another host found this one.
   std::optional<LaunchTree> tree_;
 };
 

@@ -32,6 +32,7 @@ std::string LaunchTree::build_view() {
   if (!roster || roster->sites.size() != config.size || roster->addresses.size() != config.size) {
     return "the ranks run different versions of Holdfast; use the same one on every node";
   }
+  absent_ = std::move(roster->absent);
   Outset& outset = roster->outset;
   outset.plan.lineage.launch = launch_of(secret()).value;
   try {
@@ -45,19 +46,24 @@ std::string LaunchTree::build_view() {
   return {};
 }
 
+void LaunchTree::adopt_children_of(Rank parent) {
+  const uint64_t first = parent.value * kFanOut + 1;
+  for (uint64_t next = first; next < first + kFanOut && next < start_.config.size; ++next) {
+    const Rank rank{static_cast<uint32_t>(next)};
+    is_absent(rank) ? adopt_children_of(rank) : children_.push_back({.member = {rank, {}}});
+  }
+}
+
 Progress LaunchTree::prepare() {
   if (std::string failure = build_view(); !failure.empty()) {
     return {Progress::Stage::kFailed, std::move(failure)};
   }
   const Rank self{start_.config.rank};
-  const uint64_t first = self.value * kFanOut + 1;
-  for (uint64_t rank = first; rank < first + kFanOut && rank < start_.config.size; ++rank) {
-    children_.push_back({.member = {{static_cast<uint32_t>(rank)}, {}}});
-  }
+  adopt_children_of(self);
   // Each host also dials other hosts, as in a small job all of the tree's parents are on one host.
   std::optional<ReachCheck> check;
   if (is_first_on_host()) {
-    check.emplace(start_, meeting_, *view_, view_->state(self).address);
+    check.emplace(start_, meeting_, *view_, view_->state(self).address, absent_);
   }
   const auto has_news = [](const Child& child) {
     return !child.ready && child.channel && child.channel->has_news();
@@ -80,6 +86,7 @@ Progress LaunchTree::prepare() {
 bool LaunchTree::is_first_on_host() const {
   const Rank self{start_.config.rank};
   for (Rank rank; rank < self; rank = rank.next()) {
+    if (is_absent(rank)) continue;
     if (view_->state(rank).address.ip == view_->state(self).address.ip) return false;
   }
   return true;

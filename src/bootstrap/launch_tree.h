@@ -29,6 +29,10 @@ class LaunchTree {
   };
 
   std::string build_view();
+  void adopt_children_of(Rank parent);
+  [[nodiscard]] bool is_absent(Rank rank) const {
+    return std::ranges::binary_search(absent_, rank);
+  }
   [[nodiscard]] bool is_first_on_host() const;
   std::optional<Progress> poll_child(Child& child);
   [[nodiscard]] bool has_waited(Duration length) const;
@@ -40,6 +44,7 @@ class LaunchTree {
   EncodedRoster roster_;
   Time began_;
   ViewPtr view_;
+  std::vector<Rank> absent_;
   std::vector<Child> children_;
 };
 

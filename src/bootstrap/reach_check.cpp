@@ -12,7 +12,7 @@ constexpr size_t kMaxCheckedHosts = 16;
 }  // namespace
 
 ReachCheck::ReachCheck(StartContext& start, const Secret& secret, const View& view,
-                       const Address& own)
+                       const Address& own, std::span<const Rank> absent)
     : start_(start), secret_(secret) {
   // Counting on from this rank gives each host other targets.
   const uint32_t size = view.layout().size();
@@ -20,6 +20,7 @@ ReachCheck::ReachCheck(StartContext& start, const Secret& secret, const View& vi
   std::vector<Rank> hosts;
   for (uint32_t step = 1; step < size; ++step) {
     const Rank rank{(start.config.rank + step) % size};
+    if (std::ranges::binary_search(absent, rank)) continue;
     if (view.is_up(rank) && seen.insert(view.state(rank).address.ip).second) hosts.push_back(rank);
   }
   const size_t count = std::min(hosts.size(), kMaxCheckedHosts);

@@ -8,7 +8,8 @@ namespace holdfast::core {
 // to 16 that are spread over it in a large one. Their kernels answer, so a busy rank passes.
 class ReachCheck {
  public:
-  ReachCheck(StartContext& start, const Secret& secret, const View& view, const Address& own);
+  ReachCheck(StartContext& start, const Secret& secret, const View& view, const Address& own,
+             std::span<const Rank> absent = {});
 
   // Dials the ranks that have not answered, unless a dial is under way.
   void dial();

@@ -57,7 +57,7 @@ struct Registration {
 
 // One try to launch the job, on one network.
 struct Trial {
-  uint64_t leader = 0;  // Rank 0's process.
+  uint64_t leader = 0;  // The launch's ID: rank 0's process, or another if it begins again.
   uint32_t number = 0;
   bool last = true;  // There is no other network to fall back on.
   bool operator==(const Trial&) const = default;
@@ -118,7 +118,8 @@ struct Roster {
   std::vector<uint64_t> budgets;
   std::vector<Kernel> kernels;
   Outset outset;
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset)
+  std::vector<Rank> absent;  // Sorted. They have died since they registered, and get no roster.
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

@@ -85,6 +85,27 @@ TEST_F(Networks, WithNoneThatConnectsAllEveryRankSaysWhy) {
                          HasSubstr("eth0 (10.9.0.1), as rank 1"))));
 }
 
+TEST_F(Networks, ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart) {
+  const TestJob six(6);
+  std::atomic<bool> dies = false;
+  std::vector<Opened> opening = start(six, {0, 1, 2, 3});
+  Opened doomed = start(
+      six, 5, 5, [&](RankConfig& config) { config.interrupted = [&] { return dies.load(); }; });
+  std::this_thread::sleep_for(2s);
+  dies = true;
+  EXPECT_THAT(error_of(std::move(doomed)), HasSubstr("interrupted"));
+  on_host_in_a_second(kHosts, "link set eth0h3 nomaster");
+  opening.push_back(start(six, 4, 4));
+  Opened cut_off = std::move(opening[3]);
+  opening.erase(opening.begin() + 3);
+  ranks = opened(std::move(opening));
+  EXPECT_THAT(log(), HasSubstr("the job starts without node host3, node host5"));
+  on_switches("link set eth0h3 master eth0");
+  ranks.push_back(cut_off.get());
+  EXPECT_TRUE(ranks.back()->rejoined());
+  EXPECT_TRUE(stores(*ranks.back(), "key", "value"));
+}
+
 TEST_F(Networks, OneRanksSettingChoosesForAll) {
   add_fabric({0, 1, 2, 3});
   EXPECT_THAT(launch(with_addresses({"", "", "eth0", ""})), Each(StartsWith("10.9.0.")));

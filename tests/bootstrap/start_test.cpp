@@ -116,6 +116,35 @@ TEST(Start, ARankThatDiesWhileWaitingCanBeStartedAgain) {
   expect_working(ranks);
 }
 
+// Returns once that rank has registered with rank 0, and died.
+Opened start_zero_and_lose(const TestJob& job, uint32_t rank) {
+  Child doomed(job.config(rank));
+  Opened zero = job.start(0);
+  std::this_thread::sleep_for(2s);
+  doomed.kill();
+  return zero;
+}
+
+TEST(Start, GoesOnWithoutAParentThatHasDiedWhileWaiting) {
+  const TestJob job(20);
+  Opened zero = start_zero_and_lose(job, 1);
+  Ranks ranks = job.open(nullptr, 2);
+  ranks[0] = zero.get();
+  ranks.erase(ranks.begin() + 1);
+  expect_working(ranks);
+  const auto restart = job.start(1).get();
+  EXPECT_TRUE(restart->rejoined());
+  EXPECT_EQ(fetch(*restart, "key"), "value");
+}
+
+TEST(Start, FailsIfTooFewAreLeftToStoreAnything) {
+  const TestJob job(3);
+  Opened zero = start_zero_and_lose(job, 1);
+  Opened last = job.start(2);
+  EXPECT_THAT(error_of(std::move(zero)), HasSubstr("too few ranks are left"));
+  EXPECT_THAT(error_of(std::move(last)), HasSubstr("too few ranks are left"));
+}
+
 TEST(Start, EveryRankNamesThoseThatNeverArrived) {
   const TestJob job(7);
   std::vector<Opened> opening;

@@ -1,7 +1,5 @@
 """One of six nodes dies while the ranks wait in `open`, and the whole start fails."""
 
-# Expected to fail: bug 425.
-
 import time
 
 from common import run
