@@ -117,3 +117,13 @@ The check now also accepts a value and version that stood uncommitted in a survi
 
 In 340002510 two drains of a job of five nodes were granted 2 s after the healing, while the check waited for its second strike. It then killed two of the three nodes that were left, and demanded the council of five.
 It now restarts the drained ranks first.
+
+## At 4d7ed89
+
+200,000 fresh seeds from 510000001 lost no write. Thirty failed the checks of overload (bug 116), and three failed otherwise:
+
+| Seed | What failed |
+|---|---|
+| 510047353 | The check of old values, as [above](#a-write-that-both-sides-decided) |
+| 510168825 | A range did not serve for 30 s: [bug 490](bugs/490-full-queue-repeats-pieces.md) |
+| 510183142 | The audit's. It read through a rank that was leaving, and that rank exited. It now asks another in that case |

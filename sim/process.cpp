@@ -189,7 +189,9 @@ void Process::receive(Packet& packet) {
 
 void Process::on_link_lost(Member peer, LinkLoss loss) {
   cluster_.note(*this, fmt::format("link to {}.{} {}", peer.rank.value, peer.incarnation.value,
-                                   loss == LinkLoss::kBroken ? "broken" : "refused"));
+                                   loss == LinkLoss::kRefused  ? "refused"
+                                   : loss == LinkLoss::kBroken ? "broken"
+                                                               : "full"));
   peer_->link_lost(peer, loss);
 }
 

@@ -294,21 +294,26 @@ void Aftermath::demand_settled() {
   });
 }
 
+void Aftermath::audit_key(const std::string& key, const std::shared_ptr<size_t>& left) {
+  const bool lost = is_lost(cluster_.layout().range_of(key));
+  Process& reader = any_survivor();
+  const Answer answer = [=, this, &reader](std::optional<Outcome> outcome) {
+    // Where a rank cannot leave, the audit begins while others still may.
+    if (!outcome && reader.dead() && reader.finished()) return audit_key(key, left);
+    --*left;
+    if (outcome && (outcome->status == Status::kUnavailable) == lost && outcome->is_lost == lost)
+      return;
+    throw Violation("audit",
+                    fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
+                                outcome ? describe(*outcome) : "no answer"));
+  };
+  clients_.call(reader, {.op = Op::kGet, .key = key}, answer, true);
+}
+
 void Aftermath::audit(const std::vector<std::string>& keys) {
   cluster_.announce("audit");
   auto left = std::make_shared<size_t>(keys.size());
-  for (const std::string& key : keys) {
-    const bool lost = is_lost(cluster_.layout().range_of(key));
-    const Answer answer = [=](std::optional<Outcome> outcome) {
-      --*left;
-      if (outcome && (outcome->status == Status::kUnavailable) == lost && outcome->is_lost == lost)
-        return;
-      throw Violation("audit",
-                      fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
-                                  outcome ? describe(*outcome) : "no answer"));
-    };
-    clients_.call(any_survivor(), {.op = Op::kGet, .key = key}, answer, true);
-  }
+  for (const std::string& key : keys) audit_key(key, left);
   demand("deadline", kPromisedRecovery, [&]() -> std::string {
     return *left + clients_.in_flight() == 0 ? "" : "a call is still unanswered";
   });

@@ -42,6 +42,7 @@ class Aftermath {
 
  private:
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
+  void audit_key(const std::string& key, const std::shared_ptr<size_t>& left);
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});

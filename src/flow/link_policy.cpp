@@ -51,7 +51,7 @@ std::vector<LinkId> LinkPolicy::sorted_ids() const {
 }
 
 void LinkPolicy::report(LinkId id, LinkLoss loss) {
-  if (loss == LinkLoss::kBroken) last_break_ = now_;
+  if (loss != LinkLoss::kRefused) last_break_ = now_;
   on_loss_(id.peer, loss);
 }
 
@@ -80,7 +80,9 @@ void LinkPolicy::run_timers() {
 
 void LinkPolicy::on_timer(LinkId id, Link& link) {
   set_timer(id, link, kNever);
-  if (std::exchange(link.overflowed, false)) report(id, LinkLoss::kBroken);
+  if (std::exchange(link.overflowed, false)) {
+    report(id, id.lane == Lane::kSmall ? LinkLoss::kSmallQueueFull : LinkLoss::kBroken);
+  }
   if (link.current) return;
   if (link.waiting && now_ >= link.waiting->expires()) {
     // Otherwise a rank that was cut off would make, on its return, every dial that it ever wanted.

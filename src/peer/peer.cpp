@@ -70,8 +70,11 @@ class Peer::Parts final : private RouterHost {
   void link_lost(Member peer, LinkLoss loss) {
     if (context.view->is_current(peer)) router.on_link_lost(peer.rank);
     membership.on_link_lost(peer, loss);
-    sender.on_link_lost(peer);
-    receiver.on_link_lost(peer);
+    // A full queue is reported again and again, and each time the same pieces would queue up anew.
+    if (loss != LinkLoss::kSmallQueueFull) {
+      sender.on_link_lost(peer);
+      receiver.on_link_lost(peer);
+    }
     ranges.on_link_lost(peer);
     relay_.on_link_lost(peer);
     replier.on_link_lost(peer);

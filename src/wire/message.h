@@ -25,8 +25,9 @@ struct Envelope {
 enum class Lane : uint8_t { kSmall, kBulk, kLast = kBulk };
 
 enum class LinkLoss : uint8_t {
-  kBroken,   // An open connection ended, or messages were dropped from a full queue.
-  kRefused,  // Nothing listens at the member's address, or another process does.
+  kBroken,          // An open connection ended, or the bulk lane's queue was full.
+  kSmallQueueFull,  // Small messages were dropped. The bulk lane has lost nothing.
+  kRefused,         // Nothing listens at the member's address, or another process does.
 };
 
 enum class LinkState : uint8_t {

@@ -218,7 +218,7 @@ TEST_F(Policy, AFullQueueDropsMessagesAndReportsThatOnceAfterwards) {
   send(1, 3);
   EXPECT_THAT(losses, IsEmpty());
   pass({});
-  EXPECT_THAT(losses, ElementsAre(LinkLoss::kBroken));
+  EXPECT_THAT(losses, ElementsAre(LinkLoss::kSmallQueueFull));
   EXPECT_THAT(stream.sent, ElementsAre(0, 1));
 }
 
@@ -240,7 +240,7 @@ TEST_F(Policy, TheQueueForADialIsBoundedInMemory) {
   short_of_memory = true;
   for (size_t count = 0; count < LinkPolicy::kCriticalQueueBytes / 8; ++count) send(1, 0);
   pass({});
-  EXPECT_THAT(losses, ElementsAre(LinkLoss::kBroken));
+  EXPECT_THAT(losses, ElementsAre(LinkLoss::kSmallQueueFull));
   policy->on_opened(streams[0].link);
   const size_t held = streams[0].sent.size() * sizeof(Envelope);
   EXPECT_GE(held, LinkPolicy::kCriticalQueueBytes);

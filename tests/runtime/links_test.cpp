@@ -308,7 +308,7 @@ TEST_F(LinkPair, APeerThatStopsReadingFillsABoundedQueue) {
     a.send(b, 1, value);
   }
   ASSERT_TRUE(core::run({&a}, [&] { return !a.losses.empty(); }));
-  EXPECT_THAT(a.losses, Each(LinkLoss::kBroken));
+  EXPECT_THAT(a.losses, Each(LinkLoss::kSmallQueueFull));
   ASSERT_TRUE(run([&] {
     a.send(b, 2);
     return at_b.back() == 2;

@@ -59,6 +59,20 @@ TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {
   }
 }
 
+TEST(Transfer, DroppedSmallMessagesCostNoPieces) {
+  Script job(slow_job(1));
+  const Script::Pending put = job.start(job.client(), Op::kPut, block_of(size_t{16} << 20));
+  auto& primary = const_cast<Peer&>(job.cluster.process(job.primary()).peer());
+  for (int reports = 0; reports < 10; ++reports) {
+    job.pass(10ms);
+    for (const Rank other : {job.client(), job.holder(1), job.holder(3)}) {
+      primary.link_lost({other}, LinkLoss::kSmallQueueFull);
+    }
+  }
+  ASSERT_EQ(job.finish(put).status, Status::kOk);
+  EXPECT_EQ(job.count("pieces_pulled_again"), 0);
+}
+
 // The primary offers the value again, after the first follower has let go of it.
 TEST(Transfer, ASlowFollowerDoesNotBeginItsBlockASecondTime) {
   Script job(slow_job(1));

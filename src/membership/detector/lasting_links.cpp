@@ -53,7 +53,7 @@ void LastingLinks::on_link_lost(Member peer, LinkLoss loss) {
   const auto dial = std::ranges::find(dials_, peer, &Dial::peer);
   if (dial == dials_.end()) return;
   // The other end had dropped that connection, and the probe has found it out.
-  if (dial->was_open && loss == LinkLoss::kBroken) left_.push_back(peer.rank);
+  if (dial->was_open && loss != LinkLoss::kRefused) left_.push_back(peer.rank);
   dials_.erase(dial);
 }
 
