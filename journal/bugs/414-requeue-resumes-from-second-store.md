@@ -8,4 +8,4 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_resumes_from_second_stor
 
 **Fix.** It does so only for a run in which no store left a note.
 
-**Cost.** The scratch store still saves in that series, so a later batch job that names the series in `HOLDFAST_RESTORE` gets whichever store saved last.
+**Cost.** None. [Bug 466](466-scratch-store-saves-in-jobs-series.md) keeps the scratch store out of that series.

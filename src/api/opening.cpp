@@ -7,6 +7,7 @@
 
 #include "api/failure.h"
 #include "api/outset.h"
+#include "api/process_exit.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
@@ -48,11 +49,19 @@ void share_verdict(const holdfast_options& options, char valid) {
   }
 }
 
+std::vector<OpenStore> open_stores() {
+  std::vector<OpenStore> stores;
+  for_each_session([&](const Session& session) {
+    if (!session.closing()) stores.push_back(session.place());
+  });
+  return stores;
+}
+
 RankOptions agreed_options(const holdfast_options& given) {
   RankOptions options;
   try {
     refuse_misspelt_settings(given, environ);
-    options = rank_options(given, process_environment);
+    options = rank_options(given, process_environment, open_stores());
     retry_for_of(given, process_environment);
   } catch (const std::invalid_argument&) {
     share_verdict(given, 0);
@@ -127,6 +136,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
     }
   }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
+  session->set_place(options.itself);
   writer->start(session->endpoint());
   session->start_tidying();
   if (plan.series.saves_itself()) session->start_saving(plan, config.log);

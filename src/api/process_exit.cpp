@@ -30,13 +30,6 @@ ThreadSlot<const InsideLibrary>& innermost_call() {
   return slot;
 }
 
-void for_each_session(absl::FunctionRef<void(Session&)> visit) {
-  for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
-    const std::shared_ptr<Session> session = opened->session.lock();
-    if (session && !session->forked()) visit(*session);
-  }
-}
-
 // A signal handler that exits never returns to the call that it has interrupted.
 void abandon_interrupted_call() {
   for_each_session([](Session& session) {
@@ -109,6 +102,13 @@ bool exits_with_unknown_status() {
 }
 
 }  // namespace
+
+void for_each_session(absl::FunctionRef<void(Session&)> visit) {
+  for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
+    const std::shared_ptr<Session> session = opened->session.lock();
+    if (session && !session->forked()) visit(*session);
+  }
+}
 
 void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   auto* opened = new Opened{session, last_opened};

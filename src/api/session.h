@@ -16,6 +16,7 @@
 #include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
+#include "config/options.h"
 #include "holdfast/holdfast.h"
 #include "rank/rank.h"
 #include "runtime/background_tasks.h"
@@ -71,6 +72,8 @@ class Session {
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
   // Before any call.
   void set_call_options(const CallOptions& options) { call_options_ = options; }
+  [[nodiscard]] const OpenStore& place() const { return place_; }
+  void set_place(OpenStore place) { place_ = std::move(place); }  // Likewise.
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] ViewPtr fetch_view();
@@ -121,6 +124,7 @@ class Session {
   int process_;
   WayOut way_out_{*endpoint_, local_ == nullptr};
   CallOptions call_options_;
+  OpenStore place_;
   SessionClient client_{*this};
 
   std::atomic<bool> closing_ = false;

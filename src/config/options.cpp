@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/user_input.h"
@@ -121,6 +122,60 @@ std::function<bool()> interrupted_of(const holdfast_options& options) {
   return [options] { return options.interrupted(options.context) != 0; };
 }
 
+bool is_elsewhere(const OpenStore& other, const std::string& dir) {
+  std::error_code ignored;
+  return other.dir != dir && !std::filesystem::equivalent(other.dir, dir, ignored);
+}
+
+// Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
+void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
+                         const std::string& jobs_series) {
+  const auto is_jobs = [&](const std::string& path) {
+    std::error_code ignored;
+    const std::filesystem::path full = std::filesystem::absolute(path, ignored);
+    return !path.empty() &&
+           (path == sources.variable(kLaunchResumeVariable).text ||
+            full == sources.variable(kLaunchSeriesVariable).text || full == jobs_series);
+  };
+  read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
+  if (read.leaves_series_to_job) {
+    read.series = {};
+    read.config.restarts.reset();  // It has nothing to resume from when the job does.
+  }
+  const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
+  if (is_inherited && is_jobs(read.restore)) read.restore.clear();
+}
+
+// A series has one store at a time, or each would resume from what the other has saved.
+void choose_series(RankOptions& read, const holdfast_options& options, const Sources& sources,
+                   std::span<const OpenStore> others) {
+  std::error_code ignored;
+  const std::string dir = std::filesystem::absolute(read.config.dir, ignored);
+  const auto jobs = std::ranges::find_if(
+      others, [&](const OpenStore& other) { return other.is_jobs && is_elsewhere(other, dir); });
+  const Setting series = sources.variable(kLaunchSeriesVariable);
+  const Setting resume = sources.variable(kLaunchResumeVariable);
+  const bool is_jobs = jobs == others.end() && is_launchers_store(read.config.dir, sources);
+  if (jobs != others.end()) {
+    leave_series_to_job(read, options, sources, jobs->series);
+  } else if (series.given() && is_private_store(read.config, sources)) {
+    leave_series_to_job(read, options, sources, "");
+  } else if (is_jobs && (series.given() || resume.given())) {
+    if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
+    read.launch_resume = resume.text;
+    read.launch_notes = sources.variable(kLaunchNotesVariable).text;
+  }
+  read.itself = {dir, read.series.saves_itself() ? read.series.directory : "", is_jobs};
+  for (const OpenStore& other : others) {
+    if (other.series.empty() || other.series != read.itself.series || !is_elsewhere(other, dir))
+      continue;
+    throw std::invalid_argument(
+        fmt::format("the store in {:?} is open and saves in {:?} already; give each store its own "
+                    "HOLDFAST_SNAPSHOT_DIR, or open the job's store first, in HOLDFAST_DIR",
+                    other.dir, other.series));
+  }
+}
+
 }  // namespace
 
 AllGather all_gather_of(const holdfast_options& options) {
@@ -132,7 +187,8 @@ AllGather all_gather_of(const holdfast_options& options) {
   };
 }
 
-RankOptions rank_options(const holdfast_options& options, const Environment& environment) {
+RankOptions rank_options(const holdfast_options& options, const Environment& environment,
+                         std::span<const OpenStore> others) {
   const Sources sources(environment);
   const Launcher* launcher = find_launcher(environment);
   RankConfig config;
@@ -160,24 +216,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
                    sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
                    series_options(environment), read_system_job(sources)};
   read.earlier_launch = sources.variable(kEarlierLaunchVariable).text;
-  const Setting series = sources.variable(kLaunchSeriesVariable);
-  const Setting resume = sources.variable(kLaunchResumeVariable);
-  if ((series.given() || resume.given()) && is_launchers_store(read.config.dir, sources)) {
-    if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
-    read.launch_resume = resume.text;
-    read.launch_notes = sources.variable(kLaunchNotesVariable).text;
-  }
-  // The job would resume from what a private store saved in its series.
-  if (series.given() && is_private_store(read.config, sources)) {
-    const auto is_jobs = [&](const std::string& path) {
-      std::error_code ignored;
-      return path == resume.text || std::filesystem::absolute(path, ignored) == series.text;
-    };
-    read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
-    if (read.leaves_series_to_job) read.series = {};
-    const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
-    if (is_inherited && is_jobs(read.restore)) read.restore.clear();
-  }
+  choose_series(read, options, sources, others);
   return read;
 }
 

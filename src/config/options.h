@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "bootstrap/rank_config.h"
@@ -11,6 +12,13 @@
 // std::invalid_argument, and name the setting, its limit and what to do.
 namespace holdfast::core {
 
+// A store that the process has open.
+struct OpenStore {
+  std::string dir;
+  std::string series;    // Empty unless it saves itself.
+  bool is_jobs = false;  // It was opened in HOLDFAST_DIR.
+};
+
 struct RankOptions {
   RankConfig config;
   std::string restore;  // Empty if there is no snapshot to load.
@@ -20,6 +28,7 @@ struct RankOptions {
   std::string launch_notes;
   std::string launch_resume;
   std::string earlier_launch;
+  OpenStore itself;
   bool leaves_series_to_job = false;  // This store is a private one.
 };
 
@@ -36,7 +45,8 @@ inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 
 // Empty if the options have none.
 AllGather all_gather_of(const holdfast_options& options);
-RankOptions rank_options(const holdfast_options& options, const Environment& environment);
+RankOptions rank_options(const holdfast_options& options, const Environment& environment,
+                         std::span<const OpenStore> others = {});
 BatchJob batch_job_of(const Environment& environment);
 SeriesOptions series_options(const Environment& environment);
 Duration retry_for_of(const holdfast_options& options, const Environment& environment);
