@@ -75,7 +75,8 @@ Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
     : rank_(rank),
       plan_(std::move(plan)),
       log_(std::move(log)),
-      periodic_due_(steady_clock::now() + plan_.series.every),
+      // A restart cannot tell when the last save was, and must not put the next one off.
+      periodic_due_(steady_clock::now() + (rank.rejoined() ? Duration{} : plan_.series.every)),
       thread_("holdfast-saver", [this] { work(); }) {}
 
 void Autosaver::stop() {
