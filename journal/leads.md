@@ -5,10 +5,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Part | Lead |
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
-| `launch` | A lost node that returns can shut out its spare if it may hold a last copy. `scontrol resume` causes a needless takeover |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
-| `launch` | A warning SIGTERM may end it while it starts its step. Members may get a warning signal twice. A drain that was never granted may leave a note that blocks `--respawn` |
-| Snapshots | A scratch store of the job's size saves in the job's series, so a later batch job may start from it. Restarts of rank 0 may put periodic saves off |
+| `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Checkpoints | A reset that loses `member.f90`'s counter could give a life's number twice. `resume` does not forget a handle's failed puts, so one could be skipped. A put that is killed half way leaves its part |
 | Ledger | If a reset takes a live ledger's header in a job that was restored at another size, the new header may have another page size |
 | Links | With hops, one rank's waits once woke 6.7 s late after two cuts. With 35% loss between two domains, nodes on both sides were suspended and puts waited 9 to 17 s |
@@ -22,6 +20,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |
 | A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |
+| `scontrol resume` causes a needless takeover | It did not in 3 runs, suspended for 20 to 34 s, idle or busy. Nodes count rounds, which stop with them. If the batch node wakes much later than others, a takeover is right, and costs one snapshot |
 | A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |
 | Events and snapshots can be read by other users | They get the modes that the umask gives, like the job's other output. Files with the secret have mode 0600 |
 | Seed 340002510 ended with a council that was seated worse than at launch | Two of its five nodes had just been drained, which the check had missed. See [seeds-that-failed](seeds-that-failed.md#a-drain-after-the-storm) |

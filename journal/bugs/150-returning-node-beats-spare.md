@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.operator.returning_node_beats_its_spare`, 
 
 **Cause.** A move did not end the old ranks.
 
-**Fix.** The roster names a replaced node, whose tasks then kill their ranks. That is done only if every range serves without it, as it may otherwise hold a last copy.
+**Fix.** The roster names a replaced node, whose tasks then kill their ranks. That is not done if it may hold a last copy ([bug 469](469-returning-node-beats-spare-of-small-job.md)).
 In that case, or if the node has been without the file system too and its ranks return first, the spare's rank can still be refused. The job then fails with that rank's code.
 
 **What was tried or considered.** Moving the ranks back fails if some of a node's ranks have been replaced and others have returned.

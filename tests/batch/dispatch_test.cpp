@@ -142,12 +142,13 @@ TEST_F(Dispatch, AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost) {
 }
 
 TEST_F(Dispatch, AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem) {
-  for (const bool is_sound : {true, false}) {
+  for (const bool has_all_data : {true, false}) {
     start();
     evidence.nodes["b"] = NodeHealth::kGone;
-    evidence.store = {.is_running = true, .is_sound = is_sound, .down = {2, 3}, .silent = {2, 3}};
+    evidence.store = {
+        .is_running = true, .has_all_data = has_all_data, .down = {2, 3}, .silent = {2, 3}};
     decide();
-    EXPECT_EQ(std::ranges::count(roster.evicted, "b"), is_sound ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(roster.evicted, "b"), has_all_data ? 1 : 0);
   }
 }
 
@@ -253,13 +254,13 @@ TEST(FirstRoster, RefusesShapesThatCannotWork) {
 
 TEST(SlurmOutput, GivesTimesNodesAndTheReasonForAnEnd) {
   const JobStatus running =
-      parse_status("squeue: warning\njob|RUNNING|None|1-02:03:04|UNLIMITED|n[1,3]\n").value();
+      parse_status("squeue: warning\n2|RUNNING|None|1-02:03:04|UNLIMITED|n[1,3]\n").value();
+  EXPECT_EQ(running.requeues, 2);
   EXPECT_EQ(running.time_left, 26h + 3min + 4s);
   EXPECT_EQ(running.time_limit, std::nullopt);
   EXPECT_THAT(running.nodes, ElementsAre("n1", "n3"));
-  EXPECT_TRUE(
-      parse_status("job|COMPLETING|JobLaunchFailure|5:00|6:00|n1").value().has_lost_script());
-  EXPECT_FALSE(parse_status("job|COMPLETING|TimeLimit|INVALID|6:00|n1").value().has_lost_script());
+  EXPECT_TRUE(parse_status("0|COMPLETING|JobLaunchFailure|5:00|6:00|n1").value().has_lost_script());
+  EXPECT_FALSE(parse_status("0|COMPLETING|TimeLimit|INVALID|6:00|n1").value().has_lost_script());
 }
 
 }  // namespace

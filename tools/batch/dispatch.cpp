@@ -143,7 +143,7 @@ class Dispatcher {
         fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
     // Ranks that came back would shut their successors out. A last copy must be able to, though.
     if (!evidence_.store.is_running ||
-        (evidence_.store.is_sound && count_in(evidence_.store.silent, slot) > 0)) {
+        (evidence_.store.has_all_data && count_in(evidence_.store.silent, slot) > 0)) {
       roster_.evicted.push_back(slot.node);
     }
     slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};

@@ -65,9 +65,16 @@ class Script {
           "`holdfast launch` starts its own tasks; call it once from the batch script, not by "
           "srun");
     }
-    read_allocation(id);
+    // SLURM_JOB_ID may name a whole array. A job inherits the array variables of a task that
+    // submitted it, and then that name must not be used.
+    orders_.job = id;
+    if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
+    const std::optional<JobStatus> status = ask_status(orders_.job);
+    if (status) correct_restart_count(*status);
+    read_allocation();
     prepare_directory(id);
     leave_out_lost_nodes();
+    leave_out(taken_out_by_slurm(status));
     if (variable("HOLDFAST_TOPOLOGY").empty()) read_partition_topology();
   }
 
@@ -99,12 +106,7 @@ class Script {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void read_allocation(const std::string& id) {
-    // SLURM_JOB_ID may name a whole array. A job inherits the array variables of a task that
-    // submitted it, and then that name must not be used.
-    orders_.job = id;
-    if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
-    correct_restart_count(orders_.job);
+  void read_allocation() {
     orders_.restart_count = std::stoul("0" + variable("SLURM_RESTART_COUNT"));
     orders_.batch_node = own_slurm_node();
     orders_.batch_node_manages_steps = !variable("SLURM_STEPMGR").empty();
@@ -214,9 +216,9 @@ class Script {
   }
 
   // SLURM_JOB_NODELIST is as it was when the script began.
-  [[nodiscard]] std::vector<std::string> taken_out_by_slurm() const {
+  [[nodiscard]] std::vector<std::string> taken_out_by_slurm(
+      const std::optional<JobStatus>& status) const {
     std::vector<std::string> gone;
-    const auto status = parse_status(Errand(status_query(orders_.job)).await().value_or(""));
     if (!status || status->nodes.empty()) return gone;
     for (const auto& [node, tasks] : nodes_) {
       if (std::ranges::count(status->nodes, node) == 0) gone.push_back(node);
@@ -232,7 +234,6 @@ class Script {
       lost.push_back(entry.path().filename());
     }
     leave_out(lost);
-    leave_out(taken_out_by_slurm());
   }
 
   void note_lost_nodes(const Roster& last) const {
@@ -249,7 +250,7 @@ class Script {
   std::vector<std::string> culprits(const std::vector<std::string>& unheard) {
     if (!srun_->exit_code()) return unheard.size() < nodes_.size() ? unheard : decltype(unheard){};
     std::vector<std::string> failed = nodes_that_failed_launch(srun_->output());
-    std::ranges::copy(taken_out_by_slurm(), std::back_inserter(failed));
+    std::ranges::copy(taken_out_by_slurm(ask_status(orders_.job)), std::back_inserter(failed));
     return failed;
   }
 
@@ -286,7 +287,6 @@ class Script {
   }
 
   int supervise(Roster roster) {
-    // They are meant for the ranks, or mean that Slurm is about to kill this process anyway.
     Interrupts interrupts{SIGTERM, SIGINT, SIGHUP};
     StartWatch start(directory_);
     for (const std::string& line : news_) board_->announce(line);
@@ -351,6 +351,9 @@ class Script {
     start.review(directory_);
   }
 
+  // They are meant for the ranks, or mean that Slurm is about to kill this process anyway. So they
+  // wait until the step runs.
+  Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
   std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
   std::vector<std::string> left_out_;

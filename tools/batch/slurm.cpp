@@ -79,31 +79,32 @@ Launch slurm_command(std::vector<std::string> words) {
 }
 
 Launch status_query(const std::string& job) {
-  return slurm_command({"squeue", "--noheader", "--all", "--states=all", "--jobs=" + job,
-                        "--format=job|%T|%r|%L|%l|%N"});
+  return slurm_command(
+      {"squeue", "--noheader", "--all", "--states=all", "--jobs=" + job,
+       "--Format=RestartCnt:0|,State:0|,Reason:0|,TimeLeft:0|,TimeLimit:0|,NodeList:0"});
 }
 
 std::optional<JobStatus> parse_status(std::string_view output) {
   for (const auto line : absl::StrSplit(std::string(output), '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, '|');
-    if (fields.size() != 6 || fields[0] != "job") continue;
-    JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4])};
+    uint32_t requeues = 0;
+    if (fields.size() != 6 || !absl::SimpleAtoi(fields[0], &requeues)) continue;
+    JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4]),
+                     {},        requeues};
     if (status.state == "RUNNING") status.nodes = core::expand_hosts(fields[5]);
     return status;
   }
   return std::nullopt;
 }
 
-void correct_restart_count(const std::string& job) {
+std::optional<JobStatus> ask_status(const std::string& job, core::Duration timeout) {
+  return parse_status(Errand(status_query(job)).await(timeout).value_or(""));
+}
+
+void correct_restart_count(const JobStatus& status) {
   constexpr const char* kVariable = "SLURM_RESTART_COUNT";
   if (core::process_environment(kVariable).empty()) return;
-  const std::optional<std::string> output =
-      Errand(
-          slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job, "--Format=RestartCnt"}))
-          .await();
-  if (uint32_t count = 0; output && absl::SimpleAtoi(*output, &count)) {
-    setenv(kVariable, std::to_string(count).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-  }
+  setenv(kVariable, std::to_string(status.requeues).c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
 }
 
 std::string partition_topology(const std::string& partition) {

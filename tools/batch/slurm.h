@@ -34,6 +34,7 @@ struct JobStatus {
   std::optional<core::Duration> time_left;  // Nothing if there is no limit.
   std::optional<core::Duration> time_limit;
   std::vector<std::string> nodes;  // Those that Slurm has not taken out.
+  uint32_t requeues = 0;
 
   // Whether Slurm is ending the job because its script was killed, as it is when the batch node is
   // set down. A job that is cancelled, preempted or out of time has other reasons.
@@ -49,10 +50,13 @@ Launch step_launch(const Orders& orders, const std::vector<std::string>& words);
 Launch slurm_command(std::vector<std::string> words);
 Launch status_query(const std::string& job);
 std::optional<JobStatus> parse_status(std::string_view output);
+// Waits for the answer. Nothing if there is none in time.
+std::optional<JobStatus> ask_status(const std::string& job,
+                                    core::Duration timeout = std::chrono::seconds(60));
 
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
-// itself. This sets the variable to what Slurm says, if it is set and Slurm answers.
-void correct_restart_count(const std::string& job);
+// itself. This sets the variable to what Slurm says, if it is set.
+void correct_restart_count(const JobStatus& status);
 
 // What `scontrol show topology` prints for the partition's own topology; empty if it has none.
 std::string partition_topology(const std::string& partition);

@@ -19,14 +19,16 @@ constexpr core::Duration kEmptyStepInterval = 8s;
 // Without an answer from either the store or Slurm, which is asked twice meanwhile.
 constexpr core::Duration kCutOffAfter = 12s;
 
-bool every_range_serves(const core::ViewImage& view) {
+void add_health(StoreNews& news, const core::ViewImage& view) {
   const auto is_up = [&](core::Member who) {
     const core::RankState& state = view.ranks.at(who.rank.value);
     return state.incarnation == who.incarnation && state.standing == core::Standing::kUp;
   };
-  return std::ranges::all_of(view.ranges, [&](const core::RangeState& range) {
-    return std::ranges::all_of(range.holders, is_up);
-  });
+  news.is_sound = news.has_all_data = true;
+  for (const core::RangeState& range : view.ranges) {
+    news.is_sound &= std::ranges::all_of(range.holders, is_up);
+    news.has_all_data &= std::ranges::any_of(range.holders, is_up);
+  }
 }
 
 void add_standings(StoreNews& news, const core::ViewImage& view) {
@@ -122,10 +124,9 @@ StoreNews Supervisor::ask_store() {
     return {
         .is_unreachable = true, .launch = launch, .waiting = JobNotes(directory).waiting_ranks()};
   }
-  StoreNews news{.is_running = !view->closing,
-                 .is_loading = !view->restore.shares.empty(),
-                 .is_sound = every_range_serves(*view),
-                 .launch = launch};
+  StoreNews news{
+      .is_running = !view->closing, .is_loading = !view->restore.shares.empty(), .launch = launch};
+  add_health(news, *view);
   add_standings(news, *view);
   if (!news.absent.empty()) news.restarted = rejoined(roster_, JobNotes(directory));
   std::vector<core::Member> awaited;

@@ -293,9 +293,7 @@ class Task {
     static_cast<void>(board_.raise(Noticeboard::kEnding));
   }
 
-  [[nodiscard]] std::optional<JobStatus> ask_slurm() const {
-    return parse_status(Errand(status_query(orders_.job)).await(10s).value_or(""));
-  }
+  [[nodiscard]] std::optional<JobStatus> ask_slurm() const { return ask_status(orders_.job, 10s); }
 
   void look_for_end() {
     if (is_terminated_ || !signalled_at_ || Clock::now() > *signalled_at_ + kObeysSignalWithin ||

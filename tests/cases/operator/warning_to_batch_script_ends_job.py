@@ -1,7 +1,8 @@
 """A warning SIGTERM to the batch script, as from `--signal=B:TERM@600`, ends the job unsaved."""
 
 # Needs: slurm.
-# The ranks outlive both signals, and get neither. The control sends SIGUSR1.
+# One comes while `launch` starts its step, and one later. The ranks get neither. The control sends
+# SIGUSR1.
 
 from slurm import CONTROL, give_up, play, verdict
 
@@ -13,10 +14,15 @@ with holdfast.open(retry_for=20) as store:
     while not os.path.exists("go"): time.sleep(0.1)
     print("FINISHED", store.rank, flush=True)
 """
+WARN = f"scancel --batch --signal={'USR1' if CONTROL else 'TERM'} 1"
 output = play(
-    f"""sbatch --nodes=5 job.sbatch --requeue "$PYTHON" rank.py; await test -e ready; sleep 2
-    scancel --batch --signal={"USR1" if CONTROL else "TERM"} 1; sleep 10; touch go""",
-    {"rank.py": RANK},
+    f"""mkdir slow; install slow_srun slow/srun
+    PATH=$PWD/slow:$PATH sbatch --nodes=5 job.sbatch --requeue "$PYTHON" rank.py
+    await eval 'test -e ready || job_has_ended'; sleep 2; {WARN} || true; sleep 10; touch go""",
+    {
+        "rank.py": RANK,
+        "slow_srun": f'#!/bin/sh\n{WARN}; sleep 1; PATH=${{PATH#*:}} exec srun "$@"\n',
+    },
     ["KillWait=2"],
     timeout=60,
 )
