@@ -100,7 +100,19 @@ void Recoveries::find_known_dead() {
     }
   }
   // A council that still decides asks nobody else.
-  if (!dead_could_have_decided(all_dead(), view)) attempt_->known_dead.clear();
+  if (council_survives(all_dead())) attempt_->known_dead.clear();
+}
+
+bool Recoveries::survives(Member who, const Recovery& recovery) const {
+  return !std::ranges::binary_search(recovery.dead, who.rank) &&
+         (who == context_.self || !context_.view->is_dead(who));
+}
+
+bool Recoveries::council_survives(const Recovery& recovery) const {
+  const std::vector<Member>& seats = context_.view->council();
+  const auto left =
+      std::ranges::count_if(seats, [&](Member who) { return survives(who, recovery); });
+  return static_cast<size_t>(left) >= majority_of(seats.size());
 }
 
 Recovery Recoveries::all_dead() const {
@@ -235,18 +247,15 @@ void Recoveries::propose() {
   attempt_->due = kNever;
   const Recovery all = all_dead();
   const auto declared = [&](Rank rank) { return std::ranges::binary_search(all.dead, rank); };
-  const auto survives = [&](Member who) {
-    return !declared(who.rank) && (who == context_.self || !view.is_dead(who));
-  };
   // This view may be old, and a rank that it calls dead may have come back and know a later one.
   // A forced join is exempt: the other seat of two has had a part in every decision.
   const auto must_vote = [&](Member who) {
     const bool seated = std::ranges::count(view.council(), who.rank, &Member::rank) > 0;
-    return attempt_->id || seated ? !declared(who.rank) : survives(who);
+    return attempt_->id || seated ? !declared(who.rank) : survives(who, all);
   };
   Change change = attempt_->change;
   Electorate electorate = council_electorate(view);
-  if (static_cast<size_t>(std::ranges::count_if(electorate.voters, survives)) < electorate.quorum) {
+  if (!council_survives(all)) {
     context_.count("recovery_without_council");
     electorate = {.forks = dead_could_have_decided(all, view)};
     if (electorate.forks) {

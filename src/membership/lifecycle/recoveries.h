@@ -58,6 +58,8 @@ class Recoveries {
   void find_known_dead();
   // The request, with the known dead declared too.
   [[nodiscard]] Recovery all_dead() const;
+  [[nodiscard]] bool survives(Member who, const Recovery& recovery) const;
+  [[nodiscard]] bool council_survives(const Recovery& recovery) const;  // Most of its seats do.
   [[nodiscard]] bool risks_old_values() const;
   [[nodiscard]] bool may_propose() const;
   void probe();
