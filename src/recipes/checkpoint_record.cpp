@@ -52,7 +52,9 @@ void drop_parts(CheckpointRecord& record, uint64_t random,
       steps.push_back(std::move(old));
       continue;
     }
-    SavedStep kept{.id = {old.id.number, old.id.save + random}, .losses = old.losses};
+    SavedStep kept{.id = {old.id.number, old.id.save + random},
+                   .losses = old.losses,
+                   .follows_poll = old.follows_poll};
     for (SavedStep::Part& part : old.parts) {
       if (goes(old.id.number, part)) continue;
       kept.parts.push_back({part.index, old.save_of(part.index), part.stale_mark});
@@ -69,6 +71,11 @@ void drop_parts(CheckpointRecord& record, uint64_t random,
 const SavedStep::Part* SavedStep::find(uint32_t index) const {
   const auto found = std::ranges::find(parts, index, &Part::index);
   return found != parts.end() ? &*found : nullptr;
+}
+
+bool SavedStep::has_stale_part() const {
+  return !is_whole &&
+         std::ranges::any_of(parts, [](const Part& part) { return part.stale_mark != 0; });
 }
 
 uint64_t SavedStep::save_of(uint32_t index) const {
@@ -129,18 +136,25 @@ const SavedStep* CheckpointRecord::holder_of(StepId id, uint32_t part) const {
 }
 
 // A handle that resumes for a second time may do so together with those that have called `latest`
-// since their puts.
-bool CheckpointRecord::admits(const PartWriter& newcomer, uint32_t part) const {
-  if (writers.in_the_way(newcomer, part) != PartWriters::Handles{}) return false;
-  if (writers.find(newcomer.handle) != nullptr) return true;
-  return !newcomer.look.follows_another || !has_stale_parts();
+// since their puts. It may also just have looked twice, so that needs another sign.
+std::optional<PartWriters::Handles> CheckpointRecord::in_the_way(const PartWriter& newcomer,
+                                                                 uint32_t part) const {
+  std::optional<PartWriters::Handles> earlier = writers.in_the_way(newcomer, part);
+  if (earlier != PartWriters::Handles{} || writers.find(newcomer.handle) != nullptr ||
+      !newcomer.look.follows_another || !has_stale_parts()) {
+    return earlier;
+  }
+  return writers.gone_back_with(newcomer);
 }
 
 bool CheckpointRecord::has_stale_parts() const {
-  return std::ranges::any_of(steps, [](const SavedStep& step) {
-    return !step.is_whole && std::ranges::any_of(step.parts, [](const SavedStep::Part& part) {
-      return part.stale_mark != 0;
-    });
+  return std::ranges::any_of(steps, &SavedStep::has_stale_part);
+}
+
+bool CheckpointRecord::may_be_rolled_back(std::optional<int64_t> number) const {
+  return std::ranges::any_of(steps, [&](const SavedStep& step) {
+    return number.value_or(step.id.number) == step.id.number && !step.follows_poll &&
+           step.has_stale_part();
   });
 }
 
@@ -163,11 +177,6 @@ void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t ran
   drop_parts(*this, random, [&](int64_t, const SavedStep::Part& part) {
     return std::ranges::binary_search(theirs, part.index);
   });
-}
-
-void CheckpointRecord::drop_stale_parts(uint64_t random) {
-  drop_parts(*this, random,
-             [](int64_t, const SavedStep::Part& part) { return part.stale_mark != 0; });
 }
 
 bool CheckpointRecord::drop_unfinished_part(int64_t number, uint32_t part, uint64_t random) {

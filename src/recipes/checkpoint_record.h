@@ -20,11 +20,13 @@ struct SavedStep {
   StepId id;
   std::vector<Part> parts;  // Those that are stored. Once it is whole, only those with a `save`.
   bool is_whole = false;
-  uint64_t losses = 0;  // Crew::losses when no part was missing.
+  uint64_t losses = 0;        // Crew::losses when no part was missing.
+  bool follows_poll = false;  // A writer called `latest` between its last put and one of these.
 
   [[nodiscard]] const Part* find(uint32_t index) const;
+  [[nodiscard]] bool has_stale_part() const;  // A whole step has none.
   [[nodiscard]] uint64_t save_of(uint32_t index) const;
-  HOLDFAST_FIELDS(id, parts, is_whole, losses)
+  HOLDFAST_FIELDS(id, parts, is_whole, losses, follows_poll)
 };
 
 // A life that its processes have named by `resume`. Only they may write.
@@ -64,16 +66,18 @@ struct CheckpointRecord {
   [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
   [[nodiscard]] bool is_named_in(Generation job) const { return life && life->job == job; }
   [[nodiscard]] bool has_stale_parts() const;
+  // Whether a step, or that one, has such a part though none of its writers polled before it.
+  [[nodiscard]] bool may_be_rolled_back(std::optional<int64_t> number = {}) const;
   [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
   [[nodiscard]] bool is_only_stale_part(int64_t number, uint32_t part) const;
-  // Whether the newcomer may write the part, with nothing to remove first.
-  [[nodiscard]] bool admits(const PartWriter& newcomer, uint32_t part) const;
+  // As PartWriters::in_the_way, with those whose parts may have been rolled back.
+  [[nodiscard]] std::optional<PartWriters::Handles> in_the_way(const PartWriter& newcomer,
+                                                               uint32_t part) const;
 
   void drop(StepId id);
   void begin(NamedLife next);  // Fills in its base and padding.
-  // These three rename the saves that keep other parts, by adding `random` to their names.
+  // These two rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
-  void drop_stale_parts(uint64_t random);
   bool drop_unfinished_part(int64_t number, uint32_t part, uint64_t random);
   // Returns whether that changed anything.
   bool mark_stale(uint64_t handle, uint64_t mark);

@@ -101,6 +101,12 @@ bool PartWriters::has_put_after_look() const {
   return std::ranges::any_of(writers_, &PartWriter::has_put_after_look);
 }
 
+bool PartWriters::has_read_back_besides(uint64_t handle) const {
+  return std::ranges::any_of(writers_, [&](const PartWriter& each) {
+    return each.has_read_back && each.handle != handle;
+  });
+}
+
 bool PartWriters::have_looked_in(Epoch view) const {
   return std::ranges::all_of(writers_, [&](const PartWriter& each) {
     return each.look.view == view && each.joined >= writers_.back().look.at;
@@ -161,6 +167,16 @@ std::optional<PartWriters::Handles> PartWriters::in_the_way(const PartWriter& ne
   }
   std::ranges::sort(earlier);
   return earlier;
+}
+
+PartWriters::Handles PartWriters::gone_back_with(const PartWriter& newcomer) const {
+  Handles handles;
+  for (const PartWriter& writer : writers_) {
+    const bool has_met = writer.barrier != 0 && writer.barrier == newcomer.barrier;
+    if (writer.has_read_back && !has_met) handles.push_back(writer.handle);
+  }
+  std::ranges::sort(handles);
+  return handles;
 }
 
 Moment PartWriters::life_begins_after(const PartWriter& writer) const {
@@ -241,12 +257,16 @@ PartWriters::Handles PartWriters::doubted(LivenessOf liveness_of, bool has_looke
 // looked since its put for the later life's. Where writers are known to poll, that is all that they
 // ever do, so another sign is needed.
 PartWriters::Handles PartWriters::awaited() const {
-  if (!has_unseen_ || have_met()) return {};
+  if (!has_unseen_ || has_refused_poller_ || have_met()) return {};
   const PartWriter& newest = writers_.back();
   for (const PartWriter& each : writers_) {
     if (!each.has_looked_again || each.last_put > newest.joined || &each == &newest) continue;
     if (each.has_read_back) return {each.handle};
-    if (!do_writers_poll_ || each.joined < newest.look.at) return all();
+    if (!do_writers_poll_ || each.joined < newest.look.at) {
+      Handles older = all();
+      std::erase(older, newest.handle);
+      return older;
+    }
   }
   return {};
 }
@@ -258,6 +278,7 @@ void PartWriters::add(const PartWriter& newcomer, uint32_t part) {
                           newcomer);
     tickets_ = std::max({tickets_, newcomer.joined.tickets(), newcomer.look.at.tickets()});
     ++joins_;
+    doubted_.clear();
   }
   own->parts.push_back(part);
 }
@@ -306,7 +327,7 @@ void PartWriters::note_whole_step() {
   do_writers_poll_ |= has_put_after_look();
   for (PartWriter& writer : writers_) writer.has_put_after_look = false;
   if (std::exchange(are_established_, true)) return;
-  has_unseen_ = false;
+  has_unseen_ = has_refused_poller_ = false;
   established_size_ = writers_.size();
   settled_ = writers_.back().look.at;
   outdate(settled_);
@@ -333,10 +354,14 @@ bool PartWriters::note_look(uint64_t handle) {
   return !std::exchange(own != nullptr ? own->has_looked_again : has_unseen_, true);
 }
 
-bool PartWriters::note_read_back(uint64_t handle) {
+bool PartWriters::note_read_back(uint64_t handle, bool may_have_gone_back) {
   PartWriter* own = find_own(handle);
-  return own != nullptr && has_unseen_ && !are_established_ &&
+  return own != nullptr && (!are_established_ || may_have_gone_back) &&
          !std::exchange(own->has_read_back, true);
+}
+
+bool PartWriters::note_refused_poller(uint64_t handle) {
+  return std::ranges::binary_search(doubted_, handle) && !std::exchange(has_refused_poller_, true);
 }
 
 void PartWriters::note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look) {

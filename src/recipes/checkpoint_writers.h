@@ -94,12 +94,15 @@ class PartWriters {
   // The same, but for the tickets in `freed`.
   [[nodiscard]] bool has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const;
   [[nodiscard]] bool has_put_after_look() const;
+  [[nodiscard]] bool has_read_back_besides(uint64_t handle) const;
   // Whether all are ranks that looked in that view, and before any had put.
   [[nodiscard]] bool have_looked_in(Epoch view) const;
   [[nodiscard]] bool resumed_apart_from(const ResumeLook& look) const;
 
   // Those that must go before `newcomer` may write `part`. Nothing if it is the one to go.
   [[nodiscard]] std::optional<Handles> in_the_way(const PartWriter& newcomer, uint32_t part) const;
+  // Those that have looked since their puts, if they may have done so to resume with `newcomer`.
+  [[nodiscard]] Handles gone_back_with(const PartWriter& newcomer) const;
   // Those that may be of an earlier life than the others. Ask once every part has a writer.
   // A writer that `has_looked_again` since its put may be its own successor.
   [[nodiscard]] Handles doubted(LivenessOf liveness_of, bool has_looked_again,
@@ -121,12 +124,17 @@ class PartWriters {
   // These return the same. The first is for a guest that closes its store.
   bool note_closing(uint64_t ticket, uint64_t guest_name);
   bool note_look(uint64_t handle);  // Of a handle that has put.
-  bool note_read_back(uint64_t handle);
+  // It is noted only where it can matter, so that writers which poll and read need not write.
+  bool note_read_back(uint64_t handle, bool may_have_gone_back);
+  // For a writer that was replaced, and whose next put shows that its last look was a poll.
+  bool note_refused_poller(uint64_t handle);
+  void note_doubted(Handles handles) { doubted_ = std::move(handles); }
   void note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look);
   void note_whole_step();
 
   HOLDFAST_FIELDS(writers_, are_established_, floor_, settled_, ended_looks_, ended_puts_, tickets_,
-                  joins_, withdrawn_, closed_, has_unseen_, do_writers_poll_, established_size_)
+                  joins_, withdrawn_, closed_, has_unseen_, doubted_, has_refused_poller_,
+                  do_writers_poll_, established_size_)
 
  private:
   class SilentTickets;
@@ -150,6 +158,10 @@ class PartWriters {
   std::vector<uint64_t> closed_;  // The tickets of guests that closed without a get or a put.
   // Whether a writer that has been replaced had looked again, which took no ticket.
   bool has_unseen_ = false;
+  Handles doubted_;  // Replaced on a mere doubt, since the last handle joined.
+  // Whether one of those had only polled. Each start of such a model leaves another unseen look, so
+  // those are no sign of a restart until a life is established.
+  bool has_refused_poller_ = false;
   bool do_writers_poll_ = false;   // A step has become whole after a writer's look.
   uint32_t established_size_ = 0;  // How many the last established writers were.
 };

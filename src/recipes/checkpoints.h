@@ -98,6 +98,7 @@ class Checkpoints {
   void note_read(Record& record, const SavedStep& step, uint32_t part);
   void withdraw_ticket(uint64_t ticket);
   bool only_puts_again(const Record& record, int64_t step, uint32_t part);
+  [[nodiscard]] std::optional<int64_t> put_beyond(const Revisit& revisit, uint32_t part) const;
   bool has_resumed(const Revisit& revisit, const Record& record, int64_t step, uint32_t part);
   void judge_revisit(Record& record, int64_t step, uint32_t part);
   void revoke_if_mixed(Record& record, int64_t step, uint32_t part);

@@ -152,7 +152,7 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
   if (joins) {
     if (!newcomer || is_replaced(state)) return false;
     if (life_ == 0) {
-      if (!state.admits(*newcomer, part)) return false;
+      if (state.in_the_way(*newcomer, part) != PartWriters::Handles{}) return false;
       state.life.reset();  // Of the job that saved a snapshot.
     }
     newcomer->joined = state.writers.after(newcomer->joined.tickets());
@@ -181,6 +181,7 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
       return false;
     }
     step->parts.push_back({part});
+    step->follows_poll |= follows_look;
     state.writers.note_put(handle, seat, follows_look);
     is_stored = true;
     if (step->parts.size() < parts_) return true;
@@ -195,6 +196,7 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
       state.make_whole(id, keep_);
     } else {
       state.replace(doubt.writers, client_.random());
+      state.writers.note_doubted(doubt.writers);
       is_stored = !std::ranges::binary_search(doubt.writers, handle);
     }
     return true;

@@ -139,7 +139,9 @@ void Checkpoints::note_read(Record& record, const SavedStep& step, uint32_t part
   std::optional<StepId>& base = revisit_ ? revisit_->look.base : look_.base;
   if (revisit_ && highest_put_.contains(part)) {
     revisit_->has_read_own_part = true;
-    record.update([&](CheckpointRecord& state) { return state.writers.note_read_back(handle_); });
+    record.update([&](CheckpointRecord& state) {
+      return state.writers.note_read_back(handle_, state.may_be_rolled_back());
+    });
   } else if (revisit_) {
     revisit_->other_parts_read.insert(part);
   }
@@ -157,6 +159,15 @@ bool Checkpoints::only_puts_again(const Record& record, int64_t step, uint32_t p
          record->is_only_stale_part(step, part) && !has_held_look(record->writers);
 }
 
+// The highest step of the part that this handle had put, if that look found it not to be whole.
+std::optional<int64_t> Checkpoints::put_beyond(const Revisit& revisit, uint32_t part) const {
+  const StepId base = revisit.look.base.value();
+  const auto highest = highest_put_.find(part);
+  if (highest == highest_put_.end() || (base.save != 0 && highest->second <= base.number))
+    return {};
+  return highest->second;
+}
+
 // A writer may poll `latest`, or call it to resume as a survivor of a restart. It has resumed if it
 // puts a step again that was not whole, or if another put this step before a barrier that both have
 // passed since their looks. Unless it goes on beyond such a step, it has also if it read its own
@@ -165,9 +176,8 @@ bool Checkpoints::only_puts_again(const Record& record, int64_t step, uint32_t p
 bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int64_t step,
                               uint32_t part) {
   const StepId base = revisit.look.base.value();
-  const auto highest = highest_put_.find(part);
-  if (highest != highest_put_.end() && (base.save == 0 || highest->second > base.number)) {
-    if (step > highest->second) return false;
+  if (const auto put = put_beyond(revisit, part)) {
+    if (step > *put) return false;
     if (base.save == 0 || step > base.number) {
       return revisit.has_read_own_part || !only_puts_again(record, step, part);
     }
@@ -179,7 +189,10 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   }
   const size_t others = revisit.other_parts_read.size();
   const bool has_read_all = others > 0 && others + highest_put_.size() >= parts_;
-  if (!revisit.has_read_own_part || has_read_all) return false;
+  if (!revisit.has_read_own_part) return false;
+  // Writers that poll and read all do so before the same steps. A rollback comes to all at once.
+  if (has_read_all)
+    return record->may_be_rolled_back(step) && record->writers.has_read_back_besides(handle_);
   if (record->has_stale_parts()) return true;
   if (others > 0) return false;
   if (is_replaced(*record)) return true;
@@ -195,6 +208,10 @@ void Checkpoints::judge_revisit(Record& record, int64_t step, uint32_t part) {
   const Revisit revisit = *revisit_;
   if (has_resumed(revisit, record, step, part))
     return resume_as(revisit.look, revisit.next_barrier);
+  if (const auto put = put_beyond(revisit, part); put && step > *put) {
+    record.update(
+        [&](CheckpointRecord& state) { return state.writers.note_refused_poller(handle_); });
+  }
   follows_look_ = true;
   revisit_.reset();
 }
@@ -234,18 +251,10 @@ bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t
   bool is_refused = false;
   const bool has_removed = record.update([&](CheckpointRecord& state) {
     check_life(state, part);
-    is_refused = false;
-    if (state.admits(newcomer, part)) return false;
-    const std::optional<PartWriters::Handles> earlier = state.writers.in_the_way(newcomer, part);
-    if (!earlier) {
-      is_refused = true;
-      return false;
-    }
-    if (!earlier->empty()) {
-      state.replace(*earlier, client_.random());
-    } else {
-      state.drop_stale_parts(client_.random());
-    }
+    const std::optional<PartWriters::Handles> earlier = state.in_the_way(newcomer, part);
+    is_refused = !earlier;
+    if (is_refused || earlier->empty()) return false;
+    state.replace(*earlier, client_.random());
     return true;
   });
   if (is_refused) refuse(kReplaced);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <random>
 
 #include "tests/recipes/model_process.h"
 
@@ -102,6 +103,52 @@ TEST_F(SavedModel, AWriterThatPollsIsDisturbedOnlyByAProcessThatCouldPut) {
   EXPECT_EQ(model[1].put(6, 1, {1}), Status::kOk);
   EXPECT_EQ(model[0].put(6, 0, {2}), Status::kConflict);
   EXPECT_EQ(reader_.latest(), 5);
+}
+
+TEST_F(SavedModel, WritersMayCallLatestAtAnyTime) {
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    job_.table.clear();
+    std::mt19937 dice(seed);
+    const uint32_t parts = 2 + seed % 3;
+    std::deque<ModelProcess> model;
+    for (uint32_t part = 0; part < parts; ++part) model.emplace_back(job_, parts).latest();
+    std::vector<int64_t> done(parts);
+    while (std::ranges::min(done) < 3) {
+      const uint32_t part = dice() % parts;
+      if (dice() % 2 == 0) {
+        model[part].latest();
+        continue;
+      }
+      ASSERT_EQ(model[part].put(++done[part], part, {1}), Status::kOk) << "seed " << seed;
+      ASSERT_EQ(ModelProcess(job_, parts, {}, 0).latest(), std::ranges::min(done))
+          << "seed " << seed;
+    }
+  }
+}
+
+TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
+  // Each bit picks where the model is killed, who polls, or what they read.
+  for (uint32_t way = 0; way < 128; ++way) {
+    job_.table.clear();
+    const auto work = [&](int puts) {
+      auto model = start();
+      const int64_t base = reader_.latest();
+      bool is_refused = false;
+      for (int put = 0; put < puts && !is_refused; ++put) {
+        const uint32_t part = (put + way / 4) % 2;
+        is_refused = model[part].put(base + 1 + put / 2, part, {1}) != Status::kOk;
+        if (is_refused || (put % 2 == 1 && (way & 8) != 0)) continue;
+        const int64_t step = model[part].latest();
+        if ((way & 16) != 0) model[part].lives_in(step);
+      }
+      for (ModelProcess& process : model) process.process.die();
+      return !is_refused && reader_.latest() == base + puts / 2;
+    };
+    if ((way & 32) != 0) work(4);
+    if ((way & 64) != 0) work(1);
+    work(static_cast<int>(way % 4));
+    EXPECT_TRUE(work(6) || work(6)) << "way " << way;
+  }
 }
 
 TEST_F(SavedModel, AGuestThatClosedAndOneThatIsStillToPutShowTwoLives) {
