@@ -56,8 +56,8 @@ A rule sees only calls, deaths and closes. In each row they are the same in both
 | The same with a second restart in a life's first step, in a model whose writers have polled before | The first step after one restart of such a model | As polling, unless the survivor has read its part, or the newcomer looked after its put. Always so once a poller has been refused for it ([442](bugs/442-polling-model-never-saves.md)) |
 | In each of two lives one guest looks, reads nothing and closes its store. The others live | Two monitors that run once | As monitors, or each start would lose its first step ([195](bugs/195-one-shot-monitor-voids-first-step.md)) |
 
-A process takes two tickets without a put and then no more, so that a monitor cannot undo every start. A standby that has polled is therefore unseen
-until it puts. So is a process that looks through one handle, reads nothing, frees it, and opens the next only after its fellows have put.
+A process takes two tickets without a put and then no more, so that a monitor cannot undo every start. A standby that has polled is therefore seen only
+once it reads a part, and only by a survivor that has read its own ([420](bugs/420-standby-mixes-step.md)). Unseen until it puts is a process that looks through one handle, reads nothing, frees it, and opens the next only after its fellows have put.
 
 | Other rules for these models | Fault |
 |---|---|

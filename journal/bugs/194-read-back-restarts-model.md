@@ -11,3 +11,12 @@ A model that starts with `resume` is never disturbed.
 
 **Still open** without `resume`: a monitor that keeps a handle with which it could put makes the calls of a successor ([why](../checkpoint-lives.md#what-no-rule-can-do)). Since the fix of bug 191 that
 also holds if the writer reads nothing back. The `Conflict` names the cures.
+
+| Calls | No restart | A restart |
+|---|---|---|
+| `s` and `a` save step 1 | | `a` then hangs |
+| `b` looks, and keeps its handle | `b` is a monitor | `b` replaces `a`, and will read after the barrier |
+| `s` looks | It logs the step | It resumes from memory |
+| `a` and `s` put step 2 | The step must be whole | `a` has woken. The step must not be whole |
+
+Asking that `b` has read would mend the first, and mix the second, which `recipes.CheckpointLives.LivesNeverMixWhateverTheyRead` plays.

@@ -11,3 +11,11 @@ Rank: 2. Status: partly fixed. Tests: `cases.ensemble.model_with_io_processes_ne
 
 **Still open** otherwise, as a mixed step is worse than an error ([why](../checkpoint-lives.md#what-no-rule-can-do)). A writer gets a `Conflict` whose message names the cures. It may come only at its next
 put, after the step was acknowledged and not saved.
+
+| Calls | No restart | A restart |
+|---|---|---|
+| `g0`, `g1` look | Two of four processes | The first life. It passes its barrier, and hangs |
+| `g2`, `g3` look | The other two | The second life |
+| `g1` puts part 0, and `g3` part 1 | The step must be whole | `g1` has woken, and `g2` is slow. The step must not be whole |
+
+Later steps tell nothing, as `g2` may stay slow for as long as `g1` and `g3` go on.

@@ -12,3 +12,9 @@ Rank: 2. Status: partly fixed. Tests: `cases.ensemble.polling_writer_puts_a_part
 
 **Still open** without `resume`: a put of step 3, `latest` and a put of step 2 are exactly the calls of a rollback, after which the old part of step 3
 would mix. So that part is discarded, and the fellow is told.
+
+| Calls | No restart | A rollback |
+|---|---|---|
+| `a` and `b` save step 1. `a` puts step 3 | | |
+| `a` looks | It logs the step | It goes back to step 1, and tells `b` by MPI |
+| `a` puts step 2. `b` puts steps 2 and 3 | Step 3 must be whole | `a`'s part of step 3 is of the old life, so it must not |

@@ -349,6 +349,12 @@ bool PartWriters::note_closing(uint64_t ticket, uint64_t guest_name) {
   return has_changed;
 }
 
+bool PartWriters::note_standby(Moment look) {
+  if (look <= standby_ || is_outdated(look)) return false;
+  standby_ = look;
+  return true;
+}
+
 bool PartWriters::note_look(uint64_t handle) {
   PartWriter* own = find_own(handle);
   return !std::exchange(own != nullptr ? own->has_looked_again : has_unseen_, true);

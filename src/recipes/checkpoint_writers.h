@@ -91,7 +91,9 @@ class PartWriters {
   // Whether a handle that is no writer, and looked then, has been replaced.
   [[nodiscard]] bool is_outdated(Moment look) const { return look <= floor_; }
   [[nodiscard]] bool has_silent_look(uint64_t tickets) const;
-  // The same, but for the tickets in `freed`.
+  // Whether a process that takes no more tickets has looked and read since the last replacement.
+  [[nodiscard]] bool has_standby() const { return !is_outdated(standby_); }
+  // As has_silent_look, but for the tickets in `freed`.
   [[nodiscard]] bool has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const;
   [[nodiscard]] bool has_put_after_look() const;
   [[nodiscard]] bool has_read_back_besides(uint64_t handle) const;
@@ -123,6 +125,7 @@ class PartWriters {
   bool withdraw(uint64_t ticket);
   // These return the same. The first is for a guest that closes its store.
   bool note_closing(uint64_t ticket, uint64_t guest_name);
+  bool note_standby(Moment look);
   bool note_look(uint64_t handle);  // Of a handle that has put.
   // It is noted only where it can matter, so that writers which poll and read need not write.
   bool note_read_back(uint64_t handle, bool may_have_gone_back);
@@ -132,8 +135,8 @@ class PartWriters {
   void note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look);
   void note_whole_step();
 
-  HOLDFAST_FIELDS(writers_, are_established_, floor_, settled_, ended_looks_, ended_puts_, tickets_,
-                  joins_, withdrawn_, closed_, has_unseen_, doubted_, has_refused_poller_,
+  HOLDFAST_FIELDS(writers_, are_established_, floor_, settled_, standby_, ended_looks_, ended_puts_,
+                  tickets_, joins_, withdrawn_, closed_, has_unseen_, doubted_, has_refused_poller_,
                   do_writers_poll_, established_size_)
 
  private:
@@ -148,6 +151,7 @@ class PartWriters {
   bool are_established_ = false;
   Moment floor_;    // The last look of a handle that was replaced, or of established writers.
   Moment settled_;  // The last look of the last established writers.
+  Moment standby_;  // The last look with no ticket that a `get` followed.
   // The looks up to the one belong to a life that was replaced before it was established. A handle
   // that looked after the other, that life's last first put, is not of it.
   Moment ended_looks_;

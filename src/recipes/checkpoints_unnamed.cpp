@@ -147,6 +147,11 @@ void Checkpoints::note_read(Record& record, const SavedStep& step, uint32_t part
   }
   if (idle_.ticket != 0) client_.idle_looks().note_read(name_);
   if (!base || base->save == 0 || base->number != step.id.number) return;
+  if (!has_joined_ && !look_.at.has_ticket() && parts_ > 1) {
+    unless_full([&] {
+      record.update([&](CheckpointRecord& state) { return state.writers.note_standby(look_.at); });
+    });
+  }
   // Parts of two saves agree with no other handle.
   base->save = !read_parts_.empty() && base->save != step.id.save ? client_.random() : step.id.save;
   read_parts_.resize(parts_);
@@ -194,6 +199,7 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   if (has_read_all)
     return record->may_be_rolled_back(step) && record->writers.has_read_back_besides(handle_);
   if (record->has_stale_parts()) return true;
+  if (record->writers.are_established() && record->writers.has_standby()) return true;
   if (others > 0) return false;
   if (is_replaced(*record)) return true;
   const PartWriters& writers = record->writers;

@@ -32,6 +32,7 @@ struct Cast {
   Reads reads = Reads::kOwnParts;
   std::optional<Reads> writers_poll;  // After each step.
   bool poller_keeps_handle = false;
+  bool has_standbys = false;  // The processes of later lives poll before the first begins.
 };
 
 class Play {
@@ -43,6 +44,10 @@ class Play {
         poller_(job_, parts_),
         polls_left_(cast.polls) {
     for (const auto& writers : cast.lives) add_life(writers);
+    for (uint32_t actor = 0; cast.has_standbys && actor < actors_.size(); ++actor) {
+      if (std::ranges::count(cast.lives[0], actor) > 0) continue;
+      for (int poll = 0; poll < 3; ++poll) actors_[actor].latest();
+    }
     if (!cast.has_start) return;
     for (Role& role : roles_) {
       if (role.life == 1) look(role);
@@ -306,6 +311,17 @@ TEST(CheckpointLives, SurvivorsResumeWithTheirHandlesOrWithNewOnes) {
       for (const bool reopens : {false, true}) {
         EXPECT_GT(play_every_order({{{0, 1}, {0, 2}}, 1, 1, are_ranks, has_start, reopens}), 50);
       }
+    }
+  }
+}
+
+TEST(CheckpointLives, StandbysThatHavePolledMayBeSuccessors) {
+  for (const bool reopens : {false, true}) {
+    for (Cast cast :
+         {Cast{{{0, 1}, {0, 2}}, 2}, Cast{{{0, 1}, {2, 3}}, 2}, Cast{{{0, 1, 2}, {0, 1, 3}}, 1}}) {
+      cast.has_standbys = true;
+      cast.reopens = reopens;
+      EXPECT_GT(play_every_order(cast), 50);
     }
   }
 }

@@ -1,12 +1,8 @@
 """A survivor that resumes as the manual says completes a hung writer's step, if the successor was a
 standby that had polled, or frees the handle through which it resumed.
 
-Neither is one of the manual's two ways to mix: all look and read before any puts, the order of
-parts is the same, and the survivor reads its part and never polls. With --control the successor
-has not polled, and keeps its handle.
+With --control the successor has not polled, and keeps its handle.
 """
-
-# Expected to fail: bug 420.
 
 from procs import CONTROL, run
 
