@@ -75,7 +75,7 @@ class Respawner {
   }
 
   void end_stranded(uint32_t size) {
-    if (restarted_for_.empty() || !dead_store_.review(job_.directory(), size)) return;
+    if (budgets_.empty() || !dead_store_.review(job_.directory(), size)) return;
     tools::say("holdfast: {}\n", tools::DeadStoreWatch::kNews);
     for (const auto& [rank, budget] : budgets_) {
       if (notes_.is_stranded(rank.value)) job_.signal(rank, SIGKILL);

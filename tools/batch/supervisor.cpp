@@ -54,6 +54,21 @@ std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
   return ranks;
 }
 
+// The processes that are replaced. A dead store has no view to name them, so only their ranks
+// count.
+std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Roster& roster,
+                                      const StoreNews& store) {
+  std::vector<core::Member> moved;
+  for (size_t index = 0; index < before.size(); ++index) {
+    const Slot& slot = roster.slots[index];
+    for (uint32_t seat = 0; slot.moves != before[index].moves && seat < slot.ranks; ++seat) {
+      const uint32_t rank = slot.first_rank + seat;
+      moved.push_back(store.members.empty() ? core::Member{{rank}} : store.members.at(rank));
+    }
+  }
+  return moved;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster)
@@ -241,7 +256,8 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
 }
 
 void Supervisor::look_for_stranded_ranks(const StoreNews& store) {
-  if (store.is_unreachable && (orders_.respawns || orders_.members > 0) &&
+  const bool may_be_dead = store.is_unreachable || (store.is_running && !store.has_all_data);
+  if (may_be_dead && (orders_.respawns || orders_.members > 0) &&
       dead_store_.review(board_.job_directory(), roster_.size())) {
     board_.announce(DeadStoreWatch::kNews);
     roster_.has_stranded_ranks = true;
@@ -279,13 +295,12 @@ bool Supervisor::run_round() {
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
   const JobNotes notes(board_.job_directory());
-  for (size_t index = 0; index < before.size(); ++index) {
-    const Slot& slot = roster_.slots[index];
-    for (uint32_t seat = 0; slot.moves != before[index].moves && seat < slot.ranks; ++seat) {
-      notes.note_moved(evidence.store.members.at(slot.first_rank + seat));
-      notes.note_restarting(slot.first_rank + seat);
-    }
-  }
+  const std::vector<core::Member> moved = moved_since(before, roster_, evidence.store);
+  for (const core::Member who : moved) notes.note_restarting(who.rank.value);
+  // After the roster is posted, so that the old node finds either that or the drain's note.
+  const absl::Cleanup note_moves = [&] {
+    for (const core::Member who : moved) notes.note_moved(who);
+  };
   for (const std::string& line : lines) board_.announce(line);
   const auto has_ended = [](const MemberRun& run) { return run.exit_code.has_value(); };
   if (!roster_.members.empty() && std::ranges::all_of(roster_.members, has_ended) &&

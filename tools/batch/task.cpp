@@ -28,6 +28,7 @@ constexpr int kCannotRun = 127;
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
 constexpr uint32_t kRoundsToSucceed = 30;
+constexpr uint32_t kRoundsToEndStranded = 10;  // Reached only if a node is lost meanwhile.
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
 constexpr core::Duration kObeysSignalWithin = 300s;
 
@@ -71,6 +72,8 @@ class Task {
     uint32_t restarts = 0;
     RespawnBudget budget;
     std::optional<int> restarted_for;  // An exit code, until the restart has opened the store.
+    // A stranded rank waits for the others to be ended too, or it would rejoin them.
+    std::optional<Clock::time_point> held_until;
   };
 
   [[nodiscard]] bool is_lead() const { return seat_ == 0; }
@@ -221,6 +224,14 @@ class Task {
 
   void reap() {
     for (auto child = children_.begin(); child != children_.end();) {
+      if (child->held_until) {
+        if (Clock::now() >= *child->held_until || !notes_.has_stranded_ranks()) {
+          child->held_until.reset();
+          start(*child);
+        }
+        ++child;
+        continue;
+      }
       const std::optional<int> code = child->process ? child->process->exit_code() : kCannotRun;
       if (!code) {
         ++child;
@@ -229,8 +240,15 @@ class Task {
             fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
         ++child->restarts;
         child->restarted_for = code;
+        const bool was_stranded = notes_.is_stranded(child->ending.number);
         notes_.note_restarting(child->ending.number);
-        start(*child++);
+        if (was_stranded) {
+          child->process.reset();
+          child->held_until = Clock::now() + kRoundsToEndStranded * orders_.period;
+        } else {
+          start(*child);
+        }
+        ++child;
       } else {
         if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
         if (!child->ending.is_member) highest_code_ = std::max<uint32_t>(highest_code_, *code);
@@ -268,7 +286,12 @@ class Task {
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
            !is_terminated_ && code != 0 &&
            !(signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin) &&
-           notes_.may_restart(child.ending.number) && child.budget.spend(code);
+           notes_.may_restart(child.ending.number) && !has_moved() && child.budget.spend(code);
+  }
+
+  [[nodiscard]] bool has_moved() const {
+    const std::optional<Roster> now = board_.roster();
+    return std::ranges::count((now ? now : roster_)->slots, node_, &Slot::node) == 0;
   }
 
   // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so

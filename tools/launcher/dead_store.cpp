@@ -40,7 +40,17 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-// Whether `holdfast recover` could not vouch for the copies of the `running`.
+bool lacks_a_range(const core::View& view, const std::vector<Rank>& dead) {
+  const auto has_ended = [&](core::Member who) {
+    return view.is_gone(who) || std::ranges::binary_search(dead, who.rank);
+  };
+  for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
+    if (std::ranges::all_of(view.range(range).holders, has_ended)) return true;
+  }
+  return false;
+}
+
+// Whether the `running` lack a range, or `holdfast recover` could not vouch for their copies.
 bool is_beyond_recovery(const core::View& view, const std::vector<Rank>& running,
                         const std::filesystem::path& directory, const core::Secret& secret) {
   std::vector<Rank> all;
@@ -48,7 +58,8 @@ bool is_beyond_recovery(const core::View& view, const std::vector<Rank>& running
   std::vector<Rank> dead;
   std::ranges::set_difference(all, running, std::back_inserter(dead));
   // A restart may have joined, and failed to note that. So the ranks are asked too.
-  return core::dead_could_have_written(core::recovery_on_record(directory, secret, dead), view) &&
+  return (lacks_a_range(view, dead) ||
+          core::dead_could_have_written(core::recovery_on_record(directory, secret, dead), view)) &&
          core::answering_ranks(secret, view, all) == running;
 }
 
@@ -68,10 +79,10 @@ bool DeadStoreWatch::review(const std::filesystem::path& directory, uint32_t siz
     }
     const core::Directory files(directory);
     const std::optional<core::JobRecord> job = files.read_job();
-    if (running.empty() || waiting.empty() || !job || job->finished) return false;
+    if (running.empty() || !job || job->finished) return false;
     const core::ViewPtr view = fetch_view(directory);
-    if (view ? !can_resume(view->plan()) ||
-                   !is_beyond_recovery(*view, running, directory, job->secret)
+    if (view ? !is_beyond_recovery(*view, running, directory, job->secret) ||
+                   !can_resume(view->plan())
              : !waiting.contains(0) || !is_gathering(files)) {
       return false;
     }

@@ -10,8 +10,9 @@
 namespace holdfast::tools {
 
 // When all ranks die, but not at once, a restart may rejoin before the last has gone. It then keeps
-// alive a store that the other restarts can neither join nor replace. This tells the launcher to
-// end such ranks (JobNotes::is_stranded), so that the job resumes from its snapshot.
+// alive a store that has lost its data, or that the other restarts can neither join nor replace.
+// This tells the launcher to end such ranks (JobNotes::is_stranded), so that the job resumes from
+// its snapshot.
 class DeadStoreWatch {
  public:
   // It may take seconds once all `size` ranks have been restarted. True if it has given a store up.

@@ -147,6 +147,11 @@ bool JobNotes::is_stranded(uint32_t rank) const {
   return !folder.empty() && fs::exists(folder / std::to_string(rank), ignored);
 }
 
+bool JobNotes::has_stranded_ranks() const {
+  std::error_code missing;
+  return fs::directory_iterator(note(kStranded), missing) != fs::directory_iterator();
+}
+
 bool JobNotes::came_too_late(uint32_t rank) const {
   if (has_opened(rank)) return false;
   const auto job = own_job();

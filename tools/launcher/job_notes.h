@@ -36,6 +36,7 @@ class JobNotes {
   // The rank's launcher is to kill it and start it again; see DeadStoreWatch.
   void note_stranded(uint32_t rank) const;
   [[nodiscard]] bool is_stranded(uint32_t rank) const;
+  [[nodiscard]] bool has_stranded_ranks() const;
   [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
   // Whether the rank's restart has nothing left to join, and would wait for a new job.
   [[nodiscard]] bool came_too_late(uint32_t rank) const;
