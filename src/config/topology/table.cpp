@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,9 +14,18 @@ namespace {
 
 constexpr size_t kMaxTitleLines = 9;
 
+// Without ASCII punctuation. The last are dashes, quotation marks and a ditto mark.
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
-    {"-", "?", "n/a", "nan", "inf", "infinity", "null", "none", "unknown", "tbd"});
+    {"", "na", "nan", "inf", "infinity", "null", "none", "unknown", "tbd", "blank", "ditto", "same",
+     "sameasabove", "\u2013", "\u2014", "\u201c", "\u201d", "\u3003"});
 constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "subtotal", "sum"});
+
+// Taken for a name, it would make one domain of hosts from all the others.
+bool is_placeholder(std::string_view domain) {
+  std::string word = lower_case(domain);
+  std::erase_if(word, [](unsigned char c) { return c == ' ' || absl::ascii_ispunct(c); });
+  return is_among(word, kPlaceholders);
+}
 
 TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
   auto& [hosts, domain] = entry;
@@ -26,7 +36,7 @@ TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
         "has a range as its domain; put the hosts first, or add the header \"domain hosts\"");
   }
   if (domain.find("</") != domain.npos) line.refuse("has HTML in its domain; remove the tags");
-  if (is_among(lower_case(domain), kPlaceholders)) domain = "";
+  if (is_placeholder(domain)) domain = "";
   return {line.number, std::string(hosts), std::string(domain)};
 }
 
