@@ -1,6 +1,6 @@
 # Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost
 
-Rank: 1. Status: open. Tests: `cases.snapshots.batch_node_set_down_loses_writes`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`.
 
 **Found by** a model testing the operator's tools, before the last release.
 
@@ -8,7 +8,11 @@ Rank: 1. Status: open. Tests: `cases.snapshots.batch_node_set_down_loses_writes`
 
 **Cause.** That node's `slurmd` kills the batch script and reports its end, for which the controller ends the job. `--no-kill` covers only nodes that are lost. Slurm 26.05 keeps the job.
 
-**Why no fix is possible.** Each way out needs something that a job does not have.
+**Fixed** for ranks that outlive SIGTERM, such as those of `--members`. The node that requeues the job also saves it, in the time that `KillWait` leaves. What is written after that save is still lost.
+
+**What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
+
+**Why no fix is possible** for ranks that die of SIGTERM. Each way out needs something that a job does not have.
 
 | Way | What stops it |
 |---|---|
@@ -18,4 +22,4 @@ Rank: 1. Status: open. Tests: `cases.snapshots.batch_node_set_down_loses_writes`
 | Save before the ranks end | Slurm sends SIGTERM to the ranks themselves. The library installs no handler, and a launcher that blocked the signal for them would disable the program's own |
 | Keep ranks outside the job | Slurm ends all of a job's processes, and the nodes then belong to others |
 
-A program that closes on SIGTERM (the case's `--closes`) was not saved either, in one run with `KillWait=2`. A longer wait was not tried. The runbook has the safe way to take that node out.
+The runbook has the safe way to take that node out.

@@ -16,11 +16,20 @@ Launch requeue_command(const Noticeboard& board, const std::string& job, std::st
   return slurm_command({"scontrol", "requeue", job});
 }
 
+Launch save_command(const Noticeboard& board, const std::string& series) {
+  return {{own_program(), "snapshot", "--dir", board.job_directory()},
+          {{"HOLDFAST_SNAPSHOT_DIR", series}}};
+}
+
 }  // namespace
 
-void requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
+void requeue_and_save(const Noticeboard& board, const Orders& orders, std::string_view why) {
+  Errand save(save_command(board, orders.series));
   Errand errand(requeue_command(board, orders.job, why));
   if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
+  // Slurm's kill comes sooner.
+  const char* failure = save.await(std::chrono::hours(1)) ? "" : "the job could not save itself: ";
+  board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
 }
 
 bool SaveErrands::was_refused_requeue() const { return refusals_ >= kMostRefusals; }
@@ -57,8 +66,7 @@ void SaveErrands::follow(bool is_store_sound) {
   }
   if (errand_ || !wish_ || Clock::now() < next_try_) return;
   is_requeueing_ = false;
-  errand_.emplace(Launch{{own_program(), "snapshot", "--dir", board_.job_directory()},
-                         {{"HOLDFAST_SNAPSHOT_DIR", series_}}});
+  errand_.emplace(save_command(board_, series_));
 }
 
 void SaveErrands::on_saved(bool is_whole, const std::string& output, bool is_store_sound) {

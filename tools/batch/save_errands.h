@@ -51,7 +51,8 @@ class SaveErrands {
   std::string last_failure_;
 };
 
-// Asks Slurm to run the job again, says so, and waits for the answer.
-void requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
+// For a job that Slurm is ending. Asks it to run the job again, saves the store if its ranks have
+// outlived their SIGTERM, and waits for both.
+void requeue_and_save(const Noticeboard& board, const Orders& orders, std::string_view why);
 
 }  // namespace holdfast::tools

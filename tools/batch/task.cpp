@@ -311,7 +311,7 @@ class Task {
     // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
     if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
         board_.raise(Noticeboard::kRequeued)) {
-      requeue(board_, orders_, "Slurm has ended the job with its batch script");
+      requeue_and_save(board_, orders_, "Slurm has ended the job with its batch script");
     }
     static_cast<void>(board_.raise(Noticeboard::kEnding));
   }

@@ -1,23 +1,18 @@
-"""Setting the batch node down ends the job, and loses all since its newest snapshot."""
+"""Setting the batch node down ends the job, and ranks that die of SIGTERM lose their writes."""
 
 # Expected to fail in some runs: bug 271.
 # Needs: slurm.
 # Slurm 22.05 and 24.11 always do so, and 26.05 never. The control sets another node down.
-# With --closes the program closes its store on SIGTERM.
-
-import sys
 
 from slurm import CONTROL, give_up, play, verdict
 
-RANK = f"""
-import os, pathlib, signal, sys, time, holdfast
-told = []
-if {"--closes" in sys.argv}: signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+RANK = """
+import os, pathlib, time, holdfast
 first = "SLURM_RESTART_COUNT" not in os.environ
 with holdfast.open(retry_for=30) as store:
     if first and store.add("ready") == store.size: pathlib.Path("ready").touch()
-    while first and not told and not os.path.exists("go"): time.sleep(0.1)
-    if store.rank == 1 and not told: print("FINDS", store.add("ready", 0), flush=True)
+    while first and not os.path.exists("go"): time.sleep(0.1)
+    if store.rank == 1: print("FINDS", store.add("ready", 0), flush=True)
 """
 output = play(
     f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=6 job.sbatch "$PYTHON" rank.py
