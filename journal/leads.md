@@ -20,7 +20,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |
 | A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |
-| `scontrol resume` causes a needless takeover | It did not in 3 runs, suspended for 20 to 34 s, idle or busy. Nodes count rounds, which stop with them. If the batch node wakes much later than others, a takeover is right, and costs one snapshot |
+| `scontrol resume` causes a needless takeover | It did not in 3 runs, suspended for 20 to 34 s, idle or busy. Nodes count rounds, which stop with them. A node that is cut off is not suspended, and does take over: see [bug 474](bugs/474-cut-off-node-ends-suspended-job.md) |
 | A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |
 | Events and snapshots can be read by other users | They get the modes that the umask gives, like the job's other output. Files with the secret have mode 0600 |
 | Seed 340002510 ended with a council that was seated worse than at launch | Two of its five nodes had just been drained, which the check had missed. See [seeds-that-failed](seeds-that-failed.md#a-drain-after-the-storm) |

@@ -89,8 +89,8 @@ NodeHealth Supervisor::examine(const std::string& node) {
   if (pulse.missed < kRoundsToJudge) {
     return pulse.heard >= kRoundsToJudge ? NodeHealth::kAnswering : NodeHealth::kUnsure;
   }
-  return pulse.missed * orders_.period >= orders_.lost_after ? NodeHealth::kSilent
-                                                             : NodeHealth::kQuiet;
+  return has_witness_ && pulse.missed * orders_.period >= orders_.lost_after ? NodeHealth::kSilent
+                                                                             : NodeHealth::kQuiet;
 }
 
 // A node may lose the job's network and keep the file system's.
@@ -179,7 +179,13 @@ Evidence Supervisor::gather() {
   evidence.store = ask_store();
   std::set<uint32_t> drained;
   if (evidence.store.launch != 0) drained = JobNotes(board_.job_directory()).drained_ranks();
-  if (!evidence.store.is_unreachable) store_answered_ = Clock::now();
+  if (!evidence.store.is_unreachable) {
+    store_answered_ = Clock::now();
+    has_slurm_answered_since_ = false;
+  }
+  // A node that is cut off gets no suspension, and finds all others silent when they do.
+  has_witness_ =
+      !evidence.store.is_unreachable || evidence.store.is_running || has_slurm_answered_since_;
   bool is_news = evidence.store.is_unreachable;
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
   for (const Slot& slot : roster_.slots) {
@@ -212,6 +218,7 @@ void Supervisor::on_status(const std::string& output) {
   if (!status || status->nodes.empty()) return;
   status_ = std::move(status);
   slurm_answered_ = Clock::now();
+  has_slurm_answered_since_ = true;
   save_at_.reset();
   if (!status_->time_left || !status_->time_limit) return;
   save_at_ =

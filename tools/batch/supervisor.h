@@ -50,6 +50,8 @@ class Supervisor {
   std::unique_ptr<core::Endpoint> store_;
   Clock::time_point store_answered_ = Clock::now();
   Clock::time_point slurm_answered_ = Clock::now();
+  bool has_slurm_answered_since_ = false;  // The store last did.
+  bool has_witness_ = true;                // One of them answers, so a node may be judged silent.
   std::map<uint32_t, uint32_t> rounds_since_failure_;
   std::optional<Errand> query_;
   Clock::time_point queried_;
