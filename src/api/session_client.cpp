@@ -17,7 +17,8 @@ constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
 class SessionFlight final : public Client::Flight {
  public:
-  SessionFlight(Session& session, bool is_users) : session_(session), is_users_(is_users) {
+  SessionFlight(Session& session, bool is_users, Clock::time_point hurries_from)
+      : session_(session), is_users_(is_users), hurries_from_(hurries_from) {
     session.check_not_forked();
   }
   ~SessionFlight() override {
@@ -61,6 +62,7 @@ class SessionFlight final : public Client::Flight {
     }
     if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
     if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
+    if (Clock::now() >= hurries_from_) session_.endpoint().stop_retrying(arrived_.get());
     if (!is_users_ || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);
@@ -81,6 +83,7 @@ class SessionFlight final : public Client::Flight {
  private:
   Session& session_;
   bool is_users_;
+  Clock::time_point hurries_from_;
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
   size_t uncollected_ = 0;
@@ -91,7 +94,7 @@ class SessionFlight final : public Client::Flight {
 }  // namespace
 
 std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
-  return std::make_unique<SessionFlight>(session_, caller_ == Caller::kUser);
+  return std::make_unique<SessionFlight>(session_, caller_ == Caller::kUser, hurries_from_);
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
@@ -153,7 +156,7 @@ Liveness SessionClient::liveness_of(std::span<const GuestSeat> seats) {
   for (const auto& [gateway, name] : seats) {
     calls.push_back({.op = Op::kGuest, .argument = name, .target = gateway.rank.value});
   }
-  SessionFlight flight(session_, /*is_users=*/false);
+  SessionFlight flight(session_, /*is_users=*/false, hurries_from_);
   flight.start(0, std::move(calls));
   for (size_t answered = 0; answered < seats.size();) {
     for (const auto& [index, outcome] : flight.collect(kCallDeadline)) {

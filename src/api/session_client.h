@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <mutex>
 
 #include "recipes/client.h"
@@ -17,6 +18,9 @@ class SessionClient final : public Client {
   explicit SessionClient(Session& session, Caller caller = Caller::kUser)
       : session_(session), caller_(caller) {}
 
+  // From then on, a call that has no answer within Session::kSlice fails.
+  void hurry_from(std::chrono::steady_clock::time_point time) { hurries_from_ = time; }
+
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
   [[nodiscard]] std::optional<Member> member() const override;
@@ -33,6 +37,7 @@ class SessionClient final : public Client {
 
   Session& session_;
   Caller caller_;
+  std::chrono::steady_clock::time_point hurries_from_ = decltype(hurries_from_)::max();
   CallMutex mutex_;
   CrewPtr crew_;
   Time fetched_;  // By a guest.
