@@ -273,7 +273,7 @@ class Membership::Roles {
   void on_await(CallId id, const Call& call) {
     for (const Member who :
          decode_value<std::vector<Member>>(call.value).value_or(std::vector<Member>{})) {
-      if (context_.view->is_current(who)) sightings_.on_heard(who);
+      if (context_.view->is_current(who)) sightings_.await_restart(who);
     }
     context_.host.complete(id, {});
   }

@@ -63,5 +63,24 @@ TEST(Drain, TheJobWaitsForTheRestartOfItsLastWorker) {
   }
 }
 
+TEST(Drain, TheJobWaitsForAsLongAsALauncherAnnouncesTheRestart) {
+  Script job(Script::job(9, 4));
+  const Rank worker = job.primary();
+  ASSERT_EQ(job.finish(drain(job, worker, worker)).status, Status::kOk);
+  job.until([&] { return job.cluster.process(worker).peer().replaced(); });
+  const auto ignore = [](const auto&) {};
+  for (const Rank rank : job.faults.all_but({worker})) {
+    job.cluster.process(rank).call({.op = Op::kClose, .timeout = 1h}, ignore);
+  }
+  const Value awaited = encode_value(std::vector{job.view().member(worker)});
+  for (int round = 0; round < 90; ++round) {
+    job.cluster.process(job.client()).call({.op = Op::kAwait, .value = awaited}, ignore);
+    job.pass(1s);
+  }
+  EXPECT_FALSE(job.view().closing());
+  job.pass(40s);
+  EXPECT_TRUE(job.view().closing());
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -163,8 +163,9 @@ void prune(Requests& requests, const View& view) {
              [&](const Drain& each) { return is_stale(each, view); });
   prune_list(requests.sightings, &Sighting::member, [&](const Sighting& each) {
     const RankState& state = view.state(each.member.rank);
-    return view.is_gone(each.member) || view.is_up(each.member) || state.finished ||
-           std::max(state.since, state.awaited_in) > each.epoch;
+    const bool awaits_restart = view.is_current(each.member) && state.is_drained_out();
+    return (view.is_gone(each.member) && !awaits_restart) || view.is_up(each.member) ||
+           state.finished || std::max(state.since, state.awaited_in) > each.epoch;
   });
   // A confirmation goes before a rival's claim, or two processes could undo each other for ever.
   prune_list(

@@ -12,9 +12,13 @@ constexpr size_t kPeriodsBetweenReports = kExpectedBack / kSightingPeriod * 2 / 
 
 }  // namespace
 
+void Sightings::await_restart(Member who) {
+  context_.view->state(who.rank).is_drained_out() ? report(who) : on_heard(who);
+}
+
 bool Sightings::report(Member who) {
   const View& view = *context_.view;
-  if (view.is_gone(who) || !view.is_up(context_.self)) return false;
+  if (!view.is_up(context_.self)) return false;
   const RankState& state = view.state(who.rank);
   if (state.finished || std::max(state.since, state.awaited_in) > views_.front()) return false;
   if (!reported_.insert(who).second) return false;

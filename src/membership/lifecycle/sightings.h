@@ -18,7 +18,11 @@ class Sightings {
       : context_(context), council_client_(council_client) {}
 
   // Returns whether there is now something to ask the council.
-  bool on_heard(Member from) { return !context_.view->is_up(from) && report(from); }
+  bool on_heard(Member from) {
+    return !context_.view->is_up(from) && !context_.view->is_gone(from) && report(from);
+  }
+  // On a launcher's word. That also counts for a drained rank, though its process is gone.
+  void await_restart(Member who);
   void tick();
 
  private:
