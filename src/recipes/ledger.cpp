@@ -198,7 +198,7 @@ std::optional<TaskClaim> Ledger::claim_here() {
     if (!place) return std::nullopt;
     TaskPage next = *page_;
     const bool is_new = next.slots.empty();
-    next.is_confirmed = true;
+    next.confirmation = static_cast<uint8_t>(pages_.page_tasks() + 1);
     next.slots.resize(std::max(next.slots.size(), *place + 1));
     next.slots[*place] = {TaskSlot::Stage::kClaimed, id, self_,
                           static_cast<uint64_t>(std::chrono::ceil<milliseconds>(lease_).count())};
@@ -254,6 +254,7 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, W
   if (place >= page->slots.size()) page.read();
   page.update(
       [&](TaskPage& state) {
+        pages_.check_size(state);
         return !state.is_closed() && place < state.slots.size() && edit(state.slots[place]);
       },
       fate);

@@ -13,6 +13,7 @@ namespace {
 constexpr int64_t kMostTasks = int64_t{1} << 40;
 constexpr uint64_t kMostPageTasks = 32;
 constexpr uint64_t kPagesPerRank = 4;  // In a small ledger, so that few ranks share a page.
+constexpr uint64_t kPagesAskedForSize = 128;
 constexpr uint64_t kPagesPerSeal = 32;
 constexpr uint64_t kMostSeals = 1024;
 // So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
@@ -46,6 +47,9 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     state.tasks = tasks;
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
+    if (client.crew()->losses() != 0) {
+      state.page_tasks = size_of_pages_left(client, name).value_or(state.page_tasks);
+    }
     state.seals =
         std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);
     return true;
@@ -56,6 +60,25 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
                     header->tasks, tasks));
   }
   return *header;
+}
+
+// A reset may have taken the header of a ledger that a job of another size made.
+std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const std::string& name) {
+  std::optional<uint64_t> size;
+  const auto page_at = [&](size_t number) {
+    return Page(client, hidden_key(name, fmt::format("tasks/{}", number)));
+  };
+  client.run_all(
+      kPagesAskedForSize, kPagesAskedForSize,
+      [&](size_t number) {
+        return Call{Op::kGet, page_at(number).key()};
+      },
+      [&](size_t number, Outcome&& outcome) {
+        const TaskPage page = page_at(number).adopt(outcome);
+        if (page.is_confirmed()) size = std::max(size.value_or(0), page.page_tasks());
+      });
+  if (size == 0) throw_missing(fmt::format("the header of the ledger {:?}", name));
+  return size;
 }
 
 uint64_t LedgerPages::tasks_in(uint64_t page) const {
@@ -71,7 +94,7 @@ std::string LedgerPages::result_key(uint64_t task, uint64_t claim) const {
 }
 
 std::string LedgerPages::summary_prefix(uint64_t losses) const {
-  return losses == 0 ? prefix_ : fmt::format("{}reset/{:x}/", prefix_, losses);
+  return losses == 0 ? prefix_ : fmt::format("{}reset/{:x}/{}/", prefix_, losses, page_tasks());
 }
 
 std::string LedgerPages::seat_key(uint64_t losses, uint64_t width, uint64_t number) const {
@@ -136,6 +159,11 @@ void LedgerPages::check_task(int64_t task) const {
       fmt::format("there is no task {}; the ledger has {}, counted from 0", task, shape_.tasks));
 }
 
+void LedgerPages::check_size(const TaskPage& page) const {
+  if (page.page_tasks() == 0 || page.page_tasks() == page_tasks()) return;
+  throw_missing(fmt::format("the first header of the ledger {:?}", name_));
+}
+
 bool LedgerPages::erase_if_retired(const std::string& key, uint64_t number) {
   if (!is_sealed(number)) return false;
   client_.run({Op::kErase, key});
@@ -145,7 +173,12 @@ bool LedgerPages::erase_if_retired(const std::string& key, uint64_t number) {
 // Only a look after the key exists is safe, as this process may be paused at any point before.
 bool LedgerPages::confirm(uint64_t number, Page& page) {
   while (page.version() == 0 && !page.replace({})) page.read();
-  return page->is_confirmed || (!page->is_closed() && !erase_if_retired(page.key(), number));
+  check_size(*page);
+  if (page->is_confirmed() || page->is_closed()) return page->is_confirmed();
+  if (!is_sealed(number)) return true;
+  // Another process may have passed the seal, and finished a task in it since.
+  static_cast<void>(page.erase());
+  return false;
 }
 
 std::vector<size_t> LedgerPages::lost_results(uint64_t number, const TaskPage& page) {
@@ -173,6 +206,7 @@ void LedgerPages::reopen_lost(uint64_t number, Page& page) {
 std::optional<Value> LedgerPages::result(int64_t task) {
   check_task(task);
   const TaskPage state = page(task / page_tasks()).read();
+  check_size(state);
   const uint64_t place = task % page_tasks();
   if (place >= state.slots.size() || !state.slots[place].is_finished()) return std::nullopt;
   const TaskSlot& slot = state.slots[place];
@@ -211,6 +245,7 @@ uint64_t LedgerPages::count_finished(uint64_t losses) {
         },
         [&](size_t index, Outcome&& outcome) { states[index] = page(some[index]).adopt(outcome); });
     for (size_t index = 0; index < some.size(); ++index) {
+      check_size(states[index]);
       finished -= tasks_in(some[index]) - states[index].finished();
       if (losses != 0) finished -= lost_results(some[index], states[index]).size();
     }
@@ -278,7 +313,7 @@ void LedgerPages::close(std::vector<uint64_t> numbers) {
           Page read = page(numbers[index]);
           if (read.adopt(outcome).is_closed() || read.version() == 0) return;
           Call write{Op::kEraseIf, read.key(), {}, read.version()};
-          if (read->is_confirmed) {
+          if (read->is_confirmed()) {
             write.op = Op::kPutIf;
             write.value = encode_value(TaskPage::closed(read->finished()));
           }

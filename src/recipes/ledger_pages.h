@@ -23,16 +23,19 @@ struct TaskSlot {
 
 // Some tasks under one key. Each claim and each finish is one conditional put of its page.
 struct TaskPage {
-  // Somebody has found the ledger in use after this key was made, so retiring it will erase the key
-  // and so end all that holders of its version can do. Until then the page takes no claim.
-  bool is_confirmed = false;
+  // Not 0 once somebody has found the ledger in use after this key was made, so that retiring it
+  // will erase the key and so end all that holders of its version can do. Until then the page takes
+  // no claim. It is 1 more than the tasks of a full page, or 1 if the first release wrote it.
+  uint8_t confirmation = 0;
   std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
 
   // What retiring makes of a page before it erases it. It is no longer than any page with a claim.
-  static TaskPage closed(uint64_t finished) { return {false, {{.renewals = finished}}}; }
-  [[nodiscard]] bool is_closed() const { return !is_confirmed && !slots.empty(); }
+  static TaskPage closed(uint64_t finished) { return {0, {{.renewals = finished}}}; }
+  [[nodiscard]] bool is_confirmed() const { return confirmation != 0; }
+  [[nodiscard]] uint64_t page_tasks() const { return is_confirmed() ? confirmation - 1 : 0; }
+  [[nodiscard]] bool is_closed() const { return !is_confirmed() && !slots.empty(); }
   [[nodiscard]] uint64_t finished() const;
-  HOLDFAST_FIELDS(is_confirmed, slots)
+  HOLDFAST_FIELDS(confirmation, slots)
 };
 
 // The keys of a ledger, and what does not depend on who works on it. Thread-safe.
@@ -73,6 +76,8 @@ class LedgerPages {
   [[nodiscard]] uint64_t losses() const;
   bool is_over(SharedRecord<Header>& end);
   void check_task(int64_t task) const;
+  // Throws if the page was made under another header, which a reset has taken.
+  void check_size(const TaskPage& page) const;
 
   // Makes the page fit for claims, or returns false as the ledger is retired.
   bool confirm(uint64_t number, Page& page);
@@ -97,6 +102,7 @@ class LedgerPages {
   Retirement retirement();
   bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
+  static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name);
   [[nodiscard]] std::string seal_key(uint64_t number) const;
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);

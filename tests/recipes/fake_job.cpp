@@ -5,11 +5,12 @@
 
 namespace holdfast::core {
 
-FakeJob::FakeJob() { launch({1}); }
+FakeJob::FakeJob() { launch({1}, kRanks); }
 
-void FakeJob::launch(Generation generation) {
-  static const auto layout = std::make_shared<Layout>(uniform_sites(kRanks, 1, 1), 3);
-  view_ = View::launch(layout, std::vector<Address>(kRanks), generation);
+void FakeJob::launch(Generation generation, uint32_t ranks) {
+  static std::map<uint32_t, std::shared_ptr<Layout>> layouts;
+  if (!layouts[ranks]) layouts[ranks] = std::make_shared<Layout>(uniform_sites(ranks, 1, 1), 3);
+  view_ = View::launch(layouts[ranks], std::vector<Address>(ranks), generation);
   crew = std::make_shared<Crew>(*view_);
 }
 
@@ -36,7 +37,7 @@ void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
   crew = std::make_shared<Crew>(*view_);
 }
 
-void FakeJob::restore() { launch(view_->range({0}).generation.next()); }
+void FakeJob::restore(uint32_t ranks) { launch(view_->range({0}).generation.next(), ranks); }
 
 Outcome FakeJob::apply(const Call& call) {
   const auto found = table.find(call.key);

@@ -20,7 +20,7 @@ class FakeJob {
   void restart(Rank rank);
   // Erases those keys, and gives a view that shows a reset.
   void reset(const std::function<bool(const std::string& key)>& is_lost);
-  void restore();  // Starts the next job with all keys.
+  void restore(uint32_t ranks = kRanks);  // Starts the next job with all keys.
   [[nodiscard]] std::vector<std::string> keys_with(std::string_view part) const;
   [[nodiscard]] size_t bytes() const;
 
@@ -32,7 +32,7 @@ class FakeJob {
   uint64_t last_number = 0;
 
  private:
-  void launch(Generation generation);
+  void launch(Generation generation, uint32_t ranks);
 
   ViewPtr view_;
 };

@@ -118,6 +118,40 @@ TEST_F(TaskLedger, AProcessWithAnOldViewTakesNoTaskFromARankThatIsBack) {
   EXPECT_GE(job_.time - began, std::chrono::minutes(1));
 }
 
+TEST_F(TaskLedger, ItsPagesKeepTheirSizeIfAJobOfAnotherSizeLosesTheHeader) {
+  while (const auto claim = ledger_.claim()) ledger_.finish(*claim, std::to_string(claim->task));
+  job_.restore(12);
+  job_.reset([](const std::string& key) { return key.ends_with("/ledger"); });
+  Ledger reopened(other_, "l", kTasks, kLease);
+  for (int64_t task = 0; task < kTasks; ++task) {
+    ASSERT_EQ(reopened.pages().result(task).value().bytes(), std::to_string(task));
+  }
+  EXPECT_EQ(work_off(reopened), 0);
+}
+
+TEST_F(TaskLedger, APageOfAnotherSizeIsAnErrorAndNoResult) {
+  job_.restore(12);
+  job_.reset([](const std::string&) { return true; });
+  Ledger reopened(other_, "l", kTasks, kLease);
+  EXPECT_EQ(work_off(reopened), kTasks);
+  EXPECT_THROW(ledger_.pages().result(8), CallFailed);
+  EXPECT_THROW(ledger_.claim(), CallFailed);
+}
+
+TEST_F(TaskLedger, AProcessThatFindsItRetiredErasesNoPageThatWasFinishedMeanwhile) {
+  FakeProcess late(job_, Member{{1}});
+  Ledger of_late(late, "l", kTasks, kLease);
+  late.at([](const Call& call) { return call.key.find("retired/") != std::string::npos; },
+          [&] {
+            EXPECT_TRUE(ledger_.finish(ledger_.claim().value(), ""));
+            job_.apply({Op::kPut, hidden_key("l", "retired/0")});  // Retiring begins.
+            return Fault::kNone;
+          });
+  EXPECT_FALSE(of_late.claim());
+  ledger_.pages().retire();
+  EXPECT_EQ(ledger_.pages().progress(), 1);
+}
+
 TEST_F(TaskLedger, AnyOneKeyThatAResetSparesKeepsItRetired) {
   ledger_.finish(ledger_.claim().value(), "");
   ledger_.pages().retire();
