@@ -14,7 +14,8 @@ program member
   type(holdfast_checkpoints) :: saved
   type(holdfast_result) :: found
   double precision :: x(points), total
-  integer :: part, parts, cycles, seconds, done, number, life, error
+  integer :: part, parts, cycles, seconds, done, number, error
+  integer(int64) :: life
   character(32) :: name, word
 
   call MPI_Init(error)
@@ -29,15 +30,16 @@ program member
 
   call holdfast_check(store%checkpoints("member/"//trim(name), parts, saved))
   ! Each start of the member takes a higher number, which shuts the processes of earlier ones out.
+  ! A key's version rises even if the key is lost, which its count does not.
   if (part == 0) then
     found = store%add("member/"//trim(name)//"/lives", 1_int64)
     call found%check()
-    life = int(found%number)
-    print '("member ", a, " begins its life ", i0)', trim(name), life
+    life = found%version
+    print '("member ", a, " begins its life ", i0)', trim(name), found%number
     flush (6)
   end if
   call MPI_Barrier(MPI_COMM_WORLD, error)  ! The last life may go on saving until this one can run.
-  call MPI_Bcast(life, 1, MPI_INTEGER, 0, MPI_COMM_WORLD, error)
+  call MPI_Bcast(life, 1, MPI_INTEGER8, 0, MPI_COMM_WORLD, error)
   done = 0
   found = saved%resume(life)
   if (found%status /= HOLDFAST_NOT_FOUND) then

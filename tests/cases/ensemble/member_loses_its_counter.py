@@ -1,0 +1,25 @@
+"""The shipped member.f90 cannot start again once the key that counts its lives is gone, as after a
+reset. With --control the key stays.
+"""
+
+import subprocess
+
+from compiled import build
+from procs import CONTROL, run
+
+
+def scenario(job):
+    with open("examples/slurm/member.f90") as source:
+        program = build(job.root, "member.f90", source.read(), compiler="mpifort.mpich")
+    rank = job.ranks(3)[0]
+    for cycles in 1, 2, 3:
+        command = ["mpiexec.mpich", "-launcher", "fork", "-n", "2", program, str(cycles), "0"]
+        if subprocess.run(command, env=job.env(member=1), timeout=60).returncode != 0:
+            assert cycles > 1
+            return f"start {cycles} failed"
+        assert CONTROL or rank("store.erase('member/1/lives')")
+    assert rank("store.checkpoints('member/1', 2, keep=0).latest()") == 3
+    return None
+
+
+run(scenario)
