@@ -8,4 +8,5 @@ Rank: 3. Status: open. Tests: `cases.ensemble.slow_process_cannot_resume_its_lif
 
 **Cause.** Every process of a life is given the step that the life began from, and rotation erases that like any other. A process that puts a part holds the others' steps back, so it cannot fall behind.
 
-**Not tried.** Keeping that step for as long as the life lasts, which costs the memory of one more step. A barrier after the `get` avoids it.
+**No fix keeps both promises.** In both histories a writer resumes from step 1 and saves steps 2 and 3, with `keep=2`. In one there is no other process, and step 1 must now be erased, which a store with room
+for three steps relies on. In the other a process has yet to call `resume`, and step 1 must stay. The library is not told how many processes a life has. A barrier after the `get` avoids it.

@@ -23,7 +23,7 @@ void tidy(absl::FunctionRef<void()> work) {
 // Makes a write of each key, and frees the chunks of the arrays that this replaces. The lists of
 // chunks are read beside the writes, so a key that never held a large array costs one round trip.
 void overwrite(Client& client, std::span<const std::string> keys, Client::Make make,
-               Client::Take take) {
+               Client::Take take, bool gives_up_writers = false) {
   std::vector<size_t> with_chunks;
   bool has_written = false;
   try {
@@ -39,7 +39,10 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
           has_written = true;
           take(index / 2, std::move(outcome));
         });
-    for (const size_t index : with_chunks) Uploads(client, keys[index]).sweep();
+    for (const size_t index : with_chunks) {
+      Uploads uploads(client, keys[index]);
+      gives_up_writers ? uploads.abandon_all() : uploads.sweep();
+    }
   } catch (CallFailed& failed) {
     // Only a repeat frees the chunks, so the call fails. But it must not deny the write.
     if (has_written && failed.outcome.status == Status::kUnavailable) {
@@ -47,6 +50,18 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
     }
     throw;
   }
+}
+
+size_t erase_with_chunks(Client& client, std::span<const std::string> keys, bool gives_up_writers) {
+  size_t erased = 0;
+  overwrite(
+      client, keys,
+      [&](size_t index) {
+        return Call{Op::kErase, keys[index]};
+      },
+      [&](size_t, Outcome&& outcome) { erased += outcome.status == Status::kOk ? 1 : 0; },
+      gives_up_writers);
+  return erased;
 }
 
 // One call that puts an array in chunks.
@@ -197,14 +212,11 @@ Version put_array(Client& client, const std::string& key, const ArrayShape& shap
 }
 
 size_t erase_arrays(Client& client, std::span<const std::string> keys) {
-  size_t erased = 0;
-  overwrite(
-      client, keys,
-      [&](size_t index) {
-        return Call{Op::kErase, keys[index]};
-      },
-      [&](size_t, Outcome&& outcome) { erased += outcome.status == Status::kOk ? 1 : 0; });
-  return erased;
+  return erase_with_chunks(client, keys, /*gives_up_writers=*/false);
+}
+
+size_t erase_arrays_for_good(Client& client, std::span<const std::string> keys) {
+  return erase_with_chunks(client, keys, /*gives_up_writers=*/true);
 }
 
 bool is_intact(Client& client, const std::string& key) {

@@ -53,6 +53,8 @@ struct CheckpointRecord {
   PartWriters writers;
   std::vector<SavedStep> steps;    // Saves of one step are in the order in which they began.
   std::vector<SavedStep> dropped;  // Their parts have yet to be erased.
+  // The last that were erased before they were whole. A put that was under way may have come later.
+  std::vector<StepId> given_up;
 
   static std::optional<CheckpointRecord> from_first_format(const Value& value);
 
@@ -83,7 +85,7 @@ struct CheckpointRecord {
   bool mark_stale(uint64_t handle, uint64_t mark);
   void make_whole(StepId id, uint32_t keep);
 
-  HOLDFAST_FIELDS(format, parts, life, writers, steps, dropped)
+  HOLDFAST_FIELDS(format, parts, life, writers, steps, dropped, given_up)
 };
 
 }  // namespace holdfast::core

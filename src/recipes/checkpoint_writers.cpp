@@ -101,6 +101,11 @@ bool PartWriters::has_put_after_look() const {
   return std::ranges::any_of(writers_, &PartWriter::has_put_after_look);
 }
 
+bool PartWriters::has_dead_rank(const Crew& crew) const {
+  return std::ranges::any_of(writers_,
+                             [&](const PartWriter& each) { return crew.has_died(each.owner); });
+}
+
 bool PartWriters::has_read_back_besides(uint64_t handle) const {
   return std::ranges::any_of(writers_, [&](const PartWriter& each) {
     return each.has_read_back && each.handle != handle;

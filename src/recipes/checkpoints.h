@@ -43,7 +43,8 @@ class Checkpoints {
   // A put that ended in an error.
   struct FailedPut {
     StepId id;
-    size_t hash = 0;  // Of its elements.
+    uint64_t handle = 0;
+    size_t hash = 0;  // Of its shape and elements.
   };
 
   // Why the step that a part completes may not become whole.
@@ -76,7 +77,7 @@ class Checkpoints {
 
   // Writing.
   void save(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements, StepId& id);
-  bool has_saved_before(int64_t step, uint32_t part, std::string_view elements);
+  bool has_saved_before(int64_t step, uint32_t part, const ArrayShape& shape, const char* elements);
   StepId announce(Record& record, int64_t step, uint32_t part);
   void check_life(const CheckpointRecord& state, uint32_t part);
   [[nodiscard]] bool writes(const CheckpointRecord& state, uint32_t part) const;
@@ -86,7 +87,8 @@ class Checkpoints {
   bool note_stored(Record& record, uint64_t handle, StepId id, uint32_t part, bool follows_look);
   bool survived_resets(SavedStep& step);
   void note_put(int64_t step, uint32_t part);
-  bool make_room();
+  bool make_room(uint32_t part);
+  bool erase_strays(const CheckpointRecord& state, uint32_t part);
   void resume_as(const ResumeLook& look, Client::NextBarrier next_barrier);
   [[noreturn]] void refuse(std::string_view cause);
 

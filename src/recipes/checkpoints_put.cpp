@@ -6,39 +6,41 @@
 namespace holdfast::core {
 namespace {
 
+constexpr size_t kMostGivenUpSaves = 8;
 constexpr size_t kMostFailedPuts = 2 * size_t{Checkpoints::kMostParts};
 
-size_t hash_of_elements(std::string_view elements) {
-  return std::hash<std::string_view>()(elements);
+size_t hash_of_array(const ArrayShape& shape, const char* elements) {
+  const std::hash<std::string_view> hash;
+  return hash({elements, shape.bytes()}) + 31 * hash(encode_value(shape).bytes());
 }
 
 }  // namespace
 
 void Checkpoints::put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements) {
   const uint32_t index = checked(part);
-  const std::string_view bytes(elements, shape.bytes());
   check_may_write();
-  if (has_saved_before(step, index, bytes)) return;
+  if (has_saved_before(step, index, shape, elements)) return;
   StepId id;
   try {
     try {
       save(step, index, shape, elements, id);
     } catch (const CallFailed& failed) {
-      if (failed.outcome.status != Status::kFull || !make_room()) throw;
+      if (failed.outcome.status != Status::kFull || !make_room(index)) throw;
       save(step, index, shape, elements, id);
     }
   } catch (const std::exception&) {
     const std::scoped_lock lock(mutex_);
     if (id.save != 0 && !is_refused_) {
       if (failed_puts_.size() >= kMostFailedPuts) failed_puts_.erase(failed_puts_.begin());
-      failed_puts_[{step, index}] = {id, hash_of_elements(bytes)};
+      failed_puts_[{step, index}] = {id, handle_, hash_of_array(shape, elements)};
     }
     throw;
   }
 }
 
 // The repeat of a put that failed after storing its part must not begin a second save.
-bool Checkpoints::has_saved_before(int64_t step, uint32_t part, std::string_view elements) {
+bool Checkpoints::has_saved_before(int64_t step, uint32_t part, const ArrayShape& shape,
+                                   const char* elements) {
   const std::scoped_lock lock(mutex_);
   const auto failed = failed_puts_.find({step, part});
   if (failed == failed_puts_.end()) return false;
@@ -49,8 +51,9 @@ bool Checkpoints::has_saved_before(int64_t step, uint32_t part, std::string_view
     const std::string key = key_of(id, part);
     erase_arrays(client_, {&key, 1});
   }
-  const bool is_stored = holder != nullptr && record->writers.find(handle_) != nullptr;
-  const bool has_saved = is_stored && failed->second.hash == hash_of_elements(elements);
+  const bool is_stored = holder != nullptr && failed->second.handle == handle_ &&
+                         record->writers.find(handle_) != nullptr;
+  const bool has_saved = is_stored && failed->second.hash == hash_of_array(shape, elements);
   if (is_stored) note_put(step, part);
   if (has_saved) erase_dropped(record);
   failed_puts_.erase(failed);
@@ -94,6 +97,7 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
   if (revisit_) judge_revisit(record, step, part);
   if (!losses_) losses_ = client_.crew()->losses();
   if (life_ == 0 && (parts_ > 1 || idle_.ticket != 0)) client_.idle_looks().hold(name_, 0);
+  if (!writes(*record, part)) erase_strays(*record, part);
   // A part that is put again before its step is whole takes the place of the first.
   record.update([&](CheckpointRecord& state) {
     return writes(state, part) && state.drop_unfinished_part(step, part, client_.random());
@@ -221,11 +225,12 @@ bool Checkpoints::survived_resets(SavedStep& step) {
 }
 
 // Steps that can never be whole may be what fills the store. Returns whether there were any.
-bool Checkpoints::make_room() {
+bool Checkpoints::make_room(uint32_t part) {
   const std::scoped_lock lock(mutex_);
   Record record = read();
   if (life_ == 0) replace_overtaken(record);
-  if (record->dropped.empty()) return false;
+  const bool had_strays = erase_strays(*record, part);
+  if (record->dropped.empty()) return had_strays;
   erase_dropped(record);
   return true;
 }
@@ -240,12 +245,28 @@ void Checkpoints::erase_dropped(Record& record) {
       keys.push_back(key_of({step.id.number, step.save_of(part)}, part));
     }
   }
-  erase_arrays(client_, keys);
+  erase_arrays_for_good(client_, keys);
   record.update([&](CheckpointRecord& state) {
-    return std::erase_if(state.dropped, [&](const SavedStep& step) {
-             return std::ranges::count(dropped, step.id, &SavedStep::id) > 0;
-           }) > 0;
+    const auto is_erased = [&](const SavedStep& step) {
+      return std::ranges::count(dropped, step.id, &SavedStep::id) > 0;
+    };
+    for (const SavedStep& step : state.dropped) {
+      if (step.is_whole || !is_erased(step)) continue;
+      if (state.given_up.size() == kMostGivenUpSaves) state.given_up.erase(state.given_up.begin());
+      state.given_up.push_back(step.id);
+    }
+    return std::erase_if(state.dropped, is_erased) > 0;
   });
+}
+
+// Frees what a replaced writer of the part stored too late, if it then died. Returns whether it
+// had.
+bool Checkpoints::erase_strays(const CheckpointRecord& state, uint32_t part) {
+  std::vector<std::string> keys;
+  for (const StepId id : state.given_up) {
+    if (state.holder_of(id, part) == nullptr) keys.push_back(key_of(id, part));
+  }
+  return erase_arrays_for_good(client_, keys) > 0;
 }
 
 void Checkpoints::refuse(std::string_view cause) {

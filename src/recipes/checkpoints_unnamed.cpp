@@ -200,7 +200,6 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
     return record->may_be_rolled_back(step) && record->writers.has_read_back_besides(handle_);
   if (record->has_stale_parts()) return true;
   if (record->writers.are_established() && record->writers.has_standby()) return true;
-  if (others > 0) return false;
   if (is_replaced(*record)) return true;
   const PartWriters& writers = record->writers;
   if (!writers.are_established()) return false;
@@ -305,6 +304,8 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
     if (!awaited.empty()) return {awaited, true};
   }
   if (writers.has_put_after_look()) {
+    // Survivors may share out a dead rank's parts. A guest that seems dead may only have finished.
+    if (writers.has_dead_rank(*client_.crew())) return {all};
     if (!writers.has_silent_look(read_tickets())) return {};
     if (has_dead(writers)) return {all};
     return has_held_look(writers) ? Doubt{all, true} : Doubt{};

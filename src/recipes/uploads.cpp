@@ -82,9 +82,9 @@ bool Uploads::judge(List& list, uint64_t abandoned) {
       client_.run({Op::kEraseIf, array_, {}, current.version});
     }
     if (upload.stage >= Stage::kGivenUp) continue;
-    const Stage stage = upload.id == in_use
-                            ? Stage::kCommitted
-                            : stage_of(upload, current.version, upload.id == abandoned);
+    const Stage stage = upload.id == in_use ? Stage::kCommitted
+                                            : stage_of(upload, current.version,
+                                                       upload.id == abandoned || abandoned == kAll);
     has_changed |= std::exchange(upload.stage, stage) != stage;
   }
   return has_changed;

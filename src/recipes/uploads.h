@@ -35,6 +35,7 @@ class Uploads {
   void abandon(uint64_t upload, uint64_t chunks);
   // Frees all chunks that are not the array's, and never will be. It needs no room.
   void sweep() { sweep(0); }
+  void abandon_all() { sweep(kAll); }
   // These two are as of the last call.
   [[nodiscard]] bool keeps(uint64_t upload) const;
   [[nodiscard]] bool is_open(uint64_t upload) const;  // Whether it may still be sealed.
@@ -49,6 +50,7 @@ class Uploads {
     HOLDFAST_FIELDS(id, chunks, replaces, owner, stage)
   };
   using List = std::vector<Upload>;
+  static constexpr uint64_t kAll = UINT64_MAX;  // In place of an upload's ID.
 
   void sweep(uint64_t abandoned);
   bool judge(List& list, uint64_t abandoned);

@@ -310,6 +310,37 @@ TEST_F(SavedModel, TheRepeatOfAPutIsNoSecondSave) {
   }
 }
 
+TEST_F(SavedModel, APutOfANewLifeIsNoRepeatOfOneThatFailedInTheLast) {
+  ModelProcess process(job_, 2);
+  process.resume(1);
+  process.put(1, 0, {1});
+  int writes = 0;
+  process.process.at([&](const Call& call) { return call.op == Op::kPutIf && ++writes == 2; },
+                     [] { return FakeProcess::Fault::kUnknownButDone; });
+  EXPECT_EQ(process.put(1, 1, {1}), Status::kUnknown);
+  EXPECT_EQ(process.resume(2), 1);
+  EXPECT_EQ(process.put(1, 0, {2}), Status::kOk);
+  EXPECT_EQ(process.put(1, 1, {1}), Status::kOk);
+  EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 1));
+}
+
+TEST_F(SavedModel, APartThatAKilledWriterStoredTooLateIsFreedByTheNextLife) {
+  ModelProcess old(job_, 2);
+  ModelProcess next(job_, 2);
+  old.resume(1);
+  bool has_stored = false;
+  old.process.before_call = [&](const Call& call) {
+    if (has_stored) return FakeProcess::Fault::kUnavailable;
+    has_stored = call.op == Op::kPut;
+    if (has_stored) next.resume(2);
+    return FakeProcess::Fault::kNone;
+  };
+  EXPECT_NE(old.put(1, 0, {1}), Status::kOk);
+  EXPECT_EQ(job_.keys_with("part/").size(), 1);
+  for (const uint32_t part : {0, 1}) EXPECT_EQ(next.put(1, part, {2}), Status::kOk);
+  EXPECT_EQ(job_.keys_with("part/").size(), 2);
+}
+
 TEST_F(SavedModel, ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain) {
   for (const uint32_t first : {0, 1}) {
     auto old = start();

@@ -1,0 +1,13 @@
+# Survivors that shared out a killed rank's part made a step whole with its old part
+
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.survivors_complete_dead_ranks_step`.
+
+**Found by** a model testing the clients, in a model without `resume`. e3f1ec6 has it too.
+
+**Cause.** A writer that read a neighbour's part as well as its own counted as polling, and a step of pollers was doubted only if some other process had looked.
+
+**Fix.** Reading some other parts is no longer an exception. A step that follows a writer's look does not become whole if one of its writers is a dead rank.
+
+**Cost.** Ranks that poll get `Conflict` for the steps that a killed fellow had put ahead of them.
+
+**Still open** for guests that read no part or all, as part of [bug 191](191-rollback-with-halo-mixes.md). A guest that has finished without closing looks dead too ([323](323-polling-guests-taken-for-dead.md)).
