@@ -8,7 +8,10 @@ Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses
 
 **Cause.** That node's `slurmd` kills the batch script and reports its end, for which the controller ends the job. `--no-kill` covers only nodes that are lost. Slurm 26.05 keeps the job.
 
-**Fixed** for ranks that outlive SIGTERM, such as those of `--members`. The node that requeues the job also saves it, in the time that `KillWait` leaves. What is written after that save is still lost.
+**Fixed** for ranks that outlive SIGTERM. The node that requeues the job also saves it, in the time that `KillWait` leaves. What is written after that save is still lost.
+
+**Still open,** with no fix tried; found by a model that tried to break that fix. In a job of three nodes no range serves without the batch node, so the save waits (`cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`).
+And if no rank is killed with that node, servers close before the save, with no last snapshot unless the job saves itself (`cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`).
 
 **What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
 

@@ -1,6 +1,6 @@
 # A node that was cut off ended the whole job, unsaved, when Slurm suspended the others
 
-Rank: 1. Status: fixed. Tests: `cases.operator.cut_off_node_ends_suspended_job`.
+Rank: 1. Status: fixed. Tests: `cases.operator.cut_off_node_ends_suspended_job`, `cases.operator.cut_off_node_ends_job_suspended_after_close`, `cases.operator.lost_node_is_said_to_be_back`.
 
 **Found by** a model testing the operator's tools. e3f1ec6 has it too.
 
@@ -8,6 +8,8 @@ Rank: 1. Status: fixed. Tests: `cases.operator.cut_off_node_ends_suspended_job`.
 
 **Cause.** Without a store, silence on the noticeboard was enough. A supervisor that reaches neither the store nor Slurm stands down, but only after 14 s.
 
-**Fix.** While the store does not answer, a supervisor judges no node silent until Slurm has said that the job runs.
+**Fix.** A supervisor judges a node silent only once the store or Slurm has shown that the job runs while that node is quiet.
 
-**Cost.** After all ranks have died, a lost node may be replaced up to 5 s later.
+**What failed.** The first fix asked that only while the store was unreachable, so a finished store let the bug through. It also forgot a verdict when all ranks died, and said that the node was back. A model that tried to break it found both.
+
+**Cost.** While no store runs, a lost node is noticed up to 5 s later, and not before Slurm answers.

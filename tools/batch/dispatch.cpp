@@ -85,10 +85,12 @@ class Dispatcher {
   // The store has died, and its restarts can resume only once the lost nodes' ranks are there too.
   [[nodiscard]] bool all_others_wait() const {
     const std::set<uint32_t>& waiting = evidence_.store.waiting;
-    return 2 * waiting.size() > roster_.size() &&
-           std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
-             return count_in(waiting, slot) == slot.ranks || has_lost_node(slot);
-           });
+    // Nodes that are only silent may run the store elsewhere, unless they are too few.
+    const bool most_wait = 2 * waiting.size() > roster_.size();
+    return !waiting.empty() && std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
+      return count_in(waiting, slot) == slot.ranks ||
+             (most_wait ? has_lost_node(slot) : health_of(slot.node) == NodeHealth::kGone);
+    });
   }
 
   // Without a lost node's ranks its restarts would wait until they are given up. A node that is

@@ -83,14 +83,21 @@ NodeHealth Supervisor::examine(const std::string& node) {
   if (report && std::exchange(pulse.beat, report->beat) != report->beat) {
     pulse = {pulse.beat, pulse.heard + 1};
   } else {
-    pulse = {pulse.beat, 0, pulse.missed + 1};
+    pulse = {pulse.beat, 0, pulse.missed + 1, pulse.is_confirmed};
   }
   if (status_ && std::ranges::count(status_->nodes, node) == 0) return NodeHealth::kGone;
   if (pulse.missed < kRoundsToJudge) {
     return pulse.heard >= kRoundsToJudge ? NodeHealth::kAnswering : NodeHealth::kUnsure;
   }
-  return has_witness_ && pulse.missed * orders_.period >= orders_.lost_after ? NodeHealth::kSilent
-                                                                             : NodeHealth::kQuiet;
+  return pulse.is_confirmed && pulse.missed * orders_.period >= orders_.lost_after
+             ? NodeHealth::kSilent
+             : NodeHealth::kQuiet;
+}
+
+// The store or Slurm has shown that the job runs. Otherwise it may be suspended, with all nodes but
+// this one, which is cut off.
+void Supervisor::confirm_silence() {
+  for (auto& [node, pulse] : pulses_) pulse.is_confirmed |= pulse.missed + 1 >= kRoundsToJudge;
 }
 
 // A node may lose the job's network and keep the file system's.
@@ -179,14 +186,9 @@ Evidence Supervisor::gather() {
   evidence.store = ask_store();
   std::set<uint32_t> drained;
   if (evidence.store.launch != 0) drained = JobNotes(board_.job_directory()).drained_ranks();
-  if (!evidence.store.is_unreachable) {
-    store_answered_ = Clock::now();
-    has_slurm_answered_since_ = false;
-  }
-  // A node that is cut off gets no suspension, and finds all others silent when they do.
-  has_witness_ =
-      !evidence.store.is_unreachable || evidence.store.is_running || has_slurm_answered_since_;
+  if (!evidence.store.is_unreachable) store_answered_ = Clock::now();
   bool is_news = evidence.store.is_unreachable;
+  if (evidence.store.is_running && !evidence.store.is_unreachable) confirm_silence();
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
@@ -218,7 +220,7 @@ void Supervisor::on_status(const std::string& output) {
   if (!status || status->nodes.empty()) return;
   status_ = std::move(status);
   slurm_answered_ = Clock::now();
-  has_slurm_answered_since_ = true;
+  confirm_silence();
   save_at_.reset();
   if (!status_->time_left || !status_->time_limit) return;
   save_at_ =

@@ -28,6 +28,7 @@ class Supervisor {
     uint64_t beat = 0;
     uint32_t heard = 0;
     uint32_t missed = 0;
+    bool is_confirmed = false;  // The job has been seen to run while this node was quiet.
   };
 
   NodeHealth examine(const std::string& node);
@@ -37,6 +38,7 @@ class Supervisor {
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
   void follow_slurm();
+  void confirm_silence();
   void on_status(const std::string& output);
   void stand_in_for_script(const Evidence& evidence);
   void look_for_stranded_ranks(const StoreNews& store);
@@ -50,8 +52,6 @@ class Supervisor {
   std::unique_ptr<core::Endpoint> store_;
   Clock::time_point store_answered_ = Clock::now();
   Clock::time_point slurm_answered_ = Clock::now();
-  bool has_slurm_answered_since_ = false;  // The store last did.
-  bool has_witness_ = true;                // One of them answers, so a node may be judged silent.
   std::map<uint32_t, uint32_t> rounds_since_failure_;
   std::optional<Errand> query_;
   Clock::time_point queried_;

@@ -40,17 +40,17 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-bool lacks_a_range(const core::View& view, const std::vector<Rank>& dead) {
+bool has_no_copy(const core::View& view, const std::vector<Rank>& dead) {
   const auto has_ended = [&](core::Member who) {
     return view.is_gone(who) || std::ranges::binary_search(dead, who.rank);
   };
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    if (std::ranges::all_of(view.range(range).holders, has_ended)) return true;
+    if (!std::ranges::all_of(view.range(range).holders, has_ended)) return false;
   }
-  return false;
+  return true;
 }
 
-// Whether the `running` lack a range, or `holdfast recover` could not vouch for their copies.
+// Whether the `running` hold nothing, or `holdfast recover` could not vouch for their copies.
 bool is_beyond_recovery(const core::View& view, const std::vector<Rank>& running,
                         const std::filesystem::path& directory, const core::Secret& secret) {
   std::vector<Rank> all;
@@ -58,7 +58,7 @@ bool is_beyond_recovery(const core::View& view, const std::vector<Rank>& running
   std::vector<Rank> dead;
   std::ranges::set_difference(all, running, std::back_inserter(dead));
   // A restart may have joined, and failed to note that. So the ranks are asked too.
-  return (lacks_a_range(view, dead) ||
+  return (has_no_copy(view, dead) ||
           core::dead_could_have_written(core::recovery_on_record(directory, secret, dead), view)) &&
          core::answering_ranks(secret, view, all) == running;
 }

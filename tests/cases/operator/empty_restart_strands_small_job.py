@@ -35,12 +35,13 @@ def scenario(place):
     end = time.time() + 35
     while time.time() < end and place.tool("get", "k") != (0, "saved"):
         time.sleep(0.5)
-    if place.tool("get", "k") != (0, "saved"):  # Right if the restart was filled in time after all.
-        print(place.tool("recover", "--dead", "node1,node2"))
     print(job.output(), place.tool("status")[1])
-    return (
-        place.tool("get", "k") != (0, "saved") and "35 s after all ranks died, it has not resumed"
-    )
+    if place.tool("get", "k") == (0, "saved"):
+        return None
+    # If the restart was filled in time after all, the choice is the operator's.
+    print(recovered := place.tool("recover", "--dead", "node1,node2")[1])
+    has_copies = any(f" {count} of {NODES} ranges" in recovered for count in range(1, NODES + 1))
+    return not has_copies and "35 s after all ranks died, it has not resumed"
 
 
 main(scenario)

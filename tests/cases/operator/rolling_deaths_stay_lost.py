@@ -37,7 +37,13 @@ def scenario(place):
     while time.time() < end and (status := place.tool("status"))[0] != 0:
         time.sleep(0.5)
     print(job.output(), status[1])
-    return status[0] != 0 and "25 s after all ranks died: " + status[1].splitlines()[0]
+    # If a restart was filled in time after all, the choice is the operator's.
+    is_partly_lost = any(f" {count} lost;" in status[1] for count in range(1, NODES))
+    return (
+        status[0] != 0
+        and not is_partly_lost
+        and "25 s after all ranks died: " + status[1].splitlines()[0]
+    )
 
 
 main(scenario)
