@@ -116,7 +116,8 @@ The check now also accepts a value and version that stood uncommitted in a survi
 ### A drain after the storm
 
 In 340002510 two drains of a job of five nodes were granted 2 s after the healing, while the check waited for its second strike. It then killed two of the three nodes that were left, and demanded the council of five.
-It now restarts the drained ranks first.
+It now restarts the drained ranks first. In 520005695 such a drain came before the last puts, and the simulator crashed as it called on the rank that had ended.
+It now has everyone back there too.
 
 ## At 4d7ed89
 

@@ -95,7 +95,7 @@ TEST(Search, WritesDoNotWaitForRoomThatNeverComes) {
 }
 
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
-  for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137, 510183142}) {
+  for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137, 510183142, 520005695}) {
     EXPECT_EQ(run_trial(seed).violation, "") << seed;
   }
 }
