@@ -15,6 +15,7 @@
 #include <system_error>
 
 #include "tools/system/files.h"
+#include "tools/system/process_tree.h"
 
 namespace holdfast::tools {
 namespace {
@@ -109,7 +110,9 @@ Process::Process(const std::function<void()>& body) {
 }
 
 void Process::signal(int number) const {
-  if (id_ != 0) kill(leads_group_ ? -id_ : id_, number);
+  if (id_ == 0) return;
+  if (!leads_group_ && number == SIGKILL) return kill_tree(id_);
+  kill(leads_group_ ? -id_ : id_, number);
 }
 
 int Process::wait() {
@@ -129,7 +132,7 @@ std::optional<int> Process::exit_code() {
   siginfo_t ended{};
   if (id_ != 0 && waitid(P_PID, id_, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 &&
       ended.si_pid != 0) {
-    exit_code_ = shell_code_of(finish());
+    exit_code_ = shell_code_of(leads_group_ ? finish() : wait());
   }
   return exit_code_;
 }

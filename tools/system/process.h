@@ -18,7 +18,7 @@ struct Launch {
   int input = -1;                                  // /dev/null if none.
   int output = -1;                                 // For errors too. Our own if none.
   std::vector<std::string> hidden;  // Our variables that start with one of these are not passed on.
-  bool leads_group = true;
+  bool leads_group = true;          // If not, only SIGKILL reaches its descendants too.
 };
 
 // The leader of a new process group, so that a wrapper script's children share its fate. It is
