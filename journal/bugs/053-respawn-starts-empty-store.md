@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.operator.respawn_starts_empty_store`, `cas
 
 **Cause.** `open` starts anew over a dead job, and knew nothing of restarts. The snapshot to restore was fixed before the job began.
 
-**Fix.** Rank 0 chooses the snapshot once all ranks have arrived (`api/outset`). If it is a restart, no rank is in its first life, and the record is of a dead store of the same batch job,
+**Fix.** Rank 0 chooses the snapshot once all ranks have arrived (`api/outset`). If it is a restart, under half of the ranks are in their first life, and the record is of a dead store of the same batch job,
 it takes the newest snapshot that this store saved, or was launched from, and says so. With none, the start fails on all ranks, and a mark stops the launcher from restarting them again.
 Under `--members` every member then starts again, also one that had finished, since its results went with the store. Rotation is guarded too (bug 61).
 

@@ -7,15 +7,18 @@ It was a known limit. No write has been acknowledged yet, so only the start is l
 **Cause.** The launch needed every rank to take the roster, and blamed the network if one did not.
 
 **Fix.** After the last network has failed, rank 0 waits for each rank to register again, and dials those that do not. A rank that does neither is absent: one behind a firewall
-still registers, and one that is busy with the last roster still has a kernel that answers. If the rest have most seats, span the floor and hold a copy of every range, rank 0
+still registers, and one that is busy with the last roster still has a kernel that answers. If the rest are most of the ranks, have most seats, span the floor and hold a copy of every range, rank 0
 tries the networks again with a roster that names the absent. The tree passes over them. View 0 is as always, so the job treats them as having died just after `open`.
 
-**Why it cannot split a job or start an empty one.** Every rank must still have registered, only rank 0 launches, and only once it is granted the record. Each try has its own launch ID,
+**Why it cannot split a job.** Every rank must still have registered, only rank 0 launches, and only once it is granted the record. Each try has its own launch ID,
 so a rank that was cut off with an earlier roster cannot take that for the job's, and joins as a restart.
 
 **Also tried on real processes,** once each: two of seven hosts powered off, with a directory, a rendezvous and a restore; and a collector's host among 140 ranks. `open` returned
 in 13 s where it was timed, or 24 s with the restore, and all keys took writes after 24 s.
 
-**Cost.** A start that fails for its network takes up to 4 s longer to say so, and one poll of the ranks.
+**What the first fix got wrong.** It was thought unable to start an empty store, and could: [bug 494](494-absent-rank-makes-restarts-start-empty.md). See also [bug 495](495-second-fault-in-open.md).
 
-**Left.** The death of rank 0, or of a rank that has not registered: see [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).
+**Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more.
+
+**Left.** A rank that is paused through both tries, as its kernel answers for it (`cases.membership.paused_rank_fails_start`). A rank that a launcher sees exit, as that calls the start off
+without knowing who has registered (`cases.membership.launcher_fails_start_for_arrived_rank`). The death of rank 0, or of a rank that has not registered: see [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).

@@ -38,6 +38,7 @@ std::vector<Rank> unreachable_among(StartContext& start, const Secret& meeting,
 }
 
 bool can_start_without(const View& view, std::span<const Rank> absent) {
+  if (!may_be_absent(absent.size(), view.layout().size())) return false;
   const auto is_present = [&](Member who) { return !std::ranges::binary_search(absent, who.rank); };
   std::vector<Member> present;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {

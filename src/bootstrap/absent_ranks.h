@@ -13,6 +13,9 @@ std::vector<Rank> unreachable_among(StartContext& start, const Secret& meeting,
                                     std::span<const Registration> ranks,
                                     std::span<const Rank> suspects);
 
+// Whether a job of `size` ranks can ever have started without so many.
+constexpr bool may_be_absent(size_t count, size_t size) { return 2 * count < size; }
+
 // Whether the job of view 0 would carry on by itself. `absent` is sorted.
 bool can_start_without(const View& view, std::span<const Rank> absent);
 

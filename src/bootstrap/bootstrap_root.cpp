@@ -233,10 +233,11 @@ Network BootstrapRoot::network_of(const Interface& leader, size_t index) const {
   return network;
 }
 
-// A rank in its first life shows that the launcher has had no store yet, so the record is older.
+// If half of the ranks are in their first life, the launcher has had no store yet, so the record is
+// older. Fewer may be those that a job has started without.
 std::optional<DeadJob> BootstrapRoot::dead_job() const {
-  if (config_.restarts.value_or(0) == 0 ||
-      std::ranges::any_of(ranks_, &Registration::is_first_life)) {
+  const auto first_lives = std::ranges::count_if(ranks_, &Registration::is_first_life);
+  if (config_.restarts.value_or(0) == 0 || !may_be_absent(first_lives, config_.size)) {
     return std::nullopt;
   }
   const std::optional<JobRecord> job = start_.directory.read_job();
@@ -317,6 +318,7 @@ std::vector<Rank> BootstrapRoot::find_absent() {
 
 void BootstrapRoot::prepare(const Outset& outset) {
   std::vector<Rank> absent;
+  bool is_repeat = false;
   // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
   // must join as a restart.
   for (uint64_t launch_id = start_.process;; launch_id = random_number() | 1) {
@@ -331,7 +333,9 @@ void BootstrapRoot::prepare(const Outset& outset) {
           fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
                       describe_ranks(tree_->view()->layout(), absent)));
     }
-    if (absent == before && !has_newcomer_) fail(*fault);
+    // One more try with the same ranks, as a cut may have ended just now.
+    const bool is_same = absent == before && !has_newcomer_;
+    if (std::exchange(is_repeat, is_same) && is_same) fail(*fault);
   }
   if (absent.empty() || !config_.log) return;
   config_.log(fmt::format("the job starts without {}, which arrived and then died or lost touch",

@@ -99,8 +99,11 @@ std::optional<Progress> LaunchTree::poll_child(Child& child) {
     child.channel = start_.dial(meeting_, Purpose::kStart, child.member,
                                 view_->state(child.member.rank).address);
     child.channel->send(roster_);
+    // Nothing more is sent while the child prepares, so its host could die unnoticed.
+    watch_idle_peer(child.channel->socket(), true);
   } else if (auto progress = child.channel->take<Progress>()) {
     child.ready = progress->stage == Progress::Stage::kReady;
+    watch_idle_peer(child.channel->socket(), false);
     return child.ready ? std::nullopt : progress;
   }
   // A rank whose kernel has answered is only slow, and would be so on any network.

@@ -126,6 +126,12 @@ Duration remote_round_trip(const Descriptor& socket) {
   return std::chrono::microseconds(info.tcpi_rtt);
 }
 
+void watch_idle_peer(const Descriptor& socket, bool watches) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, watches ? 1 : 0);
+}
+
 void delay_acks(const Descriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 bool is_backing_off(const Descriptor& socket) {

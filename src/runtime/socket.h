@@ -39,5 +39,7 @@ Address remote_address(const Descriptor& socket);
 
 // The IP from which this host would reach `target`, if it has a route. Nothing is sent.
 Address route_source(const Address& target);
+// Has the kernel break an idle connection within seconds if the other host falls silent.
+void watch_idle_peer(const Descriptor& socket, bool watches);
 
 }  // namespace holdfast::core
