@@ -17,3 +17,6 @@ code.
 **Cost, limits and options.** **Still open:** chunks stay until the key's next write as an array after a plain `put` or `erase`, and after a death
 just before a commit that replaces a value. The first needs the core to report what a write replaced, or a scan of the job. The second needs a fence
 for a commit that may still be on its way; raising the key's version would do it, but would fail users' conditional writes.
+
+**Tried and left out.** Each rank walked the keys that it leads every 6 s, and freed the chunks of arrays that a plain write had replaced. Its unit tests passed, and reading found no race with readers, writers or
+copied heads, as it frees only what any next writer would. It was never run on real processes. It also costs every job that walk, and two gets for each large array, every 6 s.

@@ -147,6 +147,16 @@ std::optional<PartWriters::Handles> CheckpointRecord::in_the_way(const PartWrite
   return writers.gone_back_with(newcomer);
 }
 
+uint64_t CheckpointRecord::handle_of(uint32_t part) const {
+  if (life) return part < named_writers.size() ? named_writers[part] : 0;
+  const PartWriter* writer = writers.writer_of(part);
+  return writer != nullptr ? writer->handle : 0;
+}
+
+bool CheckpointRecord::has_writer(uint64_t handle) const {
+  return std::ranges::count(named_writers, handle) > 0 || writers.find(handle) != nullptr;
+}
+
 bool CheckpointRecord::has_stale_parts() const {
   return std::ranges::any_of(steps, &SavedStep::has_stale_part);
 }
@@ -162,9 +172,15 @@ void CheckpointRecord::drop(StepId id) {
   drop_steps(*this, [&](const SavedStep& step) { return step.id == id; });
 }
 
-void CheckpointRecord::begin(NamedLife next) {
+void CheckpointRecord::end_life() {
+  life.reset();
+  named_writers.clear();
   writers = {};
   drop_steps(*this, [](const SavedStep& step) { return !step.is_whole; });
+}
+
+void CheckpointRecord::begin(NamedLife next) {
+  end_life();
   if (const SavedStep* newest = newest_whole()) next.base = newest->id;
   const NamedLife longest{INT64_MIN, {UINT32_MAX}, UINT64_MAX, {INT64_MIN, UINT64_MAX}};
   next.padding.resize(encoded_size(longest) - encoded_size(next));
@@ -223,7 +239,7 @@ void CheckpointRecord::make_whole(StepId id, uint32_t keep) {
   SavedStep& made = *find(id);
   made.is_whole = true;
   std::erase_if(made.parts, [](const SavedStep::Part& part) { return part.save == 0; });
-  writers.note_whole_step();
+  if (!life) writers.note_whole_step();
 
   std::vector<int64_t> numbers;
   for (const SavedStep& step : steps) {

@@ -50,7 +50,10 @@ struct CheckpointRecord {
   uint32_t format = kFormat;
   uint32_t parts = 0;
   std::optional<NamedLife> life;
-  PartWriters writers;
+  // The handle that puts each part in that life, or 0. Every put rewrites the record, so a named
+  // life keeps no more than this.
+  std::vector<uint64_t> named_writers;
+  PartWriters writers;             // Of a life that has no name.
   std::vector<SavedStep> steps;    // Saves of one step are in the order in which they began.
   std::vector<SavedStep> dropped;  // Their parts have yet to be erased.
   // The last that were erased before they were whole. A put that was under way may have come later.
@@ -67,6 +70,8 @@ struct CheckpointRecord {
   // The save that has the part which was stored for `id`.
   [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
   [[nodiscard]] bool is_named_in(Generation job) const { return life && life->job == job; }
+  [[nodiscard]] uint64_t handle_of(uint32_t part) const;  // 0 if it has no writer.
+  [[nodiscard]] bool has_writer(uint64_t handle) const;
   [[nodiscard]] bool has_stale_parts() const;
   // Whether a step, or that one, has such a part though none of its writers polled before it.
   [[nodiscard]] bool may_be_rolled_back(std::optional<int64_t> number = {}) const;
@@ -77,6 +82,7 @@ struct CheckpointRecord {
                                                                uint32_t part) const;
 
   void drop(StepId id);
+  void end_life();
   void begin(NamedLife next);  // Fills in its base and padding.
   // These two rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
@@ -85,7 +91,7 @@ struct CheckpointRecord {
   bool mark_stale(uint64_t handle, uint64_t mark);
   void make_whole(StepId id, uint32_t keep);
 
-  HOLDFAST_FIELDS(format, parts, life, writers, steps, dropped, given_up)
+  HOLDFAST_FIELDS(format, parts, life, named_writers, writers, steps, dropped, given_up)
 };
 
 }  // namespace holdfast::core

@@ -51,8 +51,8 @@ bool Checkpoints::has_saved_before(int64_t step, uint32_t part, const ArrayShape
     const std::string key = key_of(id, part);
     erase_arrays(client_, {&key, 1});
   }
-  const bool is_stored = holder != nullptr && failed->second.handle == handle_ &&
-                         record->writers.find(handle_) != nullptr;
+  const bool is_stored =
+      holder != nullptr && failed->second.handle == handle_ && record->has_writer(handle_);
   const bool has_saved = is_stored && failed->second.hash == hash_of_array(shape, elements);
   if (is_stored) note_put(step, part);
   if (has_saved) erase_dropped(record);
@@ -79,7 +79,7 @@ void Checkpoints::save(int64_t step, uint32_t part, const ArrayShape& shape, con
     lock.lock();
     if (is_stored) return note_put(step, part);
     check_life(*record, part);
-    if (record->writers.find(handle) == nullptr) refuse(kReplaced);
+    if (!record->has_writer(handle)) refuse(kReplaced);
   }
 }
 
@@ -106,9 +106,7 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
     check_life(*record, part);
     if (is_replaced(*record)) refuse(kReplaced);
     std::optional<PartWriter> newcomer;
-    if (life_ != 0) {
-      newcomer = {.handle = handle_, .owner = client_.self()};
-    } else if (!writes(*record, part)) {
+    if (life_ == 0 && !writes(*record, part)) {
       revoke_if_mixed(record, step, part);
       newcomer = as_newcomer(record);
       if (!clear_way(record, *newcomer, part)) continue;
@@ -131,7 +129,7 @@ void Checkpoints::check_life(const CheckpointRecord& state, uint32_t part) {
   if (!state.life || state.life->id != life_) {
     refuse("its life of the model is over; to join the present one, call resume() with its number");
   }
-  if (state.writers.writer_of(part) != nullptr && !writes(state, part)) {
+  if (state.handle_of(part) != 0 && !writes(state, part)) {
     refuse(
         fmt::format("another handle puts part {} in life {}; give each start of the model a "
                     "higher number",
@@ -140,12 +138,11 @@ void Checkpoints::check_life(const CheckpointRecord& state, uint32_t part) {
 }
 
 bool Checkpoints::writes(const CheckpointRecord& state, uint32_t part) const {
-  const PartWriter* writer = state.writers.writer_of(part);
-  return writer != nullptr && writer->handle == handle_;
+  return state.handle_of(part) == handle_;
 }
 
 bool Checkpoints::is_replaced(const CheckpointRecord& state) const {
-  return has_joined_ && state.writers.find(handle_) == nullptr;
+  return has_joined_ && !state.has_writer(handle_);
 }
 
 // Returns false if there is nothing to add, or if something is in the way again.
@@ -153,17 +150,17 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
                         uint32_t part) {
   check_life(state, part);
   const bool joins = !writes(state, part);
-  if (joins) {
-    if (!newcomer || is_replaced(state)) return false;
-    if (life_ == 0) {
-      if (state.in_the_way(*newcomer, part) != PartWriters::Handles{}) return false;
-      state.life.reset();  // Of the job that saved a snapshot.
-    }
+  if (joins && is_replaced(state)) return false;
+  if (joins && life_ != 0) {
+    if (state.named_writers.size() <= part) state.named_writers.resize(part + 1);
+    state.named_writers[part] = handle_;
+  } else if (joins) {
+    if (!newcomer || state.in_the_way(*newcomer, part) != PartWriters::Handles{}) return false;
     newcomer->joined = state.writers.after(newcomer->joined.tickets());
     state.writers.add(*newcomer, part);
     if (!look_.at.has_ticket() && idle_.ticket != 0) state.writers.withdraw(idle_.ticket);
-    state.parts = parts_;
   }
+  state.parts = parts_;
   if (state.lacking(step, part) != nullptr) return joins;
   state.steps.push_back({.id = {step, client_.random()}, .losses = losses_.value_or(0)});
   return true;
@@ -181,12 +178,12 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
     must_wait = false;
     is_stored = state.holder_of(id, part) != nullptr;  // By another thread.
     if (is_stored || step == nullptr || step->is_whole || step->find(part) != nullptr ||
-        state.writers.find(handle) == nullptr) {
+        !state.has_writer(handle)) {
       return false;
     }
     step->parts.push_back({part});
     step->follows_poll |= follows_look;
-    state.writers.note_put(handle, seat, follows_look);
+    if (!state.life) state.writers.note_put(handle, seat, follows_look);
     is_stored = true;
     if (step->parts.size() < parts_) return true;
     if (!survived_resets(*step)) {

@@ -256,6 +256,10 @@ bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t
   bool is_refused = false;
   const bool has_removed = record.update([&](CheckpointRecord& state) {
     check_life(state, part);
+    if (state.life) {  // Of the job that saved a snapshot.
+      state.end_life();
+      return true;
+    }
     const std::optional<PartWriters::Handles> earlier = state.in_the_way(newcomer, part);
     is_refused = !earlier;
     if (is_refused || earlier->empty()) return false;

@@ -188,6 +188,16 @@ TEST_F(SavedModel, ANamedLifeHasOneWriterForEachPartAndNoOthers) {
   EXPECT_THAT(reader_.lives_in(1), ElementsAre(3, 3));
 }
 
+TEST_F(SavedModel, ANamedLifeRewritesLittleForEachWriter) {
+  constexpr uint32_t kParts = 256;
+  std::deque<ModelProcess> model;
+  for (uint32_t part = 0; part < kParts; ++part) {
+    model.emplace_back(job_, kParts).resume(1);
+    EXPECT_EQ(model.back().put(1, part, {1}), Status::kOk);
+  }
+  EXPECT_LT(job_.table.at(job_.keys_with("steps").at(0)).value.size(), 12 * kParts);
+}
+
 TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreButNotAfterAReset) {
   for (int64_t step = 1; step < 5; ++step) {
     ModelProcess process(job_, 2);
