@@ -16,3 +16,5 @@ their parts. It then called `latest`, and put the last one.
 
 **"Step N is mixed" was the check's own fault** (seeds 3831011 and 3831051). It reads part 0 again after the others, to see if the step was saved anew meanwhile, and compared only versions. Each
 save has keys of its own, and the first writes to two ranges have the same version. It now compares the contents too.
+
+**The check still finds mixes.** In seeds 1 to 100 it reported 43 when a new life kept the unfinished steps of the last, and 9 when no step was ever doubted. Both rules were broken on purpose.
