@@ -18,6 +18,8 @@ It drops dead holders at once, and silent ones after 30 s, with the usual note f
 A complete roll call proves that every rank has finished or exited. Its last rank now runs the recovery that an operator would (`api/autosaver`), and the job ends unsaved only if that is refused.
 Leavers keep their seats while the view is sealed.
 
+The simulator's test fails if either the thin list or the last rank's recovery is taken out.
+
 **What was tried or considered.** Letting leavers take copies, the finder's guess, does nothing for a job that is down to two nodes. Reading one holder's table without changing the list
 would have to merge its uncommitted entries into the cut. The first recovery declared every leaver dead, and failed in 1 of 120 runs, as one still answered. Such a rank now votes.
 
