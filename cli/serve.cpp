@@ -30,26 +30,37 @@ struct Arguments {
   bool stop = false;
 };
 
+// While a job gathers, any record is an earlier job's. Its meeting goes once it has its own.
+bool is_gathering(const core::Directory& files) {
+  const std::optional<core::Meeting> meeting = files.read_meeting();
+  const std::optional<core::JobRecord> record = files.read_job();
+  return meeting && meeting->failure.empty() && (!record || record->finished);
+}
+
 // The note reaches the ranks that share the directory, even without a council. The view reaches
-// all.
+// all. Only one job is stopped, though a script may start the next at once.
 int stop_servers(const std::string& dir) {
   const core::Directory files(dir);
+  std::optional<core::JobRecord> stopped;
   std::unique_ptr<core::Endpoint> job;
   for (const auto deadline = Clock::now() + kTimeToConfirm; Clock::now() < deadline;
        std::this_thread::sleep_for(50ms)) {
-    // While a job gathers, any record is an earlier job's. Its meeting goes once it has its own.
-    const std::optional<core::Meeting> meeting = files.read_meeting();
-    const std::optional<core::JobRecord> record = files.read_job();
-    if (meeting && meeting->failure.empty() && (!record || record->finished)) continue;
-    if (!tools::JobNotes(dir).ask_servers_to_stop()) {
-      throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+    if (!stopped) {
+      if (is_gathering(files)) continue;
+      stopped = files.read_job();
+      if (!stopped || !tools::JobNotes(dir).ask_servers_to_stop()) {
+        throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+      }
     }
-    if (record && record->finished) return 0;
+    std::optional<core::JobRecord> record = files.read_job();
+    if (record && record->has_finished(stopped->secret)) return 0;
     try {
       if (!job) job = core::attach({.dir = dir, .timeout = 1s});
     } catch (const core::StartError&) {
       continue;
     }
+    record = files.read_job();
+    if (!record || record->secret != stopped->secret) continue;  // It may have reached the next.
     job->run({.op = core::Op::kStop});
     const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
     if (view && (view->servers_stop || view->closing)) return 0;

@@ -6,8 +6,8 @@
 #include <atomic>
 
 #include "api/failure.h"
+#include "api/open_stores.h"
 #include "api/outset.h"
-#include "api/process_exit.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
@@ -47,14 +47,6 @@ void share_verdict(const holdfast_options& options, char valid) {
   if (const size_t rank = all.find('\0'); valid != 0 && rank != std::string::npos) {
     throw StartError("rank " + std::to_string(rank) + " has an invalid setting; see its error");
   }
-}
-
-std::vector<OpenStore> open_stores() {
-  std::vector<OpenStore> stores;
-  for_each_session([&](const Session& session) {
-    if (!session.closing()) stores.push_back(session.place());
-  });
-  return stores;
 }
 
 RankOptions agreed_options(const holdfast_options& given) {
@@ -147,9 +139,14 @@ std::shared_ptr<Session> attach_session(const holdfast_options& given) {
   GuestConfig config = guest_options(given, process_environment);
   retry_for_of(given, process_environment);
   const std::function<bool()> interrupted = config.interrupted;
-  return std::make_shared<Session>(
+  auto session = std::make_shared<Session>(
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
       interrupted);
+  if (is_jobs_directory(config.dir, process_environment)) {
+    session->set_place({std::filesystem::absolute(config.dir), session->place().series, true});
+    note_attached(session);
+  }
+  return session;
 }
 
 }  // namespace holdfast::core

@@ -44,10 +44,14 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
       writer_(std::move(writer)),
       local_(dynamic_cast<LocalRank*>(endpoint_.get())),
       rank_(local_ != nullptr ? static_cast<int>(local_->self().rank.value) : -1),
-      size_(local_ != nullptr ? local_->layout()->size()
-                              : image_in(endpoint_->run({.op = Op::kView})).ranks.size()),
+      size_(local_ != nullptr ? local_->layout()->size() : 0),
       interrupted_(std::move(interrupted)),
-      process_(getpid()) {}
+      process_(getpid()) {
+  if (local_ != nullptr) return;
+  const ViewImage image = image_in(endpoint_->run({.op = Op::kView}));
+  size_ = image.ranks.size();
+  place_.series = image.plan.series.directory;
+}
 
 ViewImage Session::fetch_image() const {
   // Touched only under the endpoint's lock. The call may outlast an interruption.

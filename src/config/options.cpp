@@ -224,6 +224,10 @@ BatchJob batch_job_of(const Environment& environment) {
   return read_batch_job(Sources(environment));
 }
 
+bool is_jobs_directory(const std::string& dir, const Environment& environment) {
+  return is_launchers_store(dir, Sources(environment));
+}
+
 SeriesOptions series_options(const Environment& environment) {
   const Sources sources(environment);
   const Setting directory = sources.text("snapshot_dir", nullptr);

@@ -47,6 +47,7 @@ inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 AllGather all_gather_of(const holdfast_options& options);
 RankOptions rank_options(const holdfast_options& options, const Environment& environment,
                          std::span<const OpenStore> others = {});
+bool is_jobs_directory(const std::string& dir, const Environment& environment);
 BatchJob batch_job_of(const Environment& environment);
 SeriesOptions series_options(const Environment& environment);
 Duration retry_for_of(const holdfast_options& options, const Environment& environment);
