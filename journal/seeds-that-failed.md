@@ -128,3 +128,7 @@ It now has everyone back there too.
 | 510047353 | The check of old values, as [above](#a-write-that-both-sides-decided) |
 | 510168825 | A range did not serve for 30 s: [bug 490](bugs/490-full-queue-repeats-pieces.md) |
 | 510183142 | The audit's. It read through a rank that was leaving, and that rank exited. It now asks another in that case |
+
+## At 07b62b3
+
+Of 200,000 fresh seeds from 510600001, 32 failed the checks of overload (bug 116), and none failed otherwise.
