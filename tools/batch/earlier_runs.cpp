@@ -74,7 +74,9 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invoc
     if (job_.run > 1) rule_out_doubt(invocation, places.restore);
     stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
   }
+  uint32_t turn = 0;
   for (Stage& before : stages_) {
+    turn += std::ranges::count(before.runs, job_.run, &RunPlaces::run);
     if (before.last_run == job_.run && !std::exchange(before.has_ended, true)) store(before);
   }
   Stage& stage = stages_[index_];
@@ -82,7 +84,7 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invoc
   stage.has_ended = false;
   const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
   stage.runs.insert(stage.runs.begin(),
-                    {places.series, notes, job_.run, newest_whole_number(places.series)});
+                    {places.series, notes, job_.run, newest_whole_number(places.series), turn});
   store(own());
 }
 
@@ -116,15 +118,14 @@ const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
   if (!entry.origin) return nullptr;
   const core::Lineage& lineage = entry.origin->lineage;
   const Stage* saver = nullptr;
-  uint64_t began = 0;
+  uint32_t turn = 0;
   for (const Stage& stage : stages_) {
     for (const RunPlaces& run : stage.runs) {
       const auto noted = core::noted_series(run.notes);
       if (std::ranges::count(noted | std::views::keys, lineage.launch) > 0) return &stage;
-      if (lineage.batch_job.id == job_.id && began_before(run, entry) &&
-          run.newest_before >= began) {
+      if (lineage.batch_job.id == job_.id && began_before(run, entry) && run.turn >= turn) {
         saver = noted.empty() ? &stage : nullptr;
-        began = run.newest_before;
+        turn = run.turn;
       }
     }
   }

@@ -26,7 +26,8 @@ struct RunPlaces {
   std::string notes;   // The file in which its stores noted their own; see core::note_series.
   uint32_t run = 0;
   uint64_t newest_before = 0;  // The number of the series' newest snapshot when it began.
-  HOLDFAST_FIELDS(series, notes, run, newest_before)
+  uint32_t turn = 0;           // How many launches that run had begun before.
+  HOLDFAST_FIELDS(series, notes, run, newest_before, turn)
 };
 
 struct Stage {
