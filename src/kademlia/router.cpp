@@ -75,6 +75,9 @@ Rank Router::next_hop(Rank target, uint32_t choice) const {
 
 Rank Router::first_hop(Rank target, uint32_t choice) const {
   const Rank usual = next_hop(target, choice);
+  if (target != self_ && !host_.is_up(self_) && !host_.is_linked(usual)) {
+    return open_hop(choice).value_or(usual);
+  }
   if (choice > 0 || host_.now() >= last_down_ + kFailoverLength || host_.is_linked(usual) ||
       buckets_.index_of(target) == buckets_.count()) {
     return usual;
@@ -89,6 +92,18 @@ Rank Router::first_hop(Rank target, uint32_t choice) const {
     }
   }
   return usual;
+}
+
+// No route leads through a suspended rank, so any contact will do for its first hop.
+std::optional<Rank> Router::open_hop(uint32_t choice) const {
+  std::vector<Rank> open;
+  const auto is_open = [&](Rank rank) { return is_usable(rank) && host_.is_linked(rank); };
+  std::ranges::copy_if(buckets_.home(), std::back_inserter(open), is_open);
+  for (uint32_t bucket = 0; bucket < buckets_.count(); ++bucket) {
+    std::ranges::copy_if(buckets_.contacts(bucket), std::back_inserter(open), is_open);
+  }
+  if (open.empty()) return std::nullopt;
+  return open[(scatter(self_.value, open.size()) + choice) % open.size()];
 }
 
 Rank Router::other_hop(Rank target, Rank usual, uint32_t choice) const {

@@ -32,8 +32,9 @@ class Router {
   // open. Higher choices are other first hops, a detour if need be, so that a retry avoids whatever
   // lost the last try. With no better contact this is `target` itself.
   [[nodiscard]] Rank next_hop(Rank target, uint32_t choice = 0) const;
-  // The same for a call that starts here. Just after a failure it rather takes one more hop over
-  // links that are open than wait for a dial. No later hop may, or routes could loop.
+  // The same for a call that starts here. Just after a failure, or while this rank is suspended and
+  // so may be cut from most others, it rather takes one more hop over links that are open than wait
+  // for a dial. No later hop may, or routes could loop.
   [[nodiscard]] Rank first_hop(Rank target, uint32_t choice) const;
   // Hops on a route while nothing has failed.
   [[nodiscard]] uint32_t hops() const { return buckets_.digits().hops(); }
@@ -77,6 +78,7 @@ class Router {
   [[nodiscard]] bool is_usable(Rank rank) const;
   [[nodiscard]] bool is_avoided(Rank rank) const;
   [[nodiscard]] std::optional<Rank> best_contact(uint32_t bucket) const;
+  [[nodiscard]] std::optional<Rank> open_hop(uint32_t choice) const;
   [[nodiscard]] Rank other_hop(Rank target, Rank usual, uint32_t choice) const;
   [[nodiscard]] bool route_avoids(Rank first, Rank target, Rank avoided) const;
 
