@@ -81,7 +81,10 @@ std::vector<Request> Staging::take_ready() {
       continue;
     }
     ready.push_back(pending.request);
-    if (is_late) ready.back().cancel();
+    if (is_late) {
+      ready.back().cancel();
+      turn_chain(pending);
+    }
     entry = pending_.erase(entry);
   }
   return ready;
@@ -115,8 +118,18 @@ void Staging::send(WriteId id, Pending& pending) {
       services_.blocks.send(follower, Stage(stage), 0, request.expires);
     }
   }
+  std::ranges::rotate(chain, std::ranges::find(chain, chain_head_));
+  if (pending.chain.empty()) pending.chain = chain;
   stage.onward = std::move(chain);
   pass_on(services_, std::move(stage));
+}
+
+// If a block stopped between two followers, later ones begin at the second. They then do not cross
+// that link, which may be cut and which no path test covers.
+void Staging::turn_chain(const Pending& pending) {
+  const auto stop = std::ranges::find_if(
+      pending.chain, [&](Member each) { return !contains(pending.kept_by, each); });
+  if (stop != pending.chain.begin() && stop != pending.chain.end()) chain_head_ = *stop;
 }
 
 void Staging::doubt_followers(Pending& pending) {
@@ -139,6 +152,7 @@ Time Staging::tick() {
       continue;
     }
     if (services_.context.now >= pending.send_again_at) {
+      turn_chain(pending);
       pending.sent_to = pending.kept_by;
       pending.send_again_at = kNever;
     }

@@ -43,11 +43,13 @@ class Staging {
     std::shared_ptr<void> name;  // See BlockSender::hold_name.
     Members sent_to;             // Since send_again_at last came.
     Members kept_by;
+    std::vector<Member> chain;  // As it was first sent.
     Time send_again_at = kNever;
     Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.
   };
 
   void send(WriteId id, Pending& pending);
+  void turn_chain(const Pending& pending);
   void doubt_followers(Pending& pending);
 
   const Services& services_;
@@ -55,6 +57,7 @@ class Staging {
   Pipeline& pipeline_;
   Term term_;
   absl::btree_map<WriteId, Pending> pending_;
+  std::optional<Member> chain_head_;
 };
 
 }  // namespace holdfast::core

@@ -1,0 +1,13 @@
+# A cut between two followers held up every block, and failed the largest for good
+
+Rank: 2. Status: fixed. Tests: `cases.core.cut_between_followers_fails_large_puts`.
+
+A model testing the core cut two followers that are neighbours in a range's chain, and primary and follower of no range. Each block took 0.8 s more, so puts that need over half their time failed. It is a variant of bug 350.
+
+**Cause.** Blocks always passed through the followers in the order of the list, and each went round the cut only after a backstop. Only paths from the primary are tested.
+
+**Fix.** If a block stops between two followers, the primary begins later chains at the second, so that they do not cross that link.
+
+**What is left.** With two followers, as with three copies, no order avoids the link. Nor does one if several are cut. Such blocks go round after the backstop, as before.
+
+**Cost.** None is known.
