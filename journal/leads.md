@@ -5,9 +5,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Part | Lead |
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
-| Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe |
+| Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
-| Links | With hops, one rank's waits once woke 6.7 s late after two cuts. With 35% loss between two domains, nodes on both sides were suspended and puts waited 9 to 17 s |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
 
 ## Not bugs

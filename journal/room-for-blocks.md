@@ -17,3 +17,6 @@ The price of having no deadlock is that a rank's bound has one largest value for
 A stricter bound would need the holders to agree on whose turn it is before each huge block.
 
 Two huge blocks to one range go one after the other if the second exceeds the limit: with four copies and an empty budget of 256 MiB, above 33 MiB.
+
+So the manual's 200 MiB beyond the budget holds only for values of up to 8 MiB. By reasoning, it cannot for 64 MiB: a rank's own two values and one freed one leave no room for a block that it receives.
+Taking turns would let one slow writer hold up the huge blocks of all ranges that share a holder, and charging them to the budget would refuse writes that fit today.

@@ -79,6 +79,12 @@ void Injector::lose_packets(const Ranks& victims, double share, Span length) {
   begin(fmt::format("lose {:.2f} of the packets of", share), victims, length, block(obstacles));
 }
 
+void Injector::lose_packets(const Ranks& from, const Ranks& to, double share, Span length) {
+  Obstacle obstacle = between(from, to);
+  obstacle.loss = share;
+  begin(fmt::format("lose {:.2f} of the packets from", share), from, length, block({obstacle}));
+}
+
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
   // By the end a rank's latest process may be another.
   std::vector<Process*> processes;

@@ -39,6 +39,8 @@ class Injector {
   void reject(const Ranks& victims, Span length);
   // A share of what the victims and the others send each other.
   void lose_packets(const Ranks& victims, double share, Span length);
+  // The same, one way only.
+  void lose_packets(const Ranks& from, const Ranks& to, double share, Span length);
   void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
   // The links of the victims' nodes take `factor` times as long over everything.
   void slow_links(const Ranks& victims, double factor, Span length);

@@ -173,6 +173,12 @@ class Membership::Roles {
     slow_hops_.on_congested(from, notice);
   }
 
+  void handle(Member from, Epoch /*epoch*/, AskLoss&& /*ask*/) { lossy_nodes_.on_ask(from); }
+
+  void handle(Member from, Epoch /*epoch*/, LossReport&& report) {
+    lossy_nodes_.on_report(from, report);
+  }
+
   void handle(Member from, Epoch epoch, Petition&& petition) {
     broadcast_.inform(from, epoch);
     // Requests of different eras are never merged: those of an abandoned view could not be told

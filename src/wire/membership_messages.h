@@ -84,8 +84,19 @@ struct AskPathTest {
 
 struct PathReport {
   Member suspect;
-  bool works = false;  // Or else it drops large packets. An unclear result is not reported.
+  bool works = false;  // Or else large packets are lost or slow. An unclear result is not reported.
   HOLDFAST_FIELDS(suspect, works)
+};
+
+// Asks for a LossReport, if next to none of the receiver's packets to the sender are lost.
+struct AskLoss {
+  HOLDFAST_FIELDS()
+};
+
+// What becomes of the sender's packets to the receiver's node.
+struct LossReport {
+  bool is_lossy = false;  // Many are lost, and on none of its other links are few. Else few are.
+  HOLDFAST_FIELDS(is_lossy)
 };
 
 // The sender's node has a standing queue of this length, and would rather not pass calls on.
@@ -308,6 +319,6 @@ using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, AskCoWatcher, NodeHeard,
                  FullProbe, AskPathTest, PathReport, Petition, Referral, Receipt, Prepare, Promise,
                  Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage,
-                 ViewUpdate, Farewell, Roll, Congested>;
+                 ViewUpdate, Farewell, Roll, Congested, AskLoss, LossReport>;
 
 }  // namespace holdfast::core

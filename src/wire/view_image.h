@@ -64,7 +64,7 @@ enum class PathFault : uint8_t {
   kSlow,      // Small messages pass. Large ones are lost, or take far longer than on other paths.
   kQueue,     // All messages of one end wait in its own queue, for longer than calls can.
   kLoss,      // One end loses so many packets at random that calls run out of time.
-  kLargeCut,  // Only small messages pass, though each end exchanges large ones with a third node.
+  kLargeCut,  // As kSlow, though each end exchanges large messages with a third node in time.
   kLast = kLargeCut,
 };
 

@@ -335,6 +335,53 @@ TEST_P(BadLinks, NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied)
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
+TEST_P(BadLinks, NodesThatLoseAThirdOfWhatTheySendLeave) {
+  BusyJob job({.calls_per_rank = 100}, GetParam());
+  const Members holders = job.cluster.view().range({GetParam() % 16}).holders;
+  const Ranks weak{holders[0].rank, holders[1].rank};
+  job.pass(1s);
+  job.excuse(weak);
+  for (const Rank rank : weak)
+    job.faults.lose_packets({rank}, job.faults.all_but({rank}), 0.35, 15s);
+  job.pass(15s);
+  for (const Rank rank : weak) EXPECT_GT(job.survey.suspensions()[rank.value], 0U);
+  job.pass(60s);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
+TEST_P(BadLinks, NoNodeIsBlamedForTheLossOfAWholeNetwork) {
+  BusyJob job({.calls_per_rank = 100}, GetParam());
+  job.pass(1s);
+  job.faults.lose_packets(job.faults.all_but({}), job.faults.all_but({}), 0.3, 9s);
+  job.pass(20s);
+  EXPECT_THAT(job.log, Not(Contains(HasSubstr("as many packets are lost"))));
+}
+
+TEST_P(BadLinks, LossBetweenTwoDomainsTakesOutOnlyOneOfThem) {
+  BusyJob job({.ranks_per_node = 2, .calls_per_rank = 100}, GetParam());
+  job.pass(1s);
+  job.faults.lose_packets(job.domain(0), job.domain(1), 0.35, 15s);
+  job.faults.lose_packets(job.domain(1), job.domain(0), 0.35, 15s);
+  job.pass(15s);
+  EXPECT_THAT(job.cluster.view().suspended(), Not(IsEmpty()));
+  EXPECT_THAT(job.cluster.view().suspended(), testing::AnyOf(testing::IsSubsetOf(job.domain(0)),
+                                                             testing::IsSubsetOf(job.domain(1))));
+}
+
+TEST_P(BadLinks, OneEndOfALossyPathBetweenHoldersLeaves) {
+  BusyJob job({.nodes = 8, .nodes_per_domain = 2}, GetParam());
+  const Members holders = job.cluster.view().range({GetParam() % 8}).holders;
+  const Ranks ends{holders[0].rank, holders[1].rank};
+  job.excuse(ends);
+  job.put_blocks(job.faults.all_but(ends).front(), size_t{1} << 20, 200ms);
+  job.pass(1s);
+  job.faults.lose_packets(ends, ends, 0.2, 30s);
+  job.pass(30s);
+  EXPECT_THAT(job.log, Contains(HasSubstr("now suspended, as")));
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
   BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
   job.put_blocks({0}, size_t{1} << 20, 200ms);

@@ -205,6 +205,23 @@ class Disputes {
     drop_settled();
   }
 
+  // Loss between two domains has each side accuse the other. Ranges survive the loss of one side,
+  // so a node is spared if only one domain accuses it, and that has begun to go for the same loss.
+  [[nodiscard]] bool is_on_the_side_that_stays(NodeId node,
+                                               const std::map<NodeId, Rank>& accusers) const {
+    const DomainId other = domain_of(accusers.begin()->first);
+    const auto is_there = [&](const auto& each) { return domain_of(each.first) == other; };
+    const auto is_same_loss = [&](Rank rank, const std::optional<BadPath>& path) {
+      return layout_.domain_of(rank) == other && path && path->fault == PathFault::kLoss &&
+             path->peer.value < layout_.size() && layout_.domain_of(path->peer) == domain_of(node);
+    };
+    const auto has_gone = [&](Rank rank) { return is_same_loss(rank, view_.state(rank).bad_path); };
+    const auto goes = [&](const auto& each) { return is_same_loss(each.first.rank, each.second); };
+    return other != domain_of(node) && std::ranges::all_of(accusers, is_there) &&
+           (std::ranges::any_of(view_.suspended(), has_gone) ||
+            std::ranges::any_of(change_.bad_paths, goes));
+  }
+
   // A lossy node's ranges do not serve as it is, so it is worth a stall if each can be copied from
   // a sound node.
   void settle_lossy_nodes() {
@@ -220,11 +237,16 @@ class Disputes {
       });
     };
     for (const auto& [node, accusers] : reports) {
-      if (accusers.size() >= kNodesToCallSlow && harm_of({node}) != Harm::kOutage &&
+      if (accusers.size() >= kNodesToCallSlow && !is_on_the_side_that_stays(node, accusers) &&
+          harm_of({node}) != Harm::kOutage &&
           std::ranges::all_of(ranges_on_[node], has_sound_holder)) {
         suspend(node, {accusers.begin()->second, PathFault::kLoss});
       }
     }
+    std::erase_if(open_, [&](const Complaint& each) {
+      const NodeId node = node_of(each.suspect);
+      return each.fault == PathFault::kLoss && is_on_the_side_that_stays(node, reports.at(node));
+    });
     drop_settled();
   }
 

@@ -229,7 +229,10 @@ Time PathTests::grow(Test& test) {
     if (test.suspect.answers < kAnswersToVouch) return probe_again(test);
     report(test, true);
   }
-  if (test.bytes == kLargestProbe) return pass(test, kPassHolds);
+  if (test.bytes == kLargestProbe) {
+    if (lost_nothing_small(test.suspect)) report(test, true);
+    return pass(test, kPassHolds);
+  }
   if (!test.of_rate || test.control.answered_full - test.step_began > kPrompt) {
     return pass(test, kFailureHolds);
   }
@@ -280,18 +283,20 @@ bool PathTests::lost_nothing_small(const End& end) const {
          end.last_answer + kHeartbeatPeriod + kWithoutResend > context_.now;
 }
 
+bool PathTests::loses_only_between(const Test& test) const {
+  return test.suspect.answered_small() && test.works_for_control == true &&
+         lost_nothing_small(test.control);
+}
+
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
+  const bool is_slow = test.bytes > kFullProbeBytes || lost_nothing_small(suspect);
   // No other node will complain of this. Lost packets can look the same once, but hardly twice.
-  if (test.bytes == kFullProbeBytes && lost_nothing_small(suspect) &&
-      test.works_for_control == true && last_slow_ && last_slow_->first == node_of(suspect.who) &&
-      context_.now < last_slow_->second + kExpectedBack) {
+  if ((is_slow || loses_only_between(test)) && test.works_for_control == true && last_slow_ &&
+      last_slow_->node == node_of(suspect.who) && context_.now < last_slow_->at + kExpectedBack) {
     return PathFault::kLargeCut;
   }
-  if (test.bytes > kFullProbeBytes || lost_nothing_small(suspect) ||
-      test.works_for_control == false) {
-    return PathFault::kSlow;
-  }
+  if (is_slow || test.works_for_control == false) return PathFault::kSlow;
   const bool delivers =
       suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.step_began;
   if (delivers || !test.works_for_control || !lost_nothing_small(test.control)) return std::nullopt;
@@ -308,12 +313,7 @@ Time PathTests::on_late(Test& test) {
     const Duration control_took = test.control.answered_full - test.step_began;
     const Time limit = test.step_began + kTimesSlower * control_took + queued + kAllowance;
     if (now < limit) return limit;
-    if (test.purpose == Purpose::kReturn) {
-      for (const Member who : test.returning) {
-        if (test.was_idle) context_.send(who, PathReport{who, false});
-      }
-      return give_up(test);
-    }
+    if (test.purpose == Purpose::kReturn) return refuse_return(test);
     test.repeated = now;
     send_full_probe(context_, suspect, test.bytes);
     // Also for a cut, as large messages that are stuck hold up this rank's small ones too.
@@ -331,11 +331,13 @@ Time PathTests::on_late(Test& test) {
     if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end)
       return std::min(end, probe_again(test));
     context_.count("path_test_unclear");
+    // On such a path a probe of this size passes now and then.
+    if (loses_only_between(test)) last_slow_ = {node_of(suspect), now, test.bytes * kGrowth};
     return give_up(test);
   }
   if (fault == PathFault::kSlow) {
     report(test, false);
-    last_slow_ = {node_of(suspect), now};
+    last_slow_ = {node_of(suspect), now, test.bytes};
   }
   context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
   complain(suspect, *fault);
@@ -354,6 +356,13 @@ void PathTests::complain(Member suspect, PathFault fault) {
   complaints_[suspect] = {fault, context_.now};
 }
 
+Time PathTests::refuse_return(const Test& test) {
+  for (const Member who : test.returning) {
+    if (test.was_idle) context_.send(who, PathReport{who, false});
+  }
+  return give_up(test);
+}
+
 Time PathTests::give_up(const Test& test) {
   results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
   return kNever;
@@ -362,7 +371,10 @@ Time PathTests::give_up(const Test& test) {
 Time PathTests::pass(const Test& test, Duration holds) {
   for (const Member who : test.returning) context_.send(who, PathReport{who, true});
   results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
-  if (last_slow_ && last_slow_->first == node_of(test.suspect.who)) last_slow_.reset();
+  if (last_slow_ && last_slow_->node == node_of(test.suspect.who) &&
+      test.bytes >= last_slow_->bytes) {
+    last_slow_.reset();
+  }
   return kNever;
 }
 

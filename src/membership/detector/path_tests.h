@@ -23,11 +23,13 @@ class CouncilClient;
 // packet is no verdict.
 //
 // A node that loses packets at random looks like either fault now and then, and suspending it only
-// moves its load to others. So a complaint needs a path on which nothing else was lost.
+// moves its load to others. So a complaint needs a path to it on which nothing was lost.
 //
 //   The suspect answers             The control finds that it      Complaint
 //   all small probes, no large one  -                              Slow
-//   the same, for the second time   takes large ones too           LargeCut
+//   a grown probe late              -                              Slow
+//   either, for the second time     takes that size in time        LargeCut
+//   some small probes, twice        loses nothing                  LargeCut
 //   some small probes, or none      drops just large packets       Slow
 //   only a witness                  answers everything at once     Cut
 //
@@ -87,6 +89,11 @@ class PathTests {
     Time holds_until;
     std::optional<Epoch> passed_in;
   };
+  struct Slow {
+    NodeId node;
+    Time at;
+    size_t bytes;
+  };
   struct Filed {
     PathFault fault;
     Time since;
@@ -102,11 +109,13 @@ class PathTests {
   Time on_late(Test& test);
   [[nodiscard]] Time verdict_at(const Test& test) const;
   [[nodiscard]] bool lost_nothing_small(const End& end) const;
+  [[nodiscard]] bool loses_only_between(const Test& test) const;
   [[nodiscard]] std::optional<PathFault> verdict(const Test& test) const;
   void complain(Member suspect, PathFault fault);
   void report(Test& test, bool works);
   Time probe_again(Test& test);
   Time abstain(const Test& test);
+  Time refuse_return(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);
   [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
@@ -117,7 +126,7 @@ class PathTests {
   std::vector<Test> tests_;
   std::map<NodeId, Result> results_;  // A node is not tested again while its result holds.
   std::map<Member, Filed> complaints_;
-  std::optional<std::pair<NodeId, Time>> last_slow_;  // Unless it has passed a test since.
+  std::optional<Slow> last_slow_;  // Unless it has passed a test of that size since.
 };
 
 }  // namespace holdfast::core

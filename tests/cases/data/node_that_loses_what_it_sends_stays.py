@@ -3,10 +3,10 @@
 --control has the same nodes lose 30% of the packets that they get.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 358.
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import CONTROL, put, run, say
 
@@ -31,6 +31,23 @@ def longest_wait(store, keys):
     return round(max(waits), 1)
 
 
+def longest_stay(store, ranks):
+    """The longest that one of the ranks was up on end. A lossy node does return now and then."""
+    began = time.monotonic()
+    last_down, longest = dict.fromkeys(ranks, began), 0
+    while (now := time.monotonic()) < began + SECONDS:
+        longest = max(longest, now - min(last_down.values()))
+        last_down.update((rank, now) for rank in store.down_ranks() if rank in ranks)
+        time.sleep(0.1)
+    return round(longest, 1)
+
+
+def both(store, keys, ranks):
+    with ThreadPoolExecutor() as pool:
+        stay = pool.submit(longest_stay, store, ranks)
+        return longest_wait(store, keys), stay.result()
+
+
 def scenario(job):
     ranks = job.launch(12, wired=True)
     weak = job.holders("k0")[:2]
@@ -46,13 +63,11 @@ def scenario(job):
             job.sh(node, "nft", "-f", "-", text=f"table ip loss {{ {chain} }}\n")
     healthy = [rank for n, rank in enumerate(ranks) if n not in weak]
     for rank in healthy:
-        rank.start(longest_wait, [f"k{n}" for n in range(16)])
-    time.sleep(12)
-    up = job.status()["ranks"]["up"]
-    waits = [rank.answer() for rank in healthy]
-    say(f"weak nodes {weak}; {up} of 12 up after 12 s; longest waits {waits}")
-    if up > 10:
-        return f"{up - 10} of 2 lossy nodes were still in after 12 s; a repeated put waited {max(waits)} s"
+        rank.start(both, [f"k{n}" for n in range(16)], weak)
+    waits, stays = zip(*(rank.answer() for rank in healthy))
+    say(f"weak nodes {weak} stayed in for up to {max(stays)} s; longest waits {waits}")
+    if max(stays) > 12:
+        return f"a lossy node stayed in for {max(stays)} s; a repeated put waited {max(waits)} s"
 
 
 if __name__ == "__main__":
