@@ -1,6 +1,6 @@
 # Restarts that had rejoined but had no copies yet kept a job from resuming
 
-Rank: 2. Status: fixed. Tests: `cases.operator.empty_restart_strands_small_job`, `cases.operator.rolling_deaths_stay_lost`, `cases.operator.rolling_deaths_stay_lost_under_launch`, `cases.operator.one_lost_range_rolls_back_live_store`.
+Rank: 2. Status: partly fixed. Tests: `cases.operator.partly_filled_restarts_stay_lost`, `cases.operator.empty_restart_strands_small_job`, `cases.operator.rolling_deaths_stay_lost`, `cases.operator.rolling_deaths_stay_lost_under_launch`, `cases.operator.one_lost_range_rolls_back_live_store`.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,4 +12,4 @@ Rank: 2. Status: fixed. Tests: `cases.operator.empty_restart_strands_small_job`,
 
 **What failed.** The first fix gave up a store with any lost range. A model that tried to break it restarted each rank in turn, and much later lost one range: all the others went back to the snapshot too.
 
-**Cost.** If some restarts were filled in time and others not, the job waits for an operator, as after any loss of a range. The first three cases then pass without a resume, which happened in some runs.
+**Still open.** If some restarts were filled in time and others not, the job waits for an operator, as after any loss of a range. The first three cases then pass without a resume, which happened in some runs.

@@ -10,4 +10,4 @@ Rank: 2. Status: fixed. Tests: `cases.operator.lost_half_never_moves_to_spares`.
 
 **Fix.** They also move if all the others are on nodes that Slurm has taken out, or that were drained.
 
-**Cost.** None is known.
+**Cost.** The move waits until Slurm has taken the nodes out, which took about 35 s with `SlurmdTimeout=10`.

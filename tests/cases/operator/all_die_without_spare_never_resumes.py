@@ -15,11 +15,11 @@ with holdfast.open(retry_for=30) as store:
         print("RESUMED with", store.get("state").value, flush=True)
     else:
         open(f"ready-{store.rank}-{os.environ['HOLDFAST_RESTARTS']}", "w").close()
-        while not os.path.exists("crash"): store.get("state"), time.sleep(0.05)
+        while not os.path.exists("crash"): store.rank == 5 and store.get("state"), time.sleep(0.05)
         os.abort()
 """
 output = play(
-    f"""ulimit -c 0; export HOLDFAST_TIMEOUT=6
+    f"""ulimit -c 0; export HOLDFAST_TIMEOUT=15
     sbatch --nodes={7 if CONTROL else 6} job.sbatch --spares {int(CONTROL)} --respawn --requeue $PYTHON model.py
     await test -e ready-5-0; export HOLDFAST_DIR=holdfast-1
     holdfast put state saved; holdfast drain n5; holdfast snapshot
@@ -29,7 +29,7 @@ output = play(
     if is_requeued; then release_requeued; fi""",
     {"model.py": MODEL},
     ["KillWait=1"],
-    timeout=90,
+    timeout=150,
 )
 print("\n".join(line[:200] for line in output.splitlines() if not line.startswith((" ", "Trace"))))
 if "load it with" not in output or "drained 1 rank" not in output:

@@ -19,16 +19,16 @@ with holdfast.open(retry_for=30) as store:
     open("second", "w").close()
     time.sleep(1000)
 """
-# The limit is 1 minute, so the save is due after 45 s, and 15 s are left for it.
+# The limit is 2 minutes, so the save is due after 90 s. The second store opens 6 s after that.
 output = play(
-    f"""sbatch --nodes=3 --time=1 job.sbatch --requeue $PYTHON model.py; await test -e closed
-    {"" if CONTROL else "await eval '[[ $(squeue -h -o %L) < 0:13 ]]'"}
+    f"""sbatch --nodes=3 --time=2 job.sbatch --requeue $PYTHON model.py; await test -e closed
+    {"" if CONTROL else "await eval '[[ $(squeue -h -o %L) < 0:25 ]]'"}
     touch go; await test -e second; echo SECOND STORE IS OPEN with $(squeue -h -o %L) left
     until is_requeued || [[ -z $(squeue --noheader) ]]; do sleep 0.2; done
     if is_requeued; then release_requeued; fi""",
     {"model.py": MODEL},
     ["KillWait=1"],
-    timeout=150,
+    timeout=220,
 )
 print(output)
 if "SECOND STORE IS OPEN" not in output:

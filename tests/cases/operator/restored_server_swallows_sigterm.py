@@ -23,7 +23,7 @@ def scenario(place):
         until(lambda: "resumes from" in servers[0].output(), "the restore")  # noqa: B023
         opened = time.time()
         assert place.tool("put", "k", f"new {attempt}")[0] == 0
-        time.sleep(opened + (6.45 if CONTROL else 5.95) - time.time())
+        time.sleep(max(0, opened + (6.45 if CONTROL else 5.95) - time.time()))
         for each in servers:
             each.terminate()
         end = time.time() + 15

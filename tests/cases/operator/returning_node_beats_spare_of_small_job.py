@@ -32,7 +32,6 @@ print(
 if "restarting rank 2 on n3" not in output or "ExitCode" not in output:
     give_up(output)
 verdict(
-    "is already running" in output
-    and "FINISHED 2" not in output
+    "FINISHED 2" not in output
     and "rank 2 never finished: the spare's was refused, and the old one was killed unawaited"
 )

@@ -13,12 +13,14 @@ def scenario(place):
     serve, settings = [HOLDFAST, "serve"], place.saving(snapshot_every=EVERY)
     servers = place.ranks(5, serve, **settings)
     until(lambda: place.tool("put", "k", "v")[0] == 0, "the job")
-    for restarts in (1, 2, 3):
+    for restarts in range(1, 11):
         time.sleep(EVERY - 2)
+        if any("partial" not in name for name in place.listing()):
+            return None
         servers[VICTIM].kill(), servers[VICTIM].wait()
         servers[VICTIM] = place.rank(VICTIM, 5, serve, restarts=restarts, **settings)
     print(place.listing(), *(each.output() for each in servers))
-    return not place.listing() and f"nothing was saved in {3 * (EVERY - 2)} s"
+    return f"nothing was saved in {10 * (EVERY - 2)} s"
 
 
 main(scenario)
