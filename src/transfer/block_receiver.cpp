@@ -5,34 +5,8 @@
 namespace holdfast::core {
 namespace {
 
-// Several pieces are on their way at once, so the link does not idle between them.
-constexpr uint64_t kPiecesPerWindow = 4;
-// A larger piece would be out of the cache by the time that it is hashed.
-constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
-// The memory of values that have begun to arrive. The largest does not keep all others waiting.
-constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
-constexpr int kMostUnfinishedAnswers = 2;
-// Of other values, unless there is only one. They are kept for long, as their writer may be held
-// back or cut off.
-constexpr uint64_t kMostUnfinishedBytes = uint64_t{16} << 20;
-constexpr Duration kUnfinishedLife = kExpectedBack;
-// Blocks that are under way pass new ones that are up to so much older, as a queue costs least
-// before any bytes have moved. Without a limit, a busy rank would never begin its own blocks: it
-// always has some under way for other primaries.
-constexpr Duration kHeadStart = milliseconds(250);
 // A reader that was referred has another source to turn to, so it asks and gives up sooner.
 constexpr Duration kReferralSilence = kResendBackstop / 6;
-
-bool is_any_wanted(const std::vector<BlockReceiver::Claim>& claims) {
-  return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });
-}
-
-// Pulls that a rank's earlier process never answers say nothing of its next one.
-Window::Destination destination_of(Member source) {
-  return uint64_t{source.incarnation.value} << 32 | source.rank.value;
-}
-
-bool is_granted(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
 
 bool matches(const BlockHandle& handle, uint64_t hash) {
   return static_cast<uint32_t>(hash) == handle.checksum &&
@@ -40,6 +14,10 @@ bool matches(const BlockHandle& handle, uint64_t hash) {
 }
 
 }  // namespace
+
+bool BlockReceiver::is_any_wanted(const std::vector<Claim>& claims) {
+  return std::ranges::any_of(claims, [](const auto& claim) { return claim.is_wanted(); });
+}
 
 void BlockReceiver::enter(const Block& block) {
   line(block.priority).emplace(block.turn, block.lot, block.handle.block);
@@ -283,185 +261,6 @@ Time BlockReceiver::tick() {
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
-BlockReceiver::Block* BlockReceiver::next_block() {
-  if (blocks_.empty()) return nullptr;
-  if (Block* urgent = first_of(Priority::kUrgent)) return urgent;
-  Block* const copy = first_of(Priority::kCopy);
-  if (copy != nullptr && copies_turn_) return copy;
-  Block* const under_way = first_of(Priority::kUnderWay);
-  if (under_way != nullptr && triage_.is_overloaded(host_.now())) return under_way;
-  Block* const fresh = first_of(Priority::kNew);
-  if (fresh != nullptr && (under_way == nullptr || fresh->turn + kHeadStart < under_way->turn)) {
-    return fresh;
-  }
-  return under_way != nullptr ? under_way : copy;
-}
-
-// The first in its line that has a piece to pull, and whose window is not known to be full.
-BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
-  for (const auto& [turn, lot, id] : line(priority)) {
-    Block& block = blocks_.at(id);
-    const BlockHandle& handle = block.handle;
-    if (windows_.of(handle.source)->is_full) continue;
-    if (block.asked >= handle.ready && !may_pull_early(block)) continue;
-    if (window_for(block).is_stuck(destination_of(handle.source))) continue;
-    if (block.has_begun || has_room(block)) return &block;
-  }
-  return nullptr;
-}
-
-// One source gets half of the memory at most, as it may be slow.
-bool BlockReceiver::has_room(const Block& block) const {
-  if (std::ranges::any_of(block.claims, is_granted)) return true;
-  if (std::ranges::all_of(block.claims, [](const Claim& claim) { return bool(claim.has_room); })) {
-    return false;
-  }
-  uint64_t all = block.handle.size;
-  uint64_t of_source = 0;
-  for (const auto& [id, filling] : filling_) {
-    all += filling.second;
-    if (filling.first == block.handle.source) of_source += filling.second;
-  }
-  return all <= kMostFillingBytes &&
-         (of_source == 0 || of_source + block.handle.size <= kMostFillingBytes / 2);
-}
-
-void BlockReceiver::advance(Block& block) {
-  const Time now = host_.now();
-  const BlockHandle& handle = block.handle;
-  const bool is_early = block.asked >= handle.ready;
-  const uint64_t piece = std::clamp<uint64_t>(window_for(block).size() / kPiecesPerWindow,
-                                              kLargeValueBytes, kMostPieceBytes);
-  // A short remainder joins this piece.
-  const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
-  const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-  if (const Time room_at = is_early ? now : window_for(block).room_at(Track::kBulk, bytes);
-      room_at > now) {
-    room_at_ = std::min(room_at_, room_at);
-    windows_.of(handle.source)->is_full = true;
-    if (windows_.is_shared(handle.source)) first_in_line_ = handle.block;
-    return;
-  }
-  copies_turn_ = !copies_turn_;
-  if (!is_any_wanted(block.claims) || gives_way(block)) {
-    end(block, Arrival::kTooLate);
-  } else if (!block.has_begun) {
-    if (!begin(block)) end(block, Arrival::kWhole);
-  } else {
-    pull(block, bytes);
-  }
-}
-
-// Waiting to be told of each piece would add a round trip to every link of a chain. Such pulls say
-// nothing of the network's delay, so they are counted apart, up to one more window.
-bool BlockReceiver::may_pull_early(const Block& block) const {
-  const BlockHandle& handle = block.handle;
-  // Do not pull early from a reader that has no bytes yet: the memory that this takes could be what
-  // that reader is waiting for.
-  return block.asked < handle.size && early_bytes_ < window_for(block).size() &&
-         (!handle.is_referral || handle.ready > 0);
-}
-
-void BlockReceiver::pull(Block& block, uint32_t bytes) {
-  const BlockHandle& handle = block.handle;
-  const Time now = host_.now();
-  block.pulled_since = std::min(block.pulled_since, now);
-  Pulled& pulled =
-      block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source)});
-  if (pulled.end > handle.ready) {
-    early_bytes_ += pulled.early_bytes = bytes;
-  } else {
-    pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
-                                           host_.path_to(handle.source));
-  }
-  host_.send(handle.source, Pull{handle.block, block.asked, bytes});
-  block.asked = pulled.end;
-}
-
-bool BlockReceiver::gives_way(const Block& block) {
-  if (block.priority != Priority::kNew || block.deadline == kNever) return false;
-  const auto work_of = [](Time end) {
-    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
-  };
-  const Time newest = std::get<Time>(*line(Priority::kNew).rbegin());
-  if (!triage_.gives_way(work_of(block.deadline), work_of(newest), host_.now())) return false;
-  triage_.on_late(host_.now());
-  return true;
-}
-
-// These three return false if there is no memory for the block.
-bool BlockReceiver::begin(Block& block) {
-  block.has_begun = true;
-  block.progress = resume(block.handle);
-  block.asked = block.progress.received;
-  block.began = host_.now();
-  if (std::ranges::none_of(block.claims, is_granted)) {
-    filling_[block.handle.block] = {block.handle.source, block.handle.size};
-  }
-  promote(block);
-  // A write is passed on from now. An answer gets its memory only when its first piece comes, as
-  // that is then likely to be what the caller has just freed, and still in the cache.
-  const bool is_answer = std::ranges::all_of(block.claims, &Claim::may_resume);
-  return (is_answer && block.asked == 0) || start_filling(block);
-}
-
-bool BlockReceiver::allocate(Block& block) {
-  if (block.progress.hash != nullptr) return true;
-  const BlockHandle& handle = block.handle;
-  Value value = Value::or_refused(
-      handle.size, [&] { return Value::uninitialized(handle.size, handle.checksum, handle.kept); });
-  if (value.is_refused()) return false;
-  if (handle.digest != 0) value.set_digest(handle.digest);
-  block.progress = {std::move(value), std::make_unique<RunningHash>()};
-  return true;
-}
-
-bool BlockReceiver::start_filling(Block& block) {
-  if (!allocate(block)) return false;
-  block.is_filling = true;
-  const BlockId id = block.handle.block;
-  sender_.on_filling(id, block.progress.value);
-  if (block.progress.received > 0) sender_.on_filled(id, block.progress.received);
-  for (const Claim& claim : block.claims) claim.on_arrival(block.progress.value, Arrival::kBegun);
-  return true;
-}
-
-// Where there are too many, the answer that is oldest goes, or the other value that has got least
-// far. So one of several writers that keep trying gets through, and then the next.
-void BlockReceiver::keep_pieces(Block& block, bool is_answer) {
-  unfinished_.push_back({block.handle.block, is_answer, std::move(block.progress),
-                         host_.now() + (is_answer ? kResumeWithin : kUnfinishedLife)});
-  if (std::ranges::count(unfinished_, true, &Unfinished::is_answer) > kMostUnfinishedAnswers) {
-    unfinished_.erase(std::ranges::find(unfinished_, true, &Unfinished::is_answer));
-  }
-  uint64_t bytes = 0;
-  for (const Unfinished& each : unfinished_) {
-    bytes += each.is_answer ? 0 : each.progress.value.size();
-  }
-  while (bytes > kMostUnfinishedBytes &&
-         std::ranges::count(unfinished_, false, &Unfinished::is_answer) > 1) {
-    const auto least = std::ranges::min_element(unfinished_, {}, [](const Unfinished& each) {
-      return std::pair(each.is_answer, each.progress.received);
-    });
-    bytes -= least->progress.value.size();
-    unfinished_.erase(least);
-  }
-}
-
-// A put that is repeated has a new name, so that its pieces can never complete the earlier write.
-BlockReceiver::Progress BlockReceiver::resume(const BlockHandle& handle) {
-  const auto found = std::ranges::find_if(unfinished_, [&](const Unfinished& each) {
-    const Value& value = each.progress.value;
-    return value.size() == handle.size &&
-           (each.id == handle.block || (handle.digest != 0 && value.digest() == handle.digest));
-  });
-  if (found == unfinished_.end()) return {};
-  host_.count("block_resumed");
-  Progress progress = std::move(found->progress);
-  unfinished_.erase(found);
-  return progress;
-}
-
 void BlockReceiver::end(Block& block, Arrival arrival) {
   const BlockId id = block.handle.block;
   if (arrival != Arrival::kWhole)
@@ -519,27 +318,6 @@ void BlockReceiver::sweep() {
     if (const auto found = blocks_.find(id); found != blocks_.end()) end(found->second, arrival);
   }
   test_holder_of_window();
-}
-
-// See PullWindows.
-void BlockReceiver::test_holder_of_window() {
-  const auto first = first_in_line_ ? blocks_.find(*first_in_line_) : blocks_.end();
-  if (first == blocks_.end() || !first->second.has_begun ||
-      host_.now() < first->second.began + kHeadStart || windows_.is_testing()) {
-    return;
-  }
-  const Member suspect = first->second.handle.source;
-  for (const Line& each : lines_) {
-    for (const auto& [turn, lot, id] : each) {
-      const Block& block = blocks_.at(id);
-      const Member source = block.handle.source;
-      if (host_.node_of(source) == host_.node_of(suspect) || !block.pulls.empty() ||
-          !windows_.is_shared(source))
-        continue;
-      host_.send(source, Pull{id});
-      return windows_.on_test_sent(id, suspect);
-    }
-  }
 }
 
 }  // namespace holdfast::core

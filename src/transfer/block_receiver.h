@@ -68,6 +68,13 @@ class BlockReceiver {
   Time tick();
 
  private:
+  // The memory of values that have begun to arrive. The largest does not keep all others waiting.
+  static constexpr size_t kMostFillingBytes = 2 * kMaxValueBytes;
+  // Blocks that are under way pass new ones that are up to so much older, as a queue costs least
+  // before any bytes have moved. Without a limit, a busy rank would never begin its own blocks: it
+  // always has some under way for other primaries.
+  static constexpr Duration kHeadStart = milliseconds(250);
+
   // The pieces that have arrived.
   struct Progress {
     Value value;
@@ -114,6 +121,7 @@ class BlockReceiver {
   [[nodiscard]] Window& window_for(const Block& block) const {
     return windows_.of(block.handle.source)->window;
   }
+  static bool is_any_wanted(const std::vector<Claim>& claims);
   void enter(const Block& block);
   void leave(const Block& block);
   void promote(Block& block);

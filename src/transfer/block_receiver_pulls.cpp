@@ -1,0 +1,132 @@
+// Which block the receiver pulls next, and how much of it.
+#include <algorithm>
+
+#include "transfer/block_receiver.h"
+
+namespace holdfast::core {
+namespace {
+
+// Several pieces are on their way at once, so the link does not idle between them.
+constexpr uint64_t kPiecesPerWindow = 4;
+// A larger piece would be out of the cache by the time that it is hashed.
+constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
+
+// Pulls that a rank's earlier process never answers say nothing of its next one.
+Window::Destination destination_of(Member source) {
+  return uint64_t{source.incarnation.value} << 32 | source.rank.value;
+}
+
+}  // namespace
+
+BlockReceiver::Block* BlockReceiver::next_block() {
+  if (blocks_.empty()) return nullptr;
+  if (Block* urgent = first_of(Priority::kUrgent)) return urgent;
+  Block* const copy = first_of(Priority::kCopy);
+  if (copy != nullptr && copies_turn_) return copy;
+  Block* const under_way = first_of(Priority::kUnderWay);
+  if (under_way != nullptr && triage_.is_overloaded(host_.now())) return under_way;
+  Block* const fresh = first_of(Priority::kNew);
+  if (fresh != nullptr && (under_way == nullptr || fresh->turn + kHeadStart < under_way->turn)) {
+    return fresh;
+  }
+  return under_way != nullptr ? under_way : copy;
+}
+
+// The first in its line that has a piece to pull, and whose window is not known to be full.
+BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
+  for (const auto& [turn, lot, id] : line(priority)) {
+    Block& block = blocks_.at(id);
+    const BlockHandle& handle = block.handle;
+    if (windows_.of(handle.source)->is_full) continue;
+    if (block.asked >= handle.ready && !may_pull_early(block)) continue;
+    if (window_for(block).is_stuck(destination_of(handle.source))) continue;
+    if (block.has_begun || has_room(block)) return &block;
+  }
+  return nullptr;
+}
+
+void BlockReceiver::advance(Block& block) {
+  const Time now = host_.now();
+  const BlockHandle& handle = block.handle;
+  const bool is_early = block.asked >= handle.ready;
+  const uint64_t piece = std::clamp<uint64_t>(window_for(block).size() / kPiecesPerWindow,
+                                              kLargeValueBytes, kMostPieceBytes);
+  // A short remainder joins this piece.
+  const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
+  const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
+  if (const Time room_at = is_early ? now : window_for(block).room_at(Track::kBulk, bytes);
+      room_at > now) {
+    room_at_ = std::min(room_at_, room_at);
+    windows_.of(handle.source)->is_full = true;
+    if (windows_.is_shared(handle.source)) first_in_line_ = handle.block;
+    return;
+  }
+  copies_turn_ = !copies_turn_;
+  if (!is_any_wanted(block.claims) || gives_way(block)) {
+    end(block, Arrival::kTooLate);
+  } else if (!block.has_begun) {
+    if (!begin(block)) end(block, Arrival::kWhole);
+  } else {
+    pull(block, bytes);
+  }
+}
+
+// Waiting to be told of each piece would add a round trip to every link of a chain. Such pulls say
+// nothing of the network's delay, so they are counted apart, up to one more window.
+bool BlockReceiver::may_pull_early(const Block& block) const {
+  const BlockHandle& handle = block.handle;
+  // Do not pull early from a reader that has no bytes yet: the memory that this takes could be what
+  // that reader is waiting for.
+  return block.asked < handle.size && early_bytes_ < window_for(block).size() &&
+         (!handle.is_referral || handle.ready > 0);
+}
+
+void BlockReceiver::pull(Block& block, uint32_t bytes) {
+  const BlockHandle& handle = block.handle;
+  const Time now = host_.now();
+  block.pulled_since = std::min(block.pulled_since, now);
+  Pulled& pulled =
+      block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source)});
+  if (pulled.end > handle.ready) {
+    early_bytes_ += pulled.early_bytes = bytes;
+  } else {
+    pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
+                                           host_.path_to(handle.source));
+  }
+  host_.send(handle.source, Pull{handle.block, block.asked, bytes});
+  block.asked = pulled.end;
+}
+
+bool BlockReceiver::gives_way(const Block& block) {
+  if (block.priority != Priority::kNew || block.deadline == kNever) return false;
+  const auto work_of = [](Time end) {
+    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
+  };
+  const Time newest = std::get<Time>(*line(Priority::kNew).rbegin());
+  if (!triage_.gives_way(work_of(block.deadline), work_of(newest), host_.now())) return false;
+  triage_.on_late(host_.now());
+  return true;
+}
+
+// See PullWindows.
+void BlockReceiver::test_holder_of_window() {
+  const auto first = first_in_line_ ? blocks_.find(*first_in_line_) : blocks_.end();
+  if (first == blocks_.end() || !first->second.has_begun ||
+      host_.now() < first->second.began + kHeadStart || windows_.is_testing()) {
+    return;
+  }
+  const Member suspect = first->second.handle.source;
+  for (const Line& each : lines_) {
+    for (const auto& [turn, lot, id] : each) {
+      const Block& block = blocks_.at(id);
+      const Member source = block.handle.source;
+      if (host_.node_of(source) == host_.node_of(suspect) || !block.pulls.empty() ||
+          !windows_.is_shared(source))
+        continue;
+      host_.send(source, Pull{id});
+      return windows_.on_test_sent(id, suspect);
+    }
+  }
+}
+
+}  // namespace holdfast::core
