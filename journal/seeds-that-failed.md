@@ -111,7 +111,8 @@ write in its log as 1:12, and `recover --accept-old-values` made that log the ra
 The survivors cannot avoid this. The end of a survivor's log holds writes that were acknowledged, whose commit it has not heard of, and looks just the same if the dead decided them again.
 To drop it would lose acknowledged writes in the usual case, where the dead did nothing. Only a process that knew the later views had the other answer, and that is dead or gets `Closed`.
 
-The check now also accepts a value and version that stood uncommitted in a survivor's log when the flag was given, if its writer had had an answer from a view that was given up.
+The check now also accepts a value and version that stood uncommitted in a survivor's log when the flag was given, if that very write was answered in a view that was given up.
+By the same argument that may be a `put_if` which the dead had refused, so the manual and the README's limits now say so.
 
 ### A drain after the storm
 

@@ -12,9 +12,9 @@ namespace holdfast::sim {
 
 using harness::Record;
 
-void SecondLives::on_call(const Process& at, const Call& /*call*/, const Outcome* outcome) {
-  if (outcome == nullptr) return;
-  Epoch& latest = answered_in_[at.member()];
+void SecondLives::on_call(const Process& at, const Call& call, const Outcome* outcome) {
+  if (outcome == nullptr || !is_write(call.op)) return;
+  Epoch& latest = answered_in_[{at.member(), call.key, harness::Fingerprint::of(call.value)}];
   latest = std::max(latest, outcome->epoch);
 }
 
@@ -25,9 +25,12 @@ void SecondLives::on_old_values(RangeId range) {
     const Replica* replica = process.live() ? process.peer().replica(range) : nullptr;
     if (replica == nullptr) continue;
     for (const Entry& entry : replica->tail()) {
-      if (stores(entry.effect) && answered_in_[entry.id.origin] > cluster_.view().epoch()) {
-        uncommitted_.emplace(entry.key, entry.result.version,
-                             harness::Fingerprint::of(entry.value));
+      const auto value = harness::Fingerprint::of(entry.value);
+      const bool may_be_add = entry.result.number != 0;  // Its call has no value.
+      const Epoch answered =
+          answered_in_[{entry.id.origin, entry.key, may_be_add ? harness::Fingerprint{} : value}];
+      if (stores(entry.effect) && answered > cluster_.view().epoch()) {
+        uncommitted_.emplace(entry.key, entry.result.version, value);
       }
     }
   }

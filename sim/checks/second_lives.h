@@ -21,8 +21,8 @@ class SecondLives final : Observer {
   // These two need a job at rest. A reset range's second life begins now, empty.
   void note_reset(RangeId range);
   // The others' begin with the next call on each key. That must be a get, and may give any value
-  // that the key has ever had, or that a survivor had yet to commit for a writer that went on in
-  // the views which were given up.
+  // that the key has ever had, or that a survivor had yet to commit though its call was answered
+  // in a view that was given up.
   void begin_on_old_values();
 
   [[nodiscard]] bool empty() const { return breaks_.empty(); }
@@ -43,7 +43,8 @@ class SecondLives final : Observer {
   const harness::History& history_;
   Cluster& cluster_;
   std::map<RangeId, Break> breaks_;
-  std::map<Member, Epoch> answered_in_;  // The latest view of any answer that each has had.
+  // The latest view in which each write was answered, by its origin, key and value.
+  std::map<std::tuple<Member, std::string, harness::Fingerprint>, Epoch> answered_in_;
   // The dead may have decided these writes once more, in another way.
   std::set<std::tuple<std::string, Version, harness::Fingerprint>> uncommitted_;
 };

@@ -91,7 +91,7 @@ TEST_F(Networks, ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart) {
   std::vector<Opened> opening = start(six, {0, 1, 2, 3});
   Opened doomed = start(
       six, 5, 5, [&](RankConfig& config) { config.interrupted = [&] { return dies.load(); }; });
-  std::this_thread::sleep_for(2s);
+  std::this_thread::sleep_for(4s);
   dies = true;
   EXPECT_THAT(error_of(std::move(doomed)), HasSubstr("interrupted"));
   on_host_in_a_second(kHosts, "link set eth0h3 nomaster");

@@ -120,7 +120,7 @@ TEST(Start, ARankThatDiesWhileWaitingCanBeStartedAgain) {
 Opened start_zero_and_lose(const TestJob& job, uint32_t rank) {
   Child doomed(job.config(rank));
   Opened zero = job.start(0);
-  std::this_thread::sleep_for(2s);
+  std::this_thread::sleep_for(4s);
   doomed.kill();
   return zero;
 }

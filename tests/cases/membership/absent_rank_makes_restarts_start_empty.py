@@ -7,7 +7,7 @@
 
 import time
 
-from common import opened, run
+from common import let_arrive, opened, run
 from machines import Machines
 from place import CONTROL, until
 
@@ -18,11 +18,11 @@ def scenario(job):
     machines, others = Machines(job), [r for r in range(SIZE) if r != ABSENT]
     settings = {"snapshot_dir": job.root + "/saved", "snapshot_every": 1800}
 
-    def spawn(rank, restarts):
-        return machines.spawn(rank, SIZE, f"n{rank}", restarts=restarts, **settings)
+    def spawn(rank, restarts, **more):
+        return machines.spawn(rank, SIZE, f"n{rank}", restarts=restarts, **settings, **more)
 
-    ranks = {rank: spawn(rank, 0) for rank in range(SIZE - 1)}
-    time.sleep(4)
+    ranks = {rank: spawn(rank, 0, test_gate=1) for rank in range(SIZE - 1)}
+    let_arrive(ranks.values())
     machines.cut(f"n{ABSENT}")
     ranks[SIZE - 1] = spawn(SIZE - 1, 0)
     opened([ranks[r] for r in others])

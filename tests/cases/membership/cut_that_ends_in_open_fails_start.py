@@ -6,15 +6,15 @@
 
 import time
 
-from common import run
+from common import let_arrive, run
 from machines import Machines
 from place import CONTROL
 
 
 def scenario(job):
     machines = Machines(job)
-    ranks = [machines.spawn(rank, 6, f"n{rank}") for rank in range(5)]
-    time.sleep(4)
+    ranks = [machines.spawn(rank, 6, f"n{rank}", test_gate=1) for rank in range(5)]
+    let_arrive(ranks)
     machines.cut("n3")
     ranks.append(machines.spawn(5, 6, "n5"))
     time.sleep(18 if CONTROL else 11)

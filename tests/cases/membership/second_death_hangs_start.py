@@ -7,7 +7,7 @@
 
 import time
 
-from common import run
+from common import let_arrive, run
 from machines import Machines
 from place import CONTROL
 
@@ -19,14 +19,16 @@ def scenario(job):
 
     def spawn(rank):
         node = {16: "first", 17: "second"}.get(rank, f"n{rank // 4}")
-        return machines.spawn(rank, SIZE, node, timeout=TIMEOUT)
+        return machines.spawn(rank, SIZE, node, timeout=TIMEOUT, test_gate=1)
 
-    ranks = [spawn(rank) for rank in range(SIZE) if rank != LATE][:-2]
-    time.sleep(6)
+    ranks = [spawn(rank) for rank in range(SIZE)]
+    assert ranks[LATE].answer() == "ready"
+    let_arrive(ranks[:LATE] + ranks[LATE + 1 :])
+    del ranks[-2:]
     machines.power_off("first")
     if CONTROL:
         machines.power_off("second")
-    ranks.append(spawn(LATE))
+    ranks[LATE].send("open")
     began = time.time()
     time.sleep(2)
     machines.power_off("second")
