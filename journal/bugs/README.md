@@ -17,29 +17,34 @@ Numbers are not consecutive. All testers were models.
 | [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order (partly fixed) |
 | [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole (partly fixed) |
 | [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` (partly fixed) |
-| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
-| [413](413-launch-takes-another-stage.md) | 1 | After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted (partly fixed) |
-| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completes a hung writer's step if the successor is a standby that had polled (partly fixed) |
-| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended |
-| [424](424-simulated-steps-are-mixed.md) | 1 | `holdfast sim ensemble` reports a mixed step in about 1 seed in 100 |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (partly fixed) |
+| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled (partly fixed) |
+| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
+| [443](443-survivors-complete-dead-ranks-step.md) | 1 | Survivors that shared out a killed rank's part made a step whole with its old part (partly fixed) |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waits until it is killed |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
+| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming (partly fixed) |
+| [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacks a node and a spare is not requeued if its ranks all die, one a moment early |
+| [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes does not serve again if a node is cut off and its spare is then lost |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
-| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 8 s and keys stall for over 40 s (partly fixed) |
+| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
 | [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
-| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reaches only one or two nodes fails some of its own calls |
-| [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that loses the packets that it sends is not suspended for that |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
-| [425](425-death-during-open.md) | 3 | A node that dies during `open` fails the whole start |
-| [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
+| [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
+| [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed (partly fixed) |
+| [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
+| [479](479-warning-ends-starting-tasks.md) | 3 | A warning SIGTERM to the job's steps fails a `launch` whose tasks are just starting |
+| [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
+| [522](522-large-cut-to-caller.md) | 3 | If large packets are dropped between a caller and a primary that share no range, half its blocks fail |
+| [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes wake seconds late after two cuts |
 
 ## Fixed
 
@@ -172,10 +177,30 @@ Numbers are not consecutive. All testers were models.
 | [404](404-full-directory-hides-failure.md) | 1 | With `HOLDFAST_DIR` full as the ranks ended, a rank's exit code 7 became the job's 0 |
 | [407](407-stream-of-keys.md) | 1 | C++'s `get_many` over a stream of keys read the last key for all |
 | [410](410-drained-spare-not-replaced.md) | 1 | A drained spare's rank was not restarted, if its node's first rank had ended before the move |
+| [413](413-launch-takes-another-stage.md) | 1 | After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted |
 | [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
 | [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
 | [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
+| [424](424-simulated-steps-are-mixed.md) | 1 | A restarted rank that was slow to call `latest` completed the step of the old life |
 | [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
+| [440](440-second-look-drops-a-step.md) | 1 | All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled |
+| [441](441-rollback-that-reads-all-parts.md) | 1 | Survivors that went back and read all parts made a mixed step whole |
+| [444](444-retire-forgets-a-finish.md) | 1 | `progress` of a ledger that was retired beside its workers missed a finish |
+| [447](447-failed-put-skipped-in-next-life.md) | 1 | A put after `resume` could be skipped, as the repeat of one that had failed in the last life |
+| [449](449-ledger-header-of-another-size.md) | 1 | A ledger gave other tasks' results after a job of another size lost its header |
+| [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
+| [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
+| [466](466-scratch-store-saves-in-jobs-series.md) | 1 | A scratch store of the job's size saved in the job's series, and the next job started from it |
+| [467](467-restarts-put-saves-off.md) | 1 | Restarts of rank 0 put the periodic saves off |
+| [471](471-drained-rank-respawns-on-its-node.md) | 1 | With `--respawn`, a drained rank was restarted on the drained node after it had moved |
+| [474](474-cut-off-node-ends-suspended-job.md) | 1 | A node that was cut off ended the whole job, unsaved, when Slurm suspended the others |
+| [475](475-stage-ahead-takes-snapshots.md) | 1 | A stage lost the snapshots of a run to one that had run ahead of it |
+| [492](492-ditto-mark-is-a-domain.md) | 1 | A ditto mark in a topology table was read as a failure domain |
+| [494](494-absent-rank-makes-restarts-start-empty.md) | 1 | A rank that the job had started without made its restarts start empty |
+| [550](550-daemon-thread-in-finalizer.md) | 1 | A Python daemon thread in a finalizer crashed its rank at a normal end |
+| [552](552-launch-kills-only-the-wrapper.md) | 1 | `launch` killed only the shell of a rank that a wrapper script had started |
+| [600](600-guests-scratch-store-saves-in-jobs-series.md) | 1 | A guest's scratch store saved in the job's series, and the next job started from it |
+| [602](602-upgrade-under-a-job.md) | 1 | Once the command's file was replaced, `launch` could neither save its job nor restart anything |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -251,6 +276,19 @@ Numbers are not consecutive. All testers were models.
 | [405](405-second-launch-after-lost-node.md) | 2 | After a node was lost in a script's first `launch`, its second never started |
 | [408](408-python-refusal-strands-mpi-ranks.md) | 2 | With mpi4py, an option that Python refused on one rank left the others in `open` |
 | [411](411-second-launch-waits-for-dead-spare.md) | 2 | After an idle spare had died, a script's next `launch` stood still for 300 s |
+| [442](442-polling-model-never-saves.md) | 2 | After one kill, a model whose writer called `latest` could never save again |
+| [446](446-member-loses-its-counter.md) | 2 | `member.f90` could not start again once its count of lives was lost |
+| [462](462-dead-store-without-spare.md) | 2 | A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued |
+| [468](468-warning-during-start-ends-launch.md) | 2 | A warning SIGTERM ended `launch` while it started its step |
+| [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
+| [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
+| [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
+| [490](490-full-queue-repeats-pieces.md) | 2 | A full queue of small messages filled the bulk link with copies of the same pieces |
+| [493](493-store-closes-before-drained-ranks-spare.md) | 2 | After a drain, the store closed before a slow spare had opened it |
+| [495](495-second-fault-in-open.md) | 2 | A second death during `open` hung the start, and a cut that ended there failed it |
+| [520](520-slow-or-lossy-path-between-holders.md) | 2 | If only the path between two holders was slow or lossy, their ranges' large puts failed for good |
+| [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
+| [601](601-one-stop-ends-two-jobs.md) | 2 | One `serve --stop` also stopped the script's next job |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -291,6 +329,8 @@ Numbers are not consecutive. All testers were models.
 | [353](353-two-ranks-pull-from-each-other.md) | 3 | Two ranks pulled one block from each other for ever |
 | [355](355-rejected-link-flaps.md) | 3 | A node that was suspended for a link that rejects connections kept returning across it |
 | [356](356-freeing-a-table-silences-a-rank.md) | 3 | A rank that dropped a large range was suspended for silence |
+| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls |
+| [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that lost the packets that it sent was not suspended for that |
 | [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
 | [403](403-earlier-record-stops-respawn.md) | 3 | `--respawn` restarted no rank that failed before `open`, if the directory had had a job |
 | [406](406-drained-server-not-restarted.md) | 3 | Under `launch`, a drained `holdfast serve` was not restarted on the spare |
@@ -298,3 +338,11 @@ Numbers are not consecutive. All testers were models.
 | [412](412-interrupted-launch-leaves-ranks.md) | 3 | SIGINT ended `launch` but not its ranks, so the script's next `launch` was refused |
 | [423](423-resume-ends-full.md) | 3 | In a full store, `resume` ended `Full` after a life that had saved nothing |
 | [426](426-returned-node-accuses-the-healthy.md) | 3 | A node that had lost packets got healthy ones suspended when it returned |
+| [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
+| [445](445-killed-guests-part-fills-store.md) | 3 | The chunks of a part that a killed guest was putting kept its restarts from saving |
+| [448](448-late-part-is-never-freed.md) | 3 | A part that a replaced writer stored just before it died was never freed |
+| [463](463-nohup-does-not-protect.md) | 3 | Under `nohup`, a hang-up still ended `run` and `serve` |
+| [464](464-stop-during-start.md) | 3 | `serve --stop` exited with 0 and stopped nothing while the servers gathered |
+| [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
+| [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
+| [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |

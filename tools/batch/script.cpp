@@ -195,7 +195,7 @@ class Script {
       launch.hidden = {"SLURM_GPUS="};  // A total for all nodes.
     }
     if (!left_out_.empty()) words.push_back(fmt::format("--exclude={}", fmt::join(left_out_, ",")));
-    words.insert(words.end(), {own_program(), "launch", "--board", board_->path()});
+    words.insert(words.end(), {installed_program(), "launch", "--board", board_->path()});
     return launch;
   }
 

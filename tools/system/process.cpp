@@ -20,6 +20,8 @@
 namespace holdfast::tools {
 namespace {
 
+constexpr const char* kRunningProgram = "/proc/self/exe";
+
 std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
@@ -140,6 +142,18 @@ std::optional<int> Process::exit_code() {
 int shell_code_of(int status) {
   constexpr int kSignalBase = 128;
   return WIFSIGNALED(status) ? kSignalBase + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+std::string installed_program() {
+  static const std::string path = std::filesystem::read_symlink(kRunningProgram);
+  return path;
+}
+
+// By its path where that will do, as a process is listed under its file's name.
+std::string own_program() {
+  std::error_code missing;
+  const std::string path = installed_program();
+  return std::filesystem::equivalent(path, kRunningProgram, missing) ? path : kRunningProgram;
 }
 
 void run_tool(Launch launch, const std::string& input) {

@@ -48,7 +48,10 @@ class Process {
 
 int shell_code_of(int status);  // 128 + N for a death by signal N.
 
-inline std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+// Where this program's file was at the first call. Other hosts can run that.
+std::string installed_program();
+// Runs this very program on this host, also once an upgrade has replaced its file.
+std::string own_program();
 
 // Feeds `input` to a program and waits for it. Throws std::runtime_error if it fails.
 void run_tool(Launch launch, const std::string& input);
