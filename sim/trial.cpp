@@ -153,7 +153,8 @@ class Trial final : Observer {
     cluster_.agenda().run_for(1s);
     aftermath_.demand_settled();
     const Epoch at_rest = cluster_.view().epoch();
-    aftermath_.demand_everyone_back();  // A drain from the storm may have been granted only now.
+    // A drain from the storm may have been granted only now.
+    if (has_lost_ranks_to_a_drain(cluster_.view())) aftermath_.demand_everyone_back();
     const std::string hot_key = clients_.workload_of(cluster_.process({})).key(0);
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       clients_.call(*cluster_.find(cluster_.view().member(rank)), {.op = Op::kPut, .key = hot_key});

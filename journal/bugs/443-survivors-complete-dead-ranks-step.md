@@ -1,6 +1,6 @@
 # Survivors that shared out a killed rank's part made a step whole with its old part
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.survivors_complete_dead_ranks_step`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.survivors_complete_dead_ranks_step`.
 
 **Found by** a model testing the clients, in a model without `resume`. e3f1ec6 has it too.
 
@@ -10,4 +10,4 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.survivors_complete_dead_ra
 
 **Cost.** Ranks that poll get `Conflict` for the steps that a killed fellow had put ahead of them.
 
-**Still open** for guests that read no part or all, as part of [bug 191](191-rollback-with-halo-mixes.md). A guest that has finished without closing looks dead too ([323](323-polling-guests-taken-for-dead.md)).
+Guests that read no part or all can still mix, which is [bug 191](191-rollback-with-halo-mixes.md). A guest that has finished without closing looks dead too ([323](323-polling-guests-taken-for-dead.md)).

@@ -23,13 +23,6 @@ bool outlives_any_domain(const Layout& layout, const std::vector<Member>& counci
   return std::ranges::all_of(seats, [&](const auto& in) { return in.second * 2 < council.size(); });
 }
 
-bool has_lost_ranks_to_a_drain(const View& view) {
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    if (view.state(rank).drained) return true;
-  }
-  return false;
-}
-
 // Strikes while `worker` is the only rank that has yet to call close. Returns when it is all over.
 Span trouble_the_close(Cluster& cluster, Injector& injector, Rank worker, Dice& dice) {
   const Span start = 1s + dice.up_to(1s);
@@ -144,6 +137,13 @@ Span restart_the_worker(Cluster& cluster, const std::shared_ptr<Closing>& closin
 }
 
 }  // namespace
+
+bool has_lost_ranks_to_a_drain(const View& view) {
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.state(rank).drained) return true;
+  }
+  return false;
+}
 
 void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice) {
   cluster.forget_dead_joiners();

@@ -6,6 +6,8 @@
 // Last tests of a job that has fully recovered. They throw Violation.
 namespace holdfast::sim {
 
+bool has_lost_ranks_to_a_drain(const View& view);
+
 // Promise 1, after any amount of repair: destroys two nodes or a whole domain, whichever the job is
 // large enough to outlive. No range may be lost, nor the council if the first one would have lived.
 void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& aftermath, Dice& dice);

@@ -14,15 +14,12 @@ LOSSY = "--lossy" in sys.argv
 SIZE = 1_000_000 if LOSSY else 4_000_000
 
 
-def until_puts_work(store, key, size):
-    """The seconds until ten puts in a row have succeeded, or None after 30."""
-    began, in_a_row = time.monotonic(), 0
-    while in_a_row < 10:
-        if time.monotonic() > began + 30:
-            return None
-        in_a_row = in_a_row + 1 if put(store, key, size)[0] == "ok" else 0
+def put_blocks(store, key, size):
+    began, results = time.monotonic(), []
+    while time.monotonic() < began + 40:
+        results.append((round(time.monotonic() - began), put(store, key, size)[0]))
         time.sleep(0.3)
-    return round(time.monotonic() - began, 1)
+    return results
 
 
 def spoil(job, node, peer):
@@ -47,10 +44,11 @@ def scenario(job):
     if not CONTROL:
         spoil(job, primary, follower)
         spoil(job, follower, primary)
-    took = writer(until_puts_work, "block", SIZE)
-    say(f"ten puts in a row had succeeded after {took} s")
-    if took is None:
-        return f"a third node's puts of {SIZE} bytes still failed after 30 s"
+    late = [how for at, how in writer(put_blocks, "block", SIZE) if at > 25]
+    failed = sum(how != "ok" for how in late)
+    say(f"after 25 s, {failed} of {len(late)} puts failed; status says {job.status()['verdict']}")
+    if failed > len(late) / 3:
+        return f"{failed} of {len(late)} puts of {SIZE} bytes still failed after 25 s"
 
 
 if __name__ == "__main__":

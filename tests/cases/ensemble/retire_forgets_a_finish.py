@@ -26,7 +26,7 @@ def retire():
 def scenario(job):
     workers = [*job.ranks(5), job.guest(), job.guest()]
     together(workers, CALLS)
-    end, rounds = time.time() + 10, 0
+    end, rounds = time.time() + 45, 0
     while time.time() < end:
         rounds += 1
         for worker in workers:

@@ -16,7 +16,7 @@ def scenario(place):
     serve = [HOLDFAST, "serve"]
     servers = place.ranks(SIZE, serve, **place.saving())
     until(lambda: place.tool("put", "k", "old")[0] == 0, "the first job")
-    for attempt in range(2):
+    for attempt in range(4):
         assert place.tool("serve", "--stop")[0] == 0 or attempt > 0
         assert [each.wait(30) for each in servers] == [0] * SIZE
         servers = place.ranks(SIZE, serve, **place.saving())
