@@ -64,8 +64,9 @@ enum class PathFault : uint8_t {
   kSlow,      // Small messages pass. Large ones are lost, or take far longer than on other paths.
   kQueue,     // All messages of one end wait in its own queue, for longer than calls can.
   kLoss,      // One end loses so many packets at random that calls run out of time.
-  kLargeCut,  // As kSlow, though each end exchanges large messages with a third node in time.
-  kLast = kLargeCut,
+  kLargeCut,  // Only small messages pass, though each end exchanges large ones with a third node.
+  kSlowPair,  // As kSlow, though a third node reaches each end in time. Only in a complaint.
+  kLast = kSlowPair,
 };
 
 // Whether the fault lies between the two ends, so that either may go.

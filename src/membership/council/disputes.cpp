@@ -257,10 +257,11 @@ class Disputes {
       if (!is_cut(each)) reports[node_of(each.suspect)][node_of(each.accuser)] = each;
     }
     for (const auto& [node, accusers] : reports) {
-      if (accusers.size() < kNodesToCallSlow) continue;
       const Complaint& first = accusers.begin()->second;
+      const bool is_pair = first.fault == PathFault::kSlowPair;  // A third node has judged.
+      if (is_pair ? !up_[first.accuser.rank.value] : accusers.size() < kNodesToCallSlow) continue;
       if (harm_of({node}) == Harm::kNone) {
-        suspend(node, {first.accuser.rank, first.fault});
+        suspend(node, {first.accuser.rank, is_pair ? PathFault::kLargeCut : first.fault});
       } else {
         borne_.push_back(first);
       }

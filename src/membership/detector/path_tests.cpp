@@ -294,7 +294,7 @@ std::optional<PathFault> PathTests::verdict(const Test& test) const {
   // No other node will complain of this. Lost packets can look the same once, but hardly twice.
   if ((is_slow || loses_only_between(test)) && test.works_for_control == true && last_slow_ &&
       last_slow_->node == node_of(suspect.who) && context_.now < last_slow_->at + kExpectedBack) {
-    return PathFault::kLargeCut;
+    return test.bytes > kFullProbeBytes ? PathFault::kSlowPair : PathFault::kLargeCut;
   }
   if (is_slow || test.works_for_control == false) return PathFault::kSlow;
   const bool delivers =
