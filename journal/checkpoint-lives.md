@@ -53,7 +53,8 @@ A rule sees only calls, deaths and closes. In each row they are the same in both
 | `b0` looks. Living old writers complete a step. `b1` looks | `b0` polls, and `b1` reads the final result | `b1` gets the new step, as the old one would be a wrong answer to a reader. If both put, they get `Conflict`. Bug [88](bugs/088-members-resume-apart.md) |
 | `a` looks, and puts part 0 of two. `b` replaces it, and puts part 1 first. `a` lives | `a` and `b` are one life | As one life. If `b` looks before `a` puts, these are the calls of every healthy model of two processes. **Mixes:** bug [189](bugs/189-first-step-in-another-order.md) |
 | `r0` puts. Both look again, and go back to a copy in memory. `r1` puts | Writers that poll, as the test of bug 84 does | As polling, or no such model could ever save. **Mixes:** bug [191](bugs/191-rollback-with-halo-mixes.md) |
-| The same with a second restart in a life's first step, in a model whose writers have polled before | The first step after one restart of such a model | As polling, unless the survivor has read its part, or the newcomer looked after its put. Always so once a poller has been refused for it ([442](bugs/442-polling-model-never-saves.md)) |
+| The same, but both read all parts, and `r0` had not looked before its put | Writers that plot at times of their own | As neither: `r1` gets `Conflict`. Bug [451](bugs/451-plotting-writers-lose-a-step.md) is the price |
+| Going back to memory, with a second restart in a life's first step, in a model whose writers have polled before | The first step after one restart of such a model | As polling, unless the survivor has read its part, or the newcomer looked after its put. Always so once a poller has been refused for it ([442](bugs/442-polling-model-never-saves.md)) |
 | In each of two lives one guest looks, reads nothing and closes its store. The others live | Two monitors that run once | As monitors, or each start would lose its first step ([195](bugs/195-one-shot-monitor-voids-first-step.md)) |
 
 A process takes two tickets without a put and then no more, so that a monitor cannot undo every start. A standby that has polled is therefore seen only

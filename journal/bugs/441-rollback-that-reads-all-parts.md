@@ -6,6 +6,6 @@ Rank: 1. Status: fixed. Tests: `cases.ensemble.rollback_that_reads_all_parts_mix
 
 **Cause.** A writer that called `latest` and read every part always counted as polling, as writers that check or plot each step do that.
 
-**Fix.** Such writers look before the same steps. So it is a rollback if the step has a part that was put with no look before it, by a writer that has since looked and read too.
+**Fix.** Such writers look before the same steps. So the put is refused if the step has a part that was put with no look before it, by a writer that has since looked and read too.
 
-**Cost.** Writers that all poll and read at times of their own can get `Conflict`. A read-back may cost one more write.
+**Cost.** Writers that all poll and read at times of their own can get `Conflict` ([451](451-plotting-writers-lose-a-step.md)). A read-back may cost one more write.

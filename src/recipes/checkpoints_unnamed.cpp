@@ -195,9 +195,13 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   const size_t others = revisit.other_parts_read.size();
   const bool has_read_all = others > 0 && others + highest_put_.size() >= parts_;
   if (!revisit.has_read_own_part) return false;
-  // Writers that poll and read all do so before the same steps. A rollback comes to all at once.
-  if (has_read_all)
-    return record->may_be_rolled_back(step) && record->writers.has_read_back_besides(handle_);
+  if (has_read_all) {
+    // This may be a rollback, or writers that each plot a step at a time of their own. To resume
+    // would drop the others' parts, and nobody would hear of it if this is the last step.
+    if (record->may_be_rolled_back(step) && record->writers.has_read_back_besides(handle_))
+      refuse(kReplaced);
+    return false;
+  }
   if (record->has_stale_parts()) return true;
   if (record->writers.are_established() && record->writers.has_standby()) return true;
   if (is_replaced(*record)) return true;

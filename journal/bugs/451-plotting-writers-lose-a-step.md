@@ -1,0 +1,13 @@
+# All puts of a last step succeeded and it was not saved, if two writers had each read a whole step
+
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.plotting_writers_lose_their_last_step`, `cases.ensemble.plotting_writers_get_conflict`.
+
+**Found by** a model that tried to break the fix of [bug 441](441-rollback-that-reads-all-parts.md), which caused it. It needs no fault, and e3f1ec6 does not have it.
+
+**Cause.** The put that would complete the step took itself for a rollback, replaced the other writer and succeeded. Only that writer's next put would have been told.
+
+**Fix.** That put ends `Conflict`, and replaces nobody.
+
+**Cost.** Survivors that do go back and read all parts get one `Conflict`, now whichever of them puts first.
+
+**Still open** without `resume`: the step is not saved. The calls are exactly those of bug 441, where saving it mixes two lives. That one writer looked before the other's put is no sign of a poll, as a survivor may learn of a restart late.
