@@ -276,6 +276,18 @@ PartWriters::Handles PartWriters::awaited() const {
   return {};
 }
 
+// Two that have both reopened before any put may just run one program, which looks twice.
+bool PartWriters::may_have_reopened_to_resume() const {
+  if (have_met()) return false;
+  return std::ranges::any_of(writers_, [&](const PartWriter& newer) {
+    const auto may_have_gone_back = [&](const PartWriter& each) {
+      return &each != &newer && each.has_looked_again && each.last_put <= newer.joined &&
+             (each.joined < newer.look.at || !each.look.has_reopened);
+    };
+    return newer.look.has_reopened && std::ranges::any_of(writers_, may_have_gone_back);
+  });
+}
+
 void PartWriters::add(const PartWriter& newcomer, uint32_t part) {
   auto own = std::ranges::find(writers_, newcomer.handle, &PartWriter::handle);
   if (own == writers_.end()) {

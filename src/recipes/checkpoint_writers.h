@@ -46,7 +46,8 @@ struct ResumeLook {
   std::optional<StepId> base;    // Nothing if it has not called `latest`.
   std::optional<Epoch> view;     // Of a rank.
   uint64_t restarts = 0;         // Of the job's ranks.
-  HOLDFAST_FIELDS(at, follows_another, base, view, restarts)
+  bool has_reopened = false;     // Its process has freed a handle that had looked and not put.
+  HOLDFAST_FIELDS(at, follows_another, base, view, restarts, has_reopened)
 };
 
 struct PartWriter {
@@ -115,6 +116,8 @@ class PartWriters {
   // The same if one may have gone back since its put, in a life that left no silent ticket. That
   // doubt ends if it goes on to put.
   [[nodiscard]] Handles awaited() const;
+  // Whether one may have gone back together with another that has reopened. That doubt ends alike.
+  [[nodiscard]] bool may_have_reopened_to_resume() const;
   // Those that resumed from another save than the last to look did, if more handles have looked
   // than one life has.
   [[nodiscard]] Handles left_behind(uint32_t parts, uint64_t tickets) const;

@@ -105,8 +105,10 @@ void Checkpoints::look(Record& record, StepId base) {
     return;
   }
   if (is_refused_) idle_ = {};
+  const bool is_first = idle_.count == 0;
   client_.idle_looks().take_over(name_, idle_);
   ResumeLook look{.follows_another = idle_.count > 0 || is_refused_, .base = base};
+  look.has_reopened = is_first ? idle_.count > 0 : look_.has_reopened;
   if (idle_.count >= kMostLooksWithTicket || !unless_full([&] { look.at = take_ticket(record); })) {
     look.at = record->writers.after(read_tickets());
   }
@@ -310,6 +312,7 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
     const PartWriters::Handles awaited =
         state.has_stale_parts() ? writers.awaited() : PartWriters::Handles{};
     if (!awaited.empty()) return {awaited, true};
+    if (state.has_stale_parts() && writers.may_have_reopened_to_resume()) return {all, true};
   }
   if (writers.has_put_after_look()) {
     // Survivors may share out a dead rank's parts. A guest that seems dead may only have finished.

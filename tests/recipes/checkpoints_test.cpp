@@ -126,6 +126,39 @@ TEST_F(SavedModel, WritersMayCallLatestAtAnyTime) {
   }
 }
 
+TEST_F(SavedModel, ARestartInTheFirstStepShowsInANewHandleWheneverThatLooks) {
+  for (const bool reopens_early : {false, true}) {
+    job_.table.clear();
+    auto model = start();
+    const auto reopen = [&] {
+      model[1].free_handle();
+      model[1].latest();
+    };
+    if (reopens_early) reopen();
+    ASSERT_EQ(model[0].put(1, 0, {1}), Status::kOk);
+    if (!reopens_early) reopen();
+    model[0].latest();
+    EXPECT_EQ(model[1].put(1, 1, {2}), Status::kConflict);
+    EXPECT_EQ(reader_.latest(), 0);
+
+    for (ModelProcess& process : model) process.latest();
+    for (const uint32_t part : {1, 0}) EXPECT_EQ(model[part].put(1, part, {3}), Status::kOk);
+    EXPECT_THAT(reader_.lives_in(1), testing::ElementsAre(3, 3));
+  }
+}
+
+TEST_F(SavedModel, WritersThatAllLookThroughTwoHandlesAsTheyStartMayPoll) {
+  auto model = start();
+  for (ModelProcess& process : model) {
+    process.free_handle();
+    process.latest();
+  }
+  for (const uint32_t part : {0, 1}) {
+    EXPECT_EQ(model[part].put(1, part, {1}), Status::kOk);
+    EXPECT_EQ(model[part].latest(), part);
+  }
+}
+
 TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
   // Each bit picks where the model is killed, who polls, or what they read.
   for (uint32_t way = 0; way < 128; ++way) {
