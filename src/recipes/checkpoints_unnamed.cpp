@@ -316,7 +316,7 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
   }
   if (writers.has_put_after_look()) {
     // Survivors may share out a dead rank's parts. A guest that seems dead may only have finished.
-    if (writers.has_dead_rank(*client_.crew())) return {all};
+    if (writers.may_share_out_a_rank(*client_.crew())) return {all};
     if (!writers.has_silent_look(read_tickets())) return {};
     if (has_dead(writers)) return {all};
     return has_held_look(writers) ? Doubt{all, true} : Doubt{};

@@ -14,6 +14,7 @@ Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size())
     if (state.is_down()) down_.push_back(rank);
     if (view.is_dead(view.member(rank)) && !state.finished) dead_.push_back(rank);
     if (state.finished) finished_.push_back(rank);
+    if (state.drained) drained_.push_back(view.member(rank));
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
     const Generation born = view.range({rank.value}).born;
     job_ = std::min(job_, born);
@@ -44,6 +45,10 @@ bool Crew::has_died(const Owner& owner) const {
   if (!has_failed(owner)) return false;
   return owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
          std::ranges::binary_search(dead_, owner.member.rank);
+}
+
+bool Crew::was_drained(const Owner& owner) const {
+  return owner.job == job_ && owner.is_rank && std::ranges::count(drained_, owner.member) > 0;
 }
 
 bool Crew::has_failed(const Owner& owner) const {

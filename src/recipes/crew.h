@@ -43,6 +43,7 @@ class Crew {
   [[nodiscard]] bool has_stopped(const Owner& owner) const;
   // Whether its process died or was replaced. One that is silent, or that left, does not count.
   [[nodiscard]] bool has_died(const Owner& owner) const;
+  [[nodiscard]] bool was_drained(const Owner& owner) const;
   // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
   // change with a restore.
   [[nodiscard]] uint64_t losses() const { return losses_; }
@@ -58,6 +59,7 @@ class Crew {
   std::vector<Rank> down_;
   std::vector<Rank> dead_;
   std::vector<Rank> finished_;
+  std::vector<Member> drained_;
   std::vector<Member> restarted_;
 };
 

@@ -159,6 +159,22 @@ TEST_F(SavedModel, WritersThatAllLookThroughTwoHandlesAsTheyStartMayPoll) {
   }
 }
 
+TEST_F(SavedModel, ADrainedRanksPartCountsUnlessAllOthersMayHaveGoneBack) {
+  for (const bool do_all_look : {false, true}) {
+    FakeJob job;
+    std::deque<ModelProcess> model;
+    for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job, 3, Member{{part}}).latest();
+    for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
+    for (const uint32_t part : {1, 2}) ASSERT_EQ(model[part].put(2, part, {1}), Status::kOk);
+    job.change_view({.drains = {{.members = {Member{{2}}}}}});
+    job.change_view({.dead = {Member{{2}}}});
+    model[0].latest();
+    if (do_all_look) model[1].latest();
+    EXPECT_EQ(model[0].put(2, 0, {1}), do_all_look ? Status::kConflict : Status::kOk);
+    EXPECT_EQ(ModelProcess(job, 3, {}, 0).latest(), do_all_look ? 1 : 2);
+  }
+}
+
 TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
   // Each bit picks where the model is killed, who polls, or what they read.
   for (uint32_t way = 0; way < 128; ++way) {
