@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <iterator>
+#include <map>
 #include <span>
 
 #include "recipes/hidden_keys.h"
@@ -20,6 +21,24 @@ constexpr uint64_t kMostSeals = 1024;
 constexpr uint64_t kSealsWithCopy = 8;
 constexpr std::string_view kSeatFolder = "seat/";
 constexpr std::string_view kResultFolder = "result/";
+
+// The first release's pages do not say their size. But none has more slots than tasks, and one that
+// is marked as done has a slot for each.
+std::vector<uint64_t> sizes_that_fit(const std::map<uint64_t, TaskPage>& pages,
+                                     const std::vector<uint64_t>& unmarked, uint64_t tasks) {
+  std::vector<uint64_t> sizes;
+  const uint64_t most = std::clamp<uint64_t>(tasks / kPagesPerRank, 1, kMostPageTasks);
+  for (uint64_t size = 1; size <= most; ++size) {
+    const auto fits = [&](const auto& entry) {
+      const auto& [number, page] = entry;
+      const uint64_t room = std::min(size, tasks - std::min(tasks, number * size));
+      const bool is_done = std::ranges::count(unmarked, number) == 0;
+      return is_done ? page.slots.size() == room : page.slots.size() <= room;
+    };
+    if (std::ranges::all_of(pages, fits)) sizes.push_back(size);
+  }
+  return sizes;
+}
 
 }  // namespace
 
@@ -48,7 +67,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
     if (client.crew()->losses() != 0) {
-      state.page_tasks = size_of_pages_left(client, name).value_or(state.page_tasks);
+      state.page_tasks = size_of_pages_left(client, name, tasks).value_or(state.page_tasks);
     }
     state.seals =
         std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);
@@ -63,8 +82,9 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
 }
 
 // A reset may have taken the header of a ledger that a job of another size made.
-std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const std::string& name) {
-  std::optional<uint64_t> size;
+std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const std::string& name,
+                                                        uint64_t tasks) {
+  std::map<uint64_t, TaskPage> left;
   const auto page_at = [&](size_t number) {
     return Page(client, hidden_key(name, fmt::format("tasks/{}", number)));
   };
@@ -74,11 +94,17 @@ std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const st
         return Call{Op::kGet, page_at(number).key()};
       },
       [&](size_t number, Outcome&& outcome) {
-        const TaskPage page = page_at(number).adopt(outcome);
-        if (page.is_confirmed()) size = std::max(size.value_or(0), page.page_tasks());
+        TaskPage page = page_at(number).adopt(outcome);
+        if (page.is_confirmed()) left[number] = std::move(page);
       });
-  if (size == 0) throw_missing(fmt::format("the header of the ledger {:?}", name));
-  return size;
+  if (left.empty()) return std::nullopt;
+  uint64_t size = 0;
+  for (const auto& [number, page] : left) size = std::max(size, page.page_tasks());
+  if (size != 0) return size;
+  DoneTree done(client, hidden_key(name, "tasks/"), kPagesAskedForSize, {});
+  const std::vector<uint64_t> sizes = sizes_that_fit(left, done.all_unmarked(), tasks);
+  if (sizes.size() != 1) throw_missing(fmt::format("the header of the ledger {:?}", name));
+  return sizes[0];
 }
 
 uint64_t LedgerPages::tasks_in(uint64_t page) const {

@@ -102,7 +102,8 @@ class LedgerPages {
   Retirement retirement();
   bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
-  static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name);
+  static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name,
+                                                    uint64_t tasks);
   [[nodiscard]] std::string seal_key(uint64_t number) const;
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);

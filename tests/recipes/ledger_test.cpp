@@ -129,6 +129,43 @@ TEST_F(TaskLedger, ItsPagesKeepTheirSizeIfAJobOfAnotherSizeLosesTheHeader) {
   EXPECT_EQ(work_off(reopened), 0);
 }
 
+// Finishes so many tasks, and leaves the pages as the first release wrote them.
+std::vector<int64_t> finish_as_first_release(Ledger ledger, int64_t count) {
+  std::vector<int64_t> tasks;
+  while (std::ssize(tasks) < count) {
+    const TaskClaim claim = ledger.claim().value();
+    ledger.finish(claim, std::to_string(tasks.emplace_back(claim.task)));
+  }
+  for (uint64_t number = 0; number < ledger.pages().count(); ++number) {
+    LedgerPages::Page page = ledger.pages().page(number);
+    page.read();
+    page.update([](TaskPage& state) { return std::exchange(state.confirmation, 1) != 0; });
+  }
+  return tasks;
+}
+
+TEST_F(TaskLedger, PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits) {
+  const auto check = [](uint32_t ranks, int64_t finished, bool has_marks) {
+    FakeJob job;
+    FakeProcess worker(job, Member{{0}});
+    const auto tasks = finish_as_first_release(Ledger(worker, "l", kTasks, kLease), finished);
+    job.restore(ranks);
+    job.reset([&](const std::string& key) {
+      return key.ends_with("/ledger") || (!has_marks && key.find("done/") != std::string::npos);
+    });
+    Ledger reopened(worker, "l", kTasks, kLease);
+    for (const int64_t task : tasks)
+      ASSERT_EQ(reopened.pages().result(task).value().bytes(), std::to_string(task));
+    EXPECT_EQ(work_off(reopened), kTasks - finished);
+  };
+  for (const uint32_t ranks : {FakeJob::kRanks, 3U, 12U}) {
+    check(ranks, 50, true);       // A page is known to be full.
+    check(ranks, kTasks, false);  // The last pages leave no room for larger ones.
+    EXPECT_THROW(check(ranks, 4, true), CallFailed);
+    EXPECT_THROW(check(ranks, 50, false), CallFailed);
+  }
+}
+
 TEST_F(TaskLedger, APageOfAnotherSizeIsAnErrorAndNoResult) {
   job_.restore(12);
   job_.reset([](const std::string&) { return true; });
