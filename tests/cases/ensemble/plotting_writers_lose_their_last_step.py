@@ -22,7 +22,9 @@ def scenario(job):
     answers.append(a("saved.put(3, 0, [3])"))
     latest = a("saved.latest()")
     is_told = "Conflict" in answers and not CONTROL
-    return latest != 3 and not is_told and f"the puts of step 3 gave {answers}, but latest is {latest}"
+    return (
+        latest != 3 and not is_told and f"the puts of step 3 gave {answers}, but latest is {latest}"
+    )
 
 
 run(scenario)
