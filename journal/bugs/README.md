@@ -20,11 +20,12 @@ Numbers are not consecutive. All testers were models.
 | [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (partly fixed) |
 | [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled (partly fixed) |
 | [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
-| [443](443-survivors-complete-dead-ranks-step.md) | 1 | Survivors that shared out a killed rank's part made a step whole with its old part (partly fixed) |
+| [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step (partly fixed) |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waits until it is killed |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
+| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
 | [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming (partly fixed) |
 | [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacks a node and a spare is not requeued if its ranks all die, one a moment early |
 | [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes does not serve again if a node is cut off and its spare is then lost |
@@ -185,9 +186,11 @@ Numbers are not consecutive. All testers were models.
 | [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
 | [440](440-second-look-drops-a-step.md) | 1 | All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled |
 | [441](441-rollback-that-reads-all-parts.md) | 1 | Survivors that went back and read all parts made a mixed step whole |
+| [443](443-survivors-complete-dead-ranks-step.md) | 1 | Survivors that shared out a killed rank's part made a step whole with its old part |
 | [444](444-retire-forgets-a-finish.md) | 1 | `progress` of a ledger that was retired beside its workers missed a finish |
 | [447](447-failed-put-skipped-in-next-life.md) | 1 | A put after `resume` could be skipped, as the repeat of one that had failed in the last life |
 | [449](449-ledger-header-of-another-size.md) | 1 | A ledger gave other tasks' results after a job of another size lost its header |
+| [452](452-new-handle-mixes-first-step.md) | 1 | A restart in the first step mixed it, if one survivor kept its handle and another opened a new one |
 | [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
 | [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
 | [466](466-scratch-store-saves-in-jobs-series.md) | 1 | A scratch store of the job's size saved in the job's series, and the next job started from it |
@@ -289,6 +292,7 @@ Numbers are not consecutive. All testers were models.
 | [520](520-slow-or-lossy-path-between-holders.md) | 2 | If only the path between two holders was slow or lossy, their ranges' large puts failed for good |
 | [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
 | [601](601-one-stop-ends-two-jobs.md) | 2 | One `serve --stop` also stopped the script's next job |
+| [603](603-slow-path-stalls-ranges.md) | 2 | A slow path between two holders stopped their ranges' small calls, again and again |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -341,6 +345,7 @@ Numbers are not consecutive. All testers were models.
 | [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
 | [445](445-killed-guests-part-fills-store.md) | 3 | The chunks of a part that a killed guest was putting kept its restarts from saving |
 | [448](448-late-part-is-never-freed.md) | 3 | A part that a replaced writer stored just before it died was never freed |
+| [453](453-drained-rank-costs-a-step.md) | 3 | After a drain, one writer's call of `latest` cost the step that the drained rank had put |
 | [463](463-nohup-does-not-protect.md) | 3 | Under `nohup`, a hang-up still ended `run` and `serve` |
 | [464](464-stop-during-start.md) | 3 | `serve --stop` exited with 0 and stopped nothing while the servers gathered |
 | [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
