@@ -5,6 +5,7 @@ Rank: 2. Status: fixed. Tests: `cases.core.slow_path_stalls_small_calls_again_an
 **Found by** a model that tried to break the fix of [bug 520](520-slow-or-lossy-path-between-holders.md). That fix caused it, and was never released.
 
 **How it showed.** With three copies and 10 Mbit/s between two domains, three of nine ranges stopped for 5 to 7 s, as often as every 11 s. Blocks failed as often as without the fix.
+With four copies, nodes on both sides went, and one range stopped for over 16 s. One run of that shape after the fix stalled for 1.0 s at most.
 
 **Cause.** The fix reported a slow path as a cut, for which the council accepts a stall. The node returned before its ranges were copied, and was suspended again.
 
