@@ -133,3 +133,7 @@ It now has everyone back there too.
 ## At 07b62b3
 
 Of 200,000 fresh seeds from 510600001, 32 failed the checks of overload (bug 116), and none failed otherwise.
+
+## At bc430b0
+
+200,000 fresh seeds from 610000001 had no loss, wrong answer or hang. Twenty-nine failed the checks of overload (bug 116), and three are [bug 604](bugs/604-lookup-and-recover-too-careful.md).

@@ -46,6 +46,7 @@ Numbers are not consecutive. All testers were models.
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
 | [522](522-large-cut-to-caller.md) | 3 | If large packets are dropped between a caller and a primary that share no range, half its blocks fail |
 | [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes wake seconds late after two cuts |
+| [604](604-lookup-and-recover-too-careful.md) | 3 | In three simulated seeds, a lookup leaves out a close rank or `recover` asks for its flag |
 
 ## Fixed
 
