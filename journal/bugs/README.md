@@ -352,3 +352,4 @@ Numbers are not consecutive. All testers were models.
 | [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
 | [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
+| [605](605-launch-by-srun-hides-the-mistake.md) | 3 | `srun holdfast launch` sometimes failed without naming the mistake |

@@ -31,6 +31,8 @@ constexpr size_t kFilesRelayedPerTick = 100;
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
 constexpr core::Duration kKillWait = 30s;  // Slurm's own default.
+constexpr const char* kStartsItsOwnTasks =
+    "`holdfast launch` starts its own tasks; call it once from the batch script, not by srun";
 
 std::string variable(const char* name) { return core::process_environment(name); }
 
@@ -61,9 +63,7 @@ class Script {
           "sbatch, or use `holdfast run` on one machine");
     }
     if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
-      throw std::invalid_argument(
-          "`holdfast launch` starts its own tasks; call it once from the batch script, not by "
-          "srun");
+      throw std::invalid_argument(kStartsItsOwnTasks);
     }
     // SLURM_JOB_ID may name a whole array. A job inherits the array variables of a task that
     // submitted it, and then that name must not be used.
@@ -283,7 +283,10 @@ class Script {
     leave_out(culprits(unheard));
     if (nodes_.size() < before) return std::nullopt;
     relay_.finish();
-    throw std::runtime_error("srun could not start the job's tasks:\n" + srun_->output());
+    // Only a hint, as a job inherits this variable from a task that submitted it.
+    const bool may_be_a_task = !variable("SLURM_STEP_NUM_TASKS").empty();
+    throw std::runtime_error("srun could not start the job's tasks:\n" + srun_->output() +
+                             (may_be_a_task ? kStartsItsOwnTasks : ""));
   }
 
   int supervise(Roster roster) {
