@@ -1,6 +1,6 @@
 # A rank that reached only one or two nodes failed some of its own calls
 
-Rank: 3. Status: fixed. Tests: `cases.core.half_cut_rank_fails_own_calls`.
+Rank: 3. Status: partly fixed. Tests: `cases.core.half_cut_rank_fails_own_calls`.
 
 It was a lead, and a model testing the core wrote the script. One node of 12 reaches only one other. After 30 s a sixth of its small gets still failed. No other rank's calls did.
 
@@ -10,5 +10,6 @@ It was a lead, and a model testing the core wrote the script. One node of 12 rea
 Doing that only for repeats had left 16 of 128 failing.
 
 **What is left.** A block's first try still goes directly. The rank also returns every 6 to 14 s for 0.3 s, as its proof passes once no witness has answered for eight rounds.
+One CI run then had 1 of 352 gets fail, with such a return among them, so the case is marked again. That the return was the cause is a guess.
 
 **Cost.** A suspended rank's calls may take one more hop.
