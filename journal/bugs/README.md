@@ -38,6 +38,7 @@ Numbers are not consecutive. All testers were models.
 | [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
+| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls (partly fixed) |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
 | [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed (partly fixed) |
@@ -334,7 +335,6 @@ Numbers are not consecutive. All testers were models.
 | [353](353-two-ranks-pull-from-each-other.md) | 3 | Two ranks pulled one block from each other for ever |
 | [355](355-rejected-link-flaps.md) | 3 | A node that was suspended for a link that rejects connections kept returning across it |
 | [356](356-freeing-a-table-silences-a-rank.md) | 3 | A rank that dropped a large range was suspended for silence |
-| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls |
 | [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that lost the packets that it sent was not suspended for that |
 | [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
 | [403](403-earlier-record-stops-respawn.md) | 3 | `--respawn` restarted no rank that failed before `open`, if the directory had had a job |
@@ -353,3 +353,4 @@ Numbers are not consecutive. All testers were models.
 | [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
 | [605](605-launch-by-srun-hides-the-mistake.md) | 3 | `srun holdfast launch` sometimes failed without naming the mistake |
+| [606](606-way-out-signal-in-mid-step.md) | 3 | `users.way_out` failed now and then, as its signal could come in the midst of a step |

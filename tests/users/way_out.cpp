@@ -1,5 +1,6 @@
 // A rank that waits for the key "go", and then fails with status 3 in the way that it is told.
 #include <malloc.h>
+#include <sys/epoll.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -30,7 +31,24 @@ void use_up_memory() {
   }
 }
 
+// A wait works on the rank between its sleeps, and an exit in the midst of that is a crash. So the
+// alarm is blocked, but for within epoll_wait below.
+void ring_only_while_asleep() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGALRM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 }  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int epoll_wait(int poller, epoll_event* events, int most, int timeout) {
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  if (timeout != 0 && gettid() == getpid()) sigdelset(&blocked, SIGALRM);
+  return epoll_pwait(poller, events, most, timeout, &blocked);
+}
 
 int main(int /*count*/, char** arguments) {
   const std::string_view way = arguments[1];
@@ -45,6 +63,7 @@ int main(int /*count*/, char** arguments) {
     std::quick_exit(3);
   } else if (way.starts_with("signal")) {
     std::signal(SIGALRM, [](int) { std::exit(3); });  // NOLINT(bugprone-signal-handler)
+    if (way == "signal_in_wait") ring_only_while_asleep();
     alarm(1);
     if (way == "signal_in_wait") holdfast_wait(store, "never", 5, 0, HOLDFAST_FOREVER);
     holdfast_close(store, HOLDFAST_FOREVER);
