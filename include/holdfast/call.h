@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 
 #include "holdfast/holdfast.h"
 
@@ -28,9 +29,8 @@ concept PlainRange = std::ranges::contiguous_range<Range> && std::ranges::sized_
 // given as a pointer, ends before its NUL.
 struct Bytes {
   constexpr Bytes(const void* data, std::size_t size) : data(data), size(size) {}
-  template <class Char>
-  requires std::is_same_v<const Char, const char> Bytes(Char* const& text)
-      : Bytes(std::string_view(text)) {}
+  // The `volatile` makes this a worse match for an array than the constructors below.
+  Bytes(const volatile char* text) : Bytes(std::string_view(const_cast<const char*>(text))) {}
   // Any other array of const char could be text or data, and a guess would lose bytes. If the
   // compiler stops here, write std::span(array) for all of it, or std::string_view(array) for text.
   template <std::size_t Size>
@@ -64,12 +64,17 @@ struct Buffer {
   std::size_t size;
 };
 
-// NOLINTEND(google-explicit-constructor)
-
+// Unlike a std::pair, this can be made from a string literal.
 struct KeyValue {
+  KeyValue(std::string_view key, Bytes value) : key(key), value(value) {}
+  template <class Key, class Value>
+  KeyValue(const std::pair<Key, Value>& pair) : key(pair.first), value(pair.second) {}
+
   std::string_view key;
   Bytes value;
 };
+
+// NOLINTEND(google-explicit-constructor)
 
 // One call of a batch, a task or a queue. Its key and value must last until it is handed to the
 // store, and a buffer until its result is handed back.

@@ -1,5 +1,7 @@
 // What passes between a program and the library: its bytes, and the state of its threads.
+#include <atomic>
 #include <cfenv>
+#include <map>
 #include <set>
 
 #include "api/erase_prefix.h"
@@ -31,8 +33,20 @@ TEST(Bytes, AreAllOfAContainerAndAllOfAStringButItsEnd) {
   EXPECT_EQ(Bytes("").size, 0);
   EXPECT_EQ(Bytes(pointer).size, 3);
   EXPECT_EQ(Bytes(&changing[0]).size, 2);
+  EXPECT_EQ(Bytes(std::cref(pointer)).size, 3);
+  EXPECT_EQ(Bytes(std::atomic(pointer)).size, 3);
 }
 // NOLINTEND(modernize-avoid-c-arrays)
+
+TEST_F(Boundary, PutManyTakesPairsAndLiteralsInBraces) {
+  const std::map<std::string, std::string> more{{"d", "4"}, {"e", "5"}};
+  const std::string_view one = "1";
+  EXPECT_EQ(store.put_many({std::pair{"a", one}, {"b", "2"}, std::make_pair("c", "3")}).size(), 3);
+  EXPECT_EQ(store.put_many({more.begin(), more.end()}).size(), 2);
+  std::string values;
+  for (const Result& got : store.get_many({"a", "b", "c", "d", "e"})) values += got.value();
+  EXPECT_EQ(values, "12345");
+}
 
 TEST_F(Boundary, AnEmptyVectorHoldsOnlyAnEmptyArray) {
   std::vector<double> none;
