@@ -33,3 +33,14 @@ The first two were built into `put`, for matrices, and called from a program und
 The last three would end the wrong answer, each by breaking programs that are ordinary and right. What they would catch is a component that is transposed twice,
 or whose matrix is one cell, or one row with a stride past its end. Among 70 more expressions in `put` and `put_array`, both compilers stored no other wrongly. The stored value is then longer than the caller's, so `get_into` or `get_array` of the same shape fails.
 We kept the interface.
+
+## A second look
+
+A model printed every field of the descriptors, with both compilers, for the ways that were left.
+
+| Try | Result |
+|---|---|
+| The offset, version and attribute, which the binding does not read | Equal for `cell` and `transpose(cell%b)` of 1 by 1, and for an empty `pack(...)` and `y(0:*)` |
+| No `intent`, and `target` on the store too, so that the caller might fear aliasing and copy a transposition | It does not copy |
+| `bind(c)`, so that the caller makes the descriptor | For a transposed component it gives the right type, but the first component's address, and looks like `cells%depth`. That is worse |
+| `bind(c)` for empty arrays | It tells an empty expression from `y(0:*)`, though not `z(1:-1)` from `y(*)`. But such a procedure can have no `class` argument, so `store%put_array` cannot be one |

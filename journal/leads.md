@@ -10,7 +10,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
 | Checkpoints | Without `resume`, a last step can be dropped with no error: when a doubt ends it, or a survivor that reads parts runs ahead of its successor. A run that saves nothing can make the next one's late starter displace its fellows, which would fail `checkpoints_under_fire` (75 of 300 simulated schedules with a forced stall, 0 of 1,000 without) |
 | Barrier | It left two keys, not one, in 15 of 117 rounds |
-| C++ and Fortran | `put_many` of pairs with a `string_view`, and `put` of an object that converts to `const char*`, no longer compile. Fortran refuses `z(::4,:)` of one complex row |
 | Python | One test of daemon threads hung in 4 of 8 exits, perhaps in its own finalizers |
 | Snapshots | A `holdfast snapshot` that two periodic saves overtake is pruned, and blames its path. Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |

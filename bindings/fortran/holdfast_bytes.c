@@ -111,14 +111,18 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
   }
-  /* For transpose(cells%depth) gfortran passes transpose(cells), and likewise for z%re. No
-   * section has such strides. */
+  /* For transpose(cells%depth) gfortran passes transpose(cells), and likewise for z%re. Each of its
+   * rows ends before the next begins. A section's do so only if it is one row or one column, and
+   * then the strides decide. */
   const int has_parts =
       object->type == CFI_type_struct || (object->type & CFI_type_mask) == CFI_type_Complex;
   if (has_parts && object->rank == 2) {
     const ptrdiff_t rows = object->dim[0].extent;
-    const ptrdiff_t column = labs(own->axes[0].stride) * (rows > 1 ? rows - 1 : 1);
-    if (labs(own->axes[1].stride) < column + (rows > 1)) return 0;
+    const ptrdiff_t down = labs(own->axes[0].stride);
+    const ptrdiff_t across = labs(own->axes[1].stride);
+    const int is_by_rows = across * (object->dim[1].extent - 1) < down;
+    const int is_by_columns = rows > 1 ? down * (rows - 1) < across : down <= across;
+    if (is_by_rows && !is_by_columns) return 0;
   }
   /* An array of class(*) passes for one of pointers, and its elements may be smaller. */
   const size_t least = object->type == CFI_type_cptr ? 1 : object->elem_len;

@@ -19,4 +19,4 @@ Expressions used to work, so that is the fix's cost. Variables with bounds `0:-1
 **Tried,** by printing descriptors. A typed, `contiguous` or `optional` argument of assumed rank gets the same one. `class(*)` tells expressions apart, but in
 gfortran 12 has the wrong address for `cells%depth`. A procedure for each rank would leave the refusal to the compiler. But in gfortran 12 it would expose
 `put_array` and checkpoints to [bug 230](230-fortran-refuses-array-from-intrinsic.md), which strikes arrays that are not empty, and at random. It would also stop
-a program from passing on its own argument of assumed rank.
+a program from passing on its own argument of assumed rank. `bind(c)` tells expressions apart, but a method cannot have it ([fortran-arguments.md](../fortran-arguments.md#a-second-look)).

@@ -11,8 +11,8 @@ found that `transpose(z%re)` does the same, in `put_array` too.
 
 **Test.** The first case fails before the fix. `users.calls` tries every shape up to 3 by 3, and checks that plain sections are still taken.
 
-**Cost.** `transpose(cells)` and `transpose(z)` themselves are refused. So is a single row that is written with a stride beyond its column, such as `cells(1::9, :)` of 3 rows.
+**Cost.** `transpose(cells)` and `transpose(z)` themselves are refused. So is a single row whose stride passes its last column, such as `cells(1::9, :)` of 3 by 3 ([bug 701](701-fortran-refuses-strided-row.md)).
 
-**Left.** A matrix of one cell, one that is transposed twice, and a single row such as `cells(1::9, :)` of 3 by 3 have the descriptor of a plain section of cells, so no check can tell. The compiler is at fault: it gives a
+**Left.** A matrix of one cell, one that is transposed twice, and the transposition of a single row such as `cells(1::9, :)` of 3 by 3 have the descriptor of a plain section of cells, so no check can tell. The compiler is at fault: it gives a
 program's own `real(8) :: v(:, :)` the wrong elements too. Procedures for each intrinsic type, and `contiguous` arguments, were built: the first stored wrong values, and the second overflowed the stack under `-Ofast`.
-[fortran-arguments.md](../fortran-arguments.md) has those tries, and what each remaining option would break.
+[fortran-arguments.md](../fortran-arguments.md) has those and later tries, and what each remaining option would break.

@@ -82,6 +82,7 @@ contains
       do columns = 1, 3
         call holdfast_check(store%put("cells", grid(:rows, :columns)))
         call holdfast_check(store%put("cells", grid(rows:1:-2, columns:1:-1)))
+        call holdfast_check(store%put("cells", grid(rows::columns + 3, :)))
         allocate (part(rows, columns))
         call holdfast_check(store%put("cells", part))
         r = store%put("cells", transpose(part%depth))
