@@ -12,5 +12,12 @@ foreach(script IN LISTS scripts)
     ENVIRONMENT HOLDFAST_BUILD=${PROJECT_BINARY_DIR})
 endforeach()
 
-# The longest starts first.
-set_tests_properties(cases.calls.many_claims_never_expire PROPERTIES COST 250)
+# The longest start first.
+set_tests_properties(
+  cases.calls.many_claims_never_expire
+  cases.operator.controller_outage_gives_member_up
+  cases.operator.limit_between_two_stores_is_not_saved
+  cases.snapshots.savers_own_disk_hangs
+  cases.snapshots.stuck_disk_stops_saves_silently
+  cases.stress.overload_stalls_keys
+  PROPERTIES COST 250)
