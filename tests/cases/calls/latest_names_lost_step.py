@@ -2,24 +2,10 @@
 step that is complete.
 """
 
-import json
-import subprocess
-import time
-
-from procs import BUILD, CONTROL, run
+from losing import lose_and_reset
+from procs import CONTROL, run
 
 SIZE, MODELS, PARTS = 12, 40, 2
-
-
-def tool(job, *arguments):
-    done = subprocess.run(
-        [BUILD + "/bin/holdfast", *arguments],
-        env=job.env(),
-        capture_output=True,
-        text=True,
-        timeout=60,
-    )
-    return (done.stdout + done.stderr).strip()
 
 
 def scenario(job):
@@ -36,28 +22,12 @@ field = numpy.arange(5_000_000.0)
 for i in range(2): store.put_array(f'field/{{i}}', field)
 """)
     for key in range(100):  # Three holders of one range, none of them rank 0.
-        dead = [h["rank"] for h in json.loads(tool(job, "locate", str(key), "--json"))["holders"]][
-            :3
-        ]
+        dead = job.holders(str(key))[:3]
         if 0 not in dead:
             break
     if CONTROL:
         dead = dead[:2]
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    print(
-        tool(
-            job,
-            "recover",
-            "--dead-ranks",
-            ",".join(map(str, dead)),
-            "--reset-lost",
-            "--accept-old-values",
-        )
-    )
+    lose_and_reset(job, ranks, dead)
     found = ranks[0](f"""
 found = []
 for model in range({MODELS}):

@@ -2,24 +2,10 @@
 no result.
 """
 
-import json
-import subprocess
-import time
-
-from procs import BUILD, CONTROL, run
+from losing import lose_and_reset
+from procs import CONTROL, run
 
 SIZE, LEDGERS, TASKS = 12, 10, 2000
-
-
-def tool(job, *arguments):
-    done = subprocess.run(
-        [BUILD + "/bin/holdfast", *arguments],
-        env=job.env(),
-        capture_output=True,
-        text=True,
-        timeout=60,
-    )
-    return (done.stdout + done.stderr).strip()
 
 
 def scenario(job):
@@ -32,28 +18,12 @@ for name in range({LEDGERS}):
         if name % 2 and task.index % 1000 == 500: break  # Every other ledger is left under way.
 """)
     for key in range(100):  # Three holders of one range, none of them rank 0.
-        dead = [h["rank"] for h in json.loads(tool(job, "locate", str(key), "--json"))["holders"]][
-            :3
-        ]
+        dead = job.holders(str(key))[:3]
         if 0 not in dead:
             break
     if CONTROL:
         dead = dead[:2]
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    print(
-        tool(
-            job,
-            "recover",
-            "--dead-ranks",
-            ",".join(map(str, dead)),
-            "--reset-lost",
-            "--accept-old-values",
-        )
-    )
+    lose_and_reset(job, ranks, dead)
     wrong = 0
     for name in range(LEDGERS):
         got = ranks[0](

@@ -2,38 +2,19 @@
 have arrived and repeat on errors.
 """
 
-import json
-import subprocess
 import time
 
-from procs import BUILD, CONTROL, run, together
+from losing import lose_and_reset
+from procs import CONTROL, run, together
 
 SIZE = 24
-
-
-def tool(job, *arguments):
-    done = subprocess.run(
-        [BUILD + "/bin/holdfast", *arguments],
-        env=job.env(),
-        capture_output=True,
-        text=True,
-        timeout=60,
-    )
-    return (done.stdout + done.stderr).strip()
 
 
 def scenario(job):
     ranks = job.ranks(SIZE, copies=3)
     # A barrier's keys cannot be passed to `locate`, so there are many barriers, and some lose their counters.
     NAMES = 40
-    dead = next(
-        d
-        for d in (
-            [h["rank"] for h in json.loads(tool(job, "locate", str(key), "--json"))["holders"]][:3]
-            for key in range(200)
-        )
-        if not {0, 1} & set(d)
-    )
+    dead = next(d for d in (job.holders(str(key))[:3] for key in range(200)) if not {0, 1} & set(d))
     if CONTROL:
         dead = dead[:2]
     alive = [each for r, each in enumerate(ranks) if r not in dead]
@@ -50,21 +31,7 @@ for name in range({NAMES}): threading.Thread(target=wait, args=(f'step-{{name}}'
         None
     }  # Rank 1 still computes.
     time.sleep(2)
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    print(
-        tool(
-            job,
-            "recover",
-            "--dead-ranks",
-            ",".join(map(str, dead)),
-            "--reset-lost",
-            "--accept-old-values",
-        )
-    )
+    lose_and_reset(job, ranks, dead)
     ranks[1].must(start)
     for _ in range(30):
         time.sleep(1)

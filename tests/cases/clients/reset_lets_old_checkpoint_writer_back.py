@@ -2,24 +2,10 @@
 current writer gets Conflict.
 """
 
-import json
-import subprocess
-import time
-
-from procs import BUILD, CONTROL, run
+from losing import lose_and_reset
+from procs import CONTROL, run
 
 MODELS = 40
-
-
-def tool(job, *arguments):
-    done = subprocess.run(
-        [BUILD + "/bin/holdfast", *arguments],
-        env=job.env(),
-        capture_output=True,
-        text=True,
-        timeout=60,
-    )
-    return (done.stdout + done.stderr).strip()
 
 
 def scenario(job):
@@ -33,24 +19,8 @@ def put(saved, step, part):
     except holdfast.Conflict: return 'Conflict'
 for saved in models: saved.latest(); put(saved, {life}, 0); put(saved, {life}, 1)""")
     assert set(old("[put(saved, 2, 0) for saved in models]")) == {"Conflict"}
-    dead = [h["rank"] for h in json.loads(tool(job, "locate", "key", "--json"))["holders"]][
-        : 2 if CONTROL else 3
-    ]
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    print(
-        tool(
-            job,
-            "recover",
-            "--dead-ranks",
-            ",".join(map(str, dead)),
-            "--reset-lost",
-            "--accept-old-values",
-        )
-    )
+    dead = job.holders("key")[: 2 if CONTROL else 3]
+    lose_and_reset(job, ranks, dead)
     by_old, by_new = (each("[put(saved, 3, 0) for saved in models]") for each in (old, new))
     print(
         f"of {MODELS} models, {by_old.count('saved')} took the replaced writer's put, and {by_new.count('Conflict')} refused the current one's"

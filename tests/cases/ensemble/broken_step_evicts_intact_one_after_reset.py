@@ -2,16 +2,8 @@
 the only intact step.
 """
 
-import json
-import subprocess
-import time
-
-from procs import BUILD, CONTROL, run
-
-
-def tool(job, *arguments):
-    command = [BUILD + "/bin/holdfast", *arguments]
-    return subprocess.run(command, env=job.env(), capture_output=True, text=True, timeout=60).stdout
+from losing import lose_and_reset
+from procs import CONTROL, run
 
 
 def scenario(job):
@@ -23,22 +15,8 @@ for saved in models: saved.latest(); saved.put(1, 0, [1]); saved.put(1, 1, [1]);
 def is_intact(saved, step):
     try: return step is not None and all(saved.get(step, part) is not None for part in (0, 1))
     except holdfast.Error: return False""")
-    dead = [h["rank"] for h in json.loads(tool(job, "locate", "key", "--json"))["holders"]]
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    print(
-        tool(
-            job,
-            "recover",
-            "--dead-ranks",
-            ",".join(map(str, dead)),
-            "--reset-lost",
-            "--accept-old-values",
-        )
-    )
+    dead = job.holders("key")
+    lose_and_reset(job, ranks, dead)
     intact, lost = writer("""
 spared = [saved for saved in models if is_intact(saved, 1)]
 for saved in spared: saved.put(2, 1, [2])

@@ -4,16 +4,10 @@ erases the only intact step for a broken one.
 With --control it makes the same puts 1.5 s later.
 """
 
-import json
-import subprocess
 import time
 
-from procs import BUILD, CONTROL, run
-
-
-def tool(job, *arguments):
-    command = [BUILD + "/bin/holdfast", *arguments]
-    return subprocess.run(command, env=job.env(), capture_output=True, text=True, timeout=60).stdout
+from losing import kill_together, reset_lost
+from procs import CONTROL, run
 
 
 def scenario(job):
@@ -25,11 +19,8 @@ for saved in models: saved.latest(); saved.put(1, 0, [1]); saved.put(1, 1, [1]);
 def is_intact(saved, step):
     try: return step is not None and all(saved.get(step, part) is not None for part in (0, 1))
     except holdfast.Error: return False""")
-    dead = [h["rank"] for h in json.loads(tool(job, "locate", "key", "--json"))["holders"]]
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
+    dead = job.holders("key")
+    kill_together(ranks, dead)
     time.sleep(3)
     # The guest goes on with other work, for which it fetches the job's view once a second.
     writer.must("""
@@ -40,8 +31,7 @@ other = store.checkpoints(next(filter(works, map(str, range(200)))), 1, keep=0)"
     time.sleep(1.2)
     writer.must("other.latest()")
     began = time.monotonic()
-    named = ",".join(map(str, dead))
-    print(tool(job, "recover", "--dead-ranks", named, "--reset-lost", "--accept-old-values"))
+    reset_lost(job, dead)
     print(f"recover took {time.monotonic() - began:.2f} s")
     time.sleep(1.5 if CONTROL else 0)
     writer.must("""

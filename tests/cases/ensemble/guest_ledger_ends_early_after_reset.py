@@ -4,11 +4,10 @@ Each ledger has one task, which a worker holds throughout. With --control two ra
 nothing is reset.
 """
 
-import json
-import subprocess
 import time
 
-from procs import BUILD, CONTROL, run, together
+from losing import kill_together, reset_lost
+from procs import CONTROL, run, together
 
 IDLE = """
 import threading
@@ -23,11 +22,6 @@ for n in range(6): threading.Thread(target=loop, args=[f'cycle/{n}'], daemon=Tru
 """
 
 
-def tool(job, *arguments):
-    command = [BUILD + "/bin/holdfast", *arguments]
-    return subprocess.run(command, env=job.env(), capture_output=True, text=True, timeout=60).stdout
-
-
 def scenario(job):
     ranks = job.ranks(8, copies=3)
     worker = job.guest()
@@ -37,16 +31,12 @@ def scenario(job):
     for guest in idle:
         guest.must(IDLE)
         time.sleep(0.1)
-    dead = [h["rank"] for h in json.loads(tool(job, "locate", "key", "--json"))["holders"]]
+    dead = job.holders("key")
     dead = dead[:2] if CONTROL else dead
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
+    kill_together(ranks, dead)
     time.sleep(4)
     assert not any(together(idle, "ended"))
-    named = ",".join(map(str, dead))
-    print(tool(job, "recover", "--dead-ranks", named, "--reset-lost", "--accept-old-values"))
+    reset_lost(job, dead)
     time.sleep(4)
     ended = sum(together(idle, "len(ended)"))
     progress = worker("[ledger.progress() for ledger in ledgers]")

@@ -2,16 +2,10 @@
 finished.
 """
 
-import json
-import subprocess
 import time
 
-from procs import BUILD, CONTROL, run
-
-
-def tool(job, *arguments):
-    command = [BUILD + "/bin/holdfast", *arguments]
-    return subprocess.run(command, env=job.env(), capture_output=True, text=True, timeout=60).stdout
+from losing import lose_and_reset
+from procs import CONTROL, run
 
 
 def scenario(job):
@@ -22,15 +16,9 @@ ledgers = [store.ledger(f'cycle/{n}', 3) for n in range(300)]
 for ledger in ledgers:
     for task in ledger: assert task.finish()
     ledger.retire()""")
-    dead = [h["rank"] for h in json.loads(tool(job, "locate", "key", "--json"))["holders"]]
+    dead = job.holders("key")
     dead = dead[:2] if CONTROL else dead
-    for r in dead:
-        ranks[r].pause()
-    for r in dead:
-        ranks[r].kill()
-    time.sleep(3)
-    named = ",".join(map(str, dead))
-    print(tool(job, "recover", "--dead-ranks", named, "--reset-lost", "--accept-old-values"))
+    lose_and_reset(job, ranks, dead)
     time.sleep(1.5)
     zero, again = worker("""
 zero = sum(ledger.progress() != 3 for ledger in ledgers)

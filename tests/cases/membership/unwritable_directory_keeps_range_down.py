@@ -11,6 +11,7 @@ import sys
 import time
 
 from job import CONTROL, run
+from thin import CALL, CROWD
 
 if not os.environ.get("IN_OWN_MOUNTS"):
     if subprocess.run(["unshare", "-m", "true"]).returncode:
@@ -20,17 +21,6 @@ if not os.environ.get("IN_OWN_MOUNTS"):
         ["unshare", "-m", sys.executable, "-B", *sys.argv],
         {**os.environ, "IN_OWN_MOUNTS": "1"},
     )
-
-CALL = """
-try: result = eval(call)
-except holdfast.Error as error: result = type(error).__name__
-"""
-# The rank's program runs under `ulimit -d` of 1 GiB, and takes all of that but 24 MiB.
-CROWD = """
-import mmap, resource
-resource.setrlimit(resource.RLIMIT_DATA, (1 << 30, 1 << 30))
-arrays = mmap.mmap(-1, (1000 << 20) - int(open("/proc/self/statm").read().split()[5]) * 4096, mmap.MAP_PRIVATE)
-"""
 
 
 def scenario(job):
