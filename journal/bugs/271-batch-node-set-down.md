@@ -1,28 +1,34 @@
 # Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost
 
-Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.operator.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`.
 
-**Found by** a model testing the operator's tools, before the last release.
+**Found by** a model testing the operator's tools, before the last release. A model that tried to break the first fix found the small job and the ensemble.
 
-**How it shows.** After `scontrol update state=down` on the running batch node, the job fails within a second. It requeues itself, and resumes from its newest snapshot.
+**How it shows.** After `scontrol update state=down` on the running batch node, the job fails within a second. It requeues itself, and resumed from its newest snapshot.
 
 **Cause.** That node's `slurmd` kills the batch script and reports its end, for which the controller ends the job. `--no-kill` covers only nodes that are lost. Slurm 26.05 keeps the job.
 
-**Fixed** for ranks that outlive SIGTERM. The node that requeues the job also saves it, in the time that `KillWait` leaves. What is written after that save is still lost.
+**Fix.** The node that requeues the job also saves it, in the time that `KillWait` leaves. For that the store must still be there, and serve.
 
-**Still open,** with no fix tried; found by a model that tried to break that fix. In a job of three nodes no range serves without the batch node, so the save waits (`cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`).
-And if no rank is killed with that node, servers close before the save, with no last snapshot unless the job saves itself (`cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`).
+| Form | Fix |
+|---|---|
+| Ranks die of SIGTERM, or are `serve`, which closes | They get Slurm's signals through their task ([bug 620](620-ranks-miss-signals-under-cgroups.md)), which holds SIGTERM back until the save has ended |
+| Ranks have a handler, and close | They get it at once, so that what the handler stores is saved too. `close` waits for the batch node's dead ranks. If those have moved to a spare, each node's first task holds the signal back from handlers too |
+| Too few nodes are left to serve | While the save waits, the saver runs `recover` for the ranks that are down. None will return to a job that is ending, and `recover` refuses ranks that answer and copies that may be old |
+
+**Cost.** A process with no handler dies of a warning SIGTERM 2 s later. What is written after the save's instant is lost, as after any requeue.
 
 **What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
+This file used to argue that no fix was possible for ranks that die of SIGTERM, as Slurm sends it to the ranks themselves. That was true only because `launch` had put them in its own process group.
 
-**Why no fix is possible** for ranks that die of SIGTERM. Each way out needs something that a job does not have.
+**Still open** where Slurm signals all descendants of a task: with `proctrack/linuxproc`, on which the fix was tried and fails, or `SignalChildrenProcesses=yes`. These ways were reasoned, not tried.
 
 | Way | What stops it |
 |---|---|
-| Keep the script alive | It gets SIGKILL |
-| Keep its end from being reported | `slurmstepd` reports it, and runs as root |
-| Move the script first | Slurm gives no notice, and cannot move a script |
-| Save before the ranks end | Slurm sends SIGTERM to the ranks themselves. The library installs no handler, and a launcher that blocked the signal for them would disable the program's own |
-| Keep ranks outside the job | Slurm ends all of a job's processes, and the nodes then belong to others |
+| Keep the script alive, move it, or keep its end from being reported | It gets SIGKILL with no notice, and `slurmstepd` runs as root |
+| Start the ranks with SIGTERM blocked | That disables the program's own handler |
+| Start them with it ignored | A wrapper script could not trap it, and a program could not terminate its own children |
+| Trace the ranks, and hold the signal there | No debugger could attach |
+| Keep ranks outside Slurm's tracking | A process cannot leave its cgroup |
 
 The runbook has the safe way to take that node out.

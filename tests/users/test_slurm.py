@@ -130,6 +130,7 @@ SCENARIOS = {
         await test -e saved/snapshot-000003; scontrol update nodename=n0 state=down reason=test
         await eval 'is_requeued || grep -q "node n0 is lost" slurm-1.out'
         if is_requeued; then
+          await eval 'squeue --noheader --format=%T | grep -q PENDING'  # It saves until then.
           echo "newest: $(ls -d saved/snapshot-?????? | tail -1)"
           release_requeued; await test -e count-10
         fi; touch go""",

@@ -45,6 +45,7 @@ class Noticeboard {
   static constexpr const char* kScriptEnded = "script-ended";
   static constexpr const char* kEnding = "ending";
   static constexpr const char* kRequeued = "requeued";
+  static constexpr const char* kSaveEnded = "save-ended";  // The one that goes with kRequeued.
   [[nodiscard]] bool raise(const std::string& flag) const;
   [[nodiscard]] bool is_raised(const std::string& flag) const;
 

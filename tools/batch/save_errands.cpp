@@ -3,11 +3,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "membership/view/announcements.h"
+#include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
 namespace {
 
 constexpr std::chrono::seconds kErrandRetry{2};
+constexpr std::chrono::milliseconds kLookAtLastSave{500};
 constexpr uint32_t kSavesBeforeRequeue = 5;
 constexpr uint32_t kMostRefusals = 3;
 
@@ -21,15 +26,42 @@ Launch save_command(const Noticeboard& board, const std::string& series) {
           {{"HOLDFAST_SNAPSHOT_DIR", series}}};
 }
 
+// Too few nodes may be left to serve, and none will return to a job that is ending. `recover`
+// refuses ranks that answer, and copies that may be old.
+void do_without_the_dead(const Noticeboard& board, const Orders& orders, const Roster& roster) {
+  const core::ViewPtr view = view_of_job(board.job_directory());
+  if (!view) return;
+  std::vector<uint32_t> dead;
+  for (const core::Rank rank : view->suspended()) dead.push_back(rank.value);
+  bool is_stuck = core::outage_of(*view).unavailable > 0;
+  // A job that has lost its council with the batch node has no view that says so.
+  for (const Slot& slot : roster.slots) {
+    for (uint32_t seat = 0; slot.node == orders.batch_node && seat < slot.ranks; ++seat) {
+      const core::Rank rank{slot.first_rank + seat};
+      if (rank.value >= view->layout().size() || !view->is_up(rank)) continue;
+      dead.push_back(rank.value);
+      is_stuck = true;
+    }
+  }
+  if (!is_stuck || dead.empty()) return;
+  Errand({{own_program(), "recover", "--dir", board.job_directory(), "--dead-ranks",
+           fmt::format("{}", fmt::join(dead, ","))}})
+      .await();
+}
+
 }  // namespace
 
-void requeue_and_save(const Noticeboard& board, const Orders& orders, std::string_view why) {
+void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
+                      std::string_view why) {
   Errand save(save_command(board, orders.series));
   Errand errand(requeue_command(board, orders.job, why));
-  if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
-  // Slurm's kill comes sooner.
-  const char* failure = save.await(std::chrono::hours(1)) ? "" : "the job could not save itself: ";
+  // If the save never ends, Slurm's kill does.
+  while (!save.await(kLookAtLastSave) && !save.exit_code()) {
+    do_without_the_dead(board, orders, roster);
+  }
+  const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
   board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
+  if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
 }
 
 bool SaveErrands::was_refused_requeue() const { return refusals_ >= kMostRefusals; }

@@ -9,10 +9,10 @@
 #include "base/checksum.h"
 #include "config/launcher.h"
 #include "runtime/presence.h"
+#include "tools/batch/signal_relay.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
-#include "tools/system/interrupts.h"
 
 namespace holdfast::tools {
 namespace {
@@ -29,6 +29,7 @@ constexpr int kCannotRun = 127;
 constexpr uint32_t kRoundsToTakeOver = 4;
 constexpr uint32_t kRoundsToSucceed = 30;
 constexpr uint32_t kRoundsToEndStranded = 10;  // Reached only if a node is lost meanwhile.
+constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
 constexpr core::Duration kObeysSignalWithin = 300s;
 
@@ -38,14 +39,15 @@ uint32_t slurm_number(const char* name) {
 
 class Task {
  public:
-  Task(Noticeboard board, Orders orders) : board_(std::move(board)), orders_(std::move(orders)) {
+  Task(SignalRelay& signals, Noticeboard board, Orders orders)
+      : signals_(signals), board_(std::move(board)), orders_(std::move(orders)) {
     if (is_lead()) waiting_.emplace(name_of(0) + kWaiting);
   }
 
   int run() {
     for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
       try {
-        if (interrupts_.take() == SIGTERM) on_terminated();
+        take_sigterm();
         look_for_end();
         if (is_lead()) report();
         if (Clock::now() >= next_round && wants_roster()) {
@@ -136,6 +138,11 @@ class Task {
     if (roster_->exit_code || is_terminated_) return;
     if (!has_slot_) take_slot();
     if (!is_lead()) return;
+    // No rank would be killed with the batch node, so handlers could close the store before it is
+    // saved. The leads' ranks are enough to keep it open.
+    if (std::ranges::count(roster_->slots, orders_.batch_node, &Slot::node) == 0) {
+      signals_.hold_from_handlers_too();
+    }
     if (!evicted_ && std::ranges::count(roster_->evicted, node_) > 0) {
       evicted_.emplace(name_of(0) + kEvicted);
     }
@@ -203,7 +210,7 @@ class Task {
                             {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                             {"SLURM_PROCID", number},
                             {"SLURM_NTASKS", size}},
-            .leads_group = false};  // So Slurm's signals reach it, however it tracks processes.
+            .group = signals_.group()};
   }
 
   // Output goes to a file, as it would block on its way to a batch node that has gone silent.
@@ -282,7 +289,7 @@ class Task {
   }
 
   bool deserves_respawn(Child& child, int code) {
-    if (interrupts_.take() == SIGTERM) on_terminated();
+    take_sigterm();
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
            !is_terminated_ && code != 0 &&
            !(signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin) &&
@@ -296,7 +303,8 @@ class Task {
 
   // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
   // that one of them is there, and tell the others if the job is ending.
-  void on_terminated() {
+  void take_sigterm() {
+    if (!signals_.take_sigterm()) return;
     signalled_at_ = Clock::now();
     is_terminated_ = is_terminated_ || !roster_;
     if (is_terminated_ || !is_lead()) return;
@@ -311,7 +319,10 @@ class Task {
     // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
     if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
         board_.raise(Noticeboard::kRequeued)) {
-      requeue_and_save(board_, orders_, "Slurm has ended the job with its batch script");
+      signals_.prolong_hold();
+      requeue_and_save(board_, orders_, *roster_, "Slurm has ended the job with its batch script");
+      signals_.end_hold();
+      static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
     }
     static_cast<void>(board_.raise(Noticeboard::kEnding));
   }
@@ -319,13 +330,19 @@ class Task {
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const { return ask_status(orders_.job, 10s); }
 
   void look_for_end() {
-    if (is_terminated_ || !signalled_at_ || Clock::now() > *signalled_at_ + kObeysSignalWithin ||
-        Clock::now() < next_look_for_end_) {
-      return;
+    const bool is_holding = signals_.is_holding();
+    const bool is_in_doubt =
+        !is_terminated_ && signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin;
+    if ((!is_in_doubt && !is_holding) || Clock::now() < next_look_for_end_) return;
+    next_look_for_end_ = Clock::now() + orders_.period / (is_holding ? kLooksInHold : 1);
+    is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
+                     board_.is_raised(Noticeboard::kScriptEnded);
+    if (!is_holding) return;
+    if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
+      signals_.prolong_hold();
+    } else if (is_terminated_) {
+      signals_.end_hold();
     }
-    next_look_for_end_ = Clock::now() + orders_.period;
-    is_terminated_ =
-        board_.is_raised(Noticeboard::kEnding) || board_.is_raised(Noticeboard::kScriptEnded);
   }
 
   // If the script is alive after all, it sees the end too, and its exit ends this task.
@@ -335,7 +352,7 @@ class Task {
       std::this_thread::sleep_for(kTaskTick);
     }
     // If Slurm is ending the job already, it may be to requeue it.
-    if (interrupts_.take() == SIGTERM) on_terminated();
+    take_sigterm();
     if (is_terminated_ || board_.is_raised(Noticeboard::kScriptEnded)) return;
     if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") return;
     board_.announce(fmt::format(
@@ -344,8 +361,7 @@ class Task {
     Errand(slurm_command({"scancel", orders_.job})).await();
   }
 
-  // The ranks get these from Slurm themselves.
-  Interrupts interrupts_{SIGINT, SIGTERM, SIGHUP};
+  SignalRelay& signals_;
   const Noticeboard board_;
   const Orders orders_;
   const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
@@ -378,6 +394,7 @@ class Task {
 }  // namespace
 
 int run_task(const std::filesystem::path& board_path) {
+  SignalRelay signals;
   const Noticeboard board(board_path);
   std::optional<Orders> orders = board.orders();
   if (!orders) {
@@ -386,7 +403,7 @@ int run_task(const std::filesystem::path& board_path) {
         "HOLDFAST_DIR to one",
         own_slurm_node(), board_path.native()));
   }
-  return Task(board, std::move(*orders)).run();
+  return Task(signals, board, std::move(*orders)).run();
 }
 
 }  // namespace holdfast::tools

@@ -4,11 +4,10 @@
 
 #include "directory/answering_ranks.h"
 #include "directory/restart_notes.h"
-#include "guest/attach.h"
 #include "membership/lifecycle/old_values.h"
 #include "snapshot/series_entries.h"
 #include "tools/launcher/job_notes.h"
-#include "wire/codec.h"
+#include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
 namespace {
@@ -16,16 +15,6 @@ namespace {
 using core::Rank;
 
 constexpr auto kLookInterval = std::chrono::seconds(2);
-
-core::ViewPtr fetch_view(const std::filesystem::path& directory) {
-  try {
-    const auto store = core::attach({.dir = directory, .timeout = std::chrono::seconds(1)});
-    auto image = core::decode_value<core::ViewImage>(store->run({.op = core::Op::kView}).value);
-    return image ? core::View::from_image(*std::move(image)) : nullptr;
-  } catch (const core::StartError&) {
-    return nullptr;
-  }
-}
 
 // If the job's record lists none of the survivors, rank 0 has proved the store dead already.
 bool is_gathering(const core::Directory& directory) {
@@ -80,7 +69,7 @@ bool DeadStoreWatch::review(const std::filesystem::path& directory, uint32_t siz
     const core::Directory files(directory);
     const std::optional<core::JobRecord> job = files.read_job();
     if (running.empty() || !job || job->finished) return false;
-    const core::ViewPtr view = fetch_view(directory);
+    const core::ViewPtr view = view_of_job(directory);
     if (view ? !is_beyond_recovery(*view, running, directory, job->secret) ||
                    !can_resume(view->plan())
              : !waiting.contains(0) || !is_gathering(files)) {

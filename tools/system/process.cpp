@@ -44,8 +44,8 @@ std::vector<std::string> environment_of(const Launch& launch) {
 }
 
 // Runs in the child. The parent may have died before the request to follow it took effect.
-bool follow_parent(pid_t parent, bool leads_group) {
-  return (!leads_group || setpgid(0, 0) == 0) && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
+bool follow_parent(pid_t parent, pid_t group) {
+  return setpgid(0, group) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
          getppid() == parent;
 }
 
@@ -54,7 +54,7 @@ void become(const Launch& launch, pid_t parent, char** arguments, char** environ
   sigset_t none;
   sigemptyset(&none);
   if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 ||
-      !follow_parent(parent, launch.leads_group))
+      !follow_parent(parent, launch.group))
     return;
   if (launch.network >= 0 && setns(launch.network, CLONE_NEWNET) != 0) return;
   const int input = launch.input >= 0 ? launch.input : open("/dev/null", O_RDONLY | O_CLOEXEC);
@@ -68,7 +68,7 @@ void become(const Launch& launch, pid_t parent, char** arguments, char** environ
 
 }  // namespace
 
-Process::Process(const Launch& launch) : leads_group_(launch.leads_group) {
+Process::Process(const Launch& launch) : leads_group_(launch.group == 0) {
   std::vector<std::string> command = launch.command;
   std::vector<std::string> environment = environment_of(launch);
   std::vector<char*> arguments = pointers_to(command);
@@ -103,7 +103,7 @@ Process::Process(const std::function<void()>& body) {
     return;
   }
   try {
-    if (follow_parent(parent, /*leads_group=*/true)) body();
+    if (follow_parent(parent, /*group=*/0)) body();
     _exit(0);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

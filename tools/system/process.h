@@ -18,7 +18,8 @@ struct Launch {
   int input = -1;                                  // /dev/null if none.
   int output = -1;                                 // For errors too. Our own if none.
   std::vector<std::string> hidden;  // Our variables that start with one of these are not passed on.
-  bool leads_group = true;          // If not, only SIGKILL reaches its descendants too.
+  // A process group to join, not one of its own. Only SIGKILL then reaches its descendants too.
+  pid_t group = 0;
 };
 
 // The leader of a new process group, so that a wrapper script's children share its fate. It is

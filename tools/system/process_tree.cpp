@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdint>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -13,29 +14,41 @@
 namespace holdfast::tools {
 namespace {
 
-// 0 if the process is gone. Its name, which may hold anything, ends at the last bracket.
-pid_t parent_in(const std::filesystem::path& folder) {
+struct Kin {
+  pid_t id = 0;
+  pid_t parent = 0;  // 0 if the process is gone.
+  pid_t group = 0;
+};
+
+// A process's name, which may hold anything, ends at the last bracket.
+Kin kin_in(const std::filesystem::path& folder) {
+  Kin kin{static_cast<pid_t>(std::strtol(folder.filename().c_str(), nullptr, 10))};
+  if (kin.id <= 0) return kin;
   std::string text;
   std::getline(std::ifstream(folder / "stat"), text, '\0');
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   char state = 0;
-  pid_t parent = 0;
-  fields >> state >> parent;
-  return parent;
+  fields >> state >> kin.parent >> kin.group;
+  return kin;
+}
+
+std::vector<Kin> all_processes() {
+  std::vector<Kin> all;
+  std::error_code error;
+  // The numbers of another namespace would name other processes.
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return all;
+  for (std::filesystem::directory_iterator entry("/proc", error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (const Kin kin = kin_in(entry->path()); kin.parent != 0) all.push_back(kin);
+  }
+  return all;
 }
 
 // Stops the children of `tree`, and adds them to it. Returns whether any was new.
 bool stop_children_of(std::set<pid_t>& tree) {
   const size_t known = tree.size();
-  std::error_code error;
-  // The numbers of another namespace would name other processes.
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return false;
-  for (std::filesystem::directory_iterator entry("/proc", error); !error && entry != end(entry);
-       entry.increment(error)) {
-    const auto id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-    if (id > 0 && tree.contains(parent_in(entry->path())) && tree.insert(id).second) {
-      kill(id, SIGSTOP);
-    }
+  for (const Kin& kin : all_processes()) {
+    if (tree.contains(kin.parent) && tree.insert(kin.id).second) kill(kin.id, SIGSTOP);
   }
   return tree.size() > known;
 }
@@ -48,6 +61,23 @@ void kill_tree(pid_t child) {
   kill(child, SIGSTOP);
   while (stop_children_of(tree)) continue;
   for (const pid_t id : tree) kill(id, SIGKILL);
+}
+
+std::vector<pid_t> members_of_group(pid_t group) {
+  std::vector<pid_t> members;
+  for (const Kin& kin : all_processes()) {
+    if (kin.group == group) members.push_back(kin.id);
+  }
+  return members;
+}
+
+bool has_handler(pid_t id, int signal) {
+  std::ifstream status("/proc/" + std::to_string(id) + "/status");
+  uint64_t caught = 0;
+  for (std::string word; status >> word;) {
+    if (word == "SigCgt:") status >> std::hex >> caught;
+  }
+  return ((caught >> (signal - 1)) & 1) != 0;
 }
 
 }  // namespace holdfast::tools

@@ -1,6 +1,5 @@
 """An ensemble is not saved when its batch node is set down, if that node's rank has moved to a spare."""
 
-# Expected to fail in some runs: bug 271.
 # Needs: slurm.
 # No rank is killed with the node, so every `serve` closes at Slurm's SIGTERM, and the store has ended
 # before the save. The control does not drain the node first.

@@ -1,0 +1,32 @@
+"""A job under Slurm whose ranks have each added to a counter when one of its nodes is set down."""
+
+from slurm import give_up, play, verdict
+
+RANK = """
+import os, pathlib, signal, time, holdfast
+told = []
+if {closes}: signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+first = "SLURM_RESTART_COUNT" not in os.environ
+with holdfast.open(retry_for=30) as store:
+    if first and store.add("ready") == store.size: pathlib.Path("ready").touch()
+    while first and not told and not os.path.exists("go"): time.sleep(0.1)
+    if store.rank == 1 and not told: print("FINDS", store.add("ready", 0), flush=True)
+"""
+
+
+def set_down(node, settings, nodes=6, closes_at_sigterm=False):
+    """Gives the verdict. The job may go on or run again, but must have its counter."""
+    output = play(
+        f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={nodes} job.sbatch "$PYTHON" rank.py
+        await test -e ready; sleep 3; scontrol update nodename={node} state=down reason=dimm
+        sleep 3; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
+        if is_requeued; then release_requeued; fi; await job_has_ended
+        cat holdfast-1/launch.out holdfast-1*/rank-1.out""",
+        {"rank.py": RANK.format(closes=closes_at_sigterm)},
+        settings,
+        timeout=90,
+    )
+    print(output)
+    if "FINDS" not in output:
+        give_up("the job neither went on nor ran again")
+    verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <thread>
+
+#include "tools/system/process.h"
+
+namespace holdfast::tools {
+
+// Gives a task's ranks each of Slurm's signals once. Slurm sends them to the task alone, to its
+// process group or to all its descendants, as the site has chosen. So the ranks have a group of their
+// own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
+//
+// SIGTERM is held back from processes that have no handler for it, so that the job can be saved.
+class SignalRelay {
+ public:
+  SignalRelay();  // Start no thread before it.
+  SignalRelay(const SignalRelay&) = delete;
+  SignalRelay& operator=(const SignalRelay&) = delete;
+  ~SignalRelay();
+
+  [[nodiscard]] pid_t group() const { return leader_.id(); }
+  // True once for each SIGTERM, by which time it has been passed on or is held.
+  bool take_sigterm() { return has_sigterm_.exchange(false); }
+
+  void hold_from_handlers_too() { holds_from_all_ = true; }
+  // A hold ends by itself after 2 s, unless it is prolonged.
+  [[nodiscard]] bool is_holding() const { return hold_ != Hold::kNone; }
+  void prolong_hold();
+  void end_hold() { hold_ = Hold::kNone; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  enum class Hold : uint8_t { kNone, kBrief, kProlonged };
+  using Arrivals = std::array<std::atomic<Clock::time_point>, NSIG>;
+
+  void lead_group() const;
+  void work();
+  void pass_on(int number);
+  void hold_sigterm();
+
+  const sigset_t signals_;
+  const pid_t task_;
+  Arrivals* const at_leader_;  // When each signal last came there from outside. Shared with it.
+  const Process leader_;
+  std::vector<pid_t> spared_;
+  Clock::time_point brief_hold_ends_;
+  std::atomic<Hold> hold_ = Hold::kNone;
+  std::atomic<bool> holds_from_all_ = false;
+  std::atomic<bool> has_sigterm_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace holdfast::tools
