@@ -16,6 +16,19 @@ namespace {
 
 constexpr std::string_view kSeriesVariable = "HOLDFAST_SNAPSHOT_DIR";
 
+constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
+// What the user had put there, if a requeue has overridden it.
+constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
+
+// A job that a rank submits inherits its variables, and the snapshot from which that rank's job
+// resumed is old by then.
+std::string restore_by_user() {
+  const std::string restore = core::process_environment(kRestoreVariable);
+  return !restore.empty() && restore == core::process_environment(core::kLaunchResumeVariable)
+             ? core::process_environment(kUsersRestoreVariable)
+             : restore;
+}
+
 // NFS may give our files another owner, such as `nobody`. A new file shows which.
 bool is_owned_by_us(const std::filesystem::path& directory) {
   const std::optional<uint32_t> owner = owner_of(directory / ".");
@@ -117,22 +130,25 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
+  const std::string restore = restore_by_user();
   const EarlierRuns& runs = made.runs.emplace(
       made.lasting, job, invocation_of(orders, is_default ? "" : series.directory),
-      EarlierRuns::Places{series.directory, variable("HOLDFAST_RESTORE"), made.path});
+      EarlierRuns::Places{series.directory, restore, made.path});
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
                       {core::kLaunchSeriesVariable, series.directory},
                       {core::kLaunchNotesVariable, runs.notes()},
-                      {core::kLaunchResumeVariable, ""}};
+                      {core::kLaunchResumeVariable, ""},
+                      {kUsersRestoreVariable, restore}};
+  if (restore != variable(kRestoreVariable)) made.environment[kRestoreVariable] = restore;
   if (job.run == 1) return made;
 
   core::claim_series(series.directory, job);
   std::error_code ignored;
-  const bool chained = fs::equivalent(variable("HOLDFAST_RESTORE"), series.directory, ignored);
+  const bool chained = fs::equivalent(restore, series.directory, ignored);
   if (const auto newest = runs.newest_snapshot(chained, within / "earlier-snapshot", made.news)) {
-    made.environment["HOLDFAST_RESTORE"] = made.environment[core::kLaunchResumeVariable] = *newest;
+    made.environment[kRestoreVariable] = made.environment[core::kLaunchResumeVariable] = *newest;
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
   } else {
     made.news.push_back(
