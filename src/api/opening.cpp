@@ -63,16 +63,22 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
-void tell_launcher(const RankOptions& options, const LocalRank& rank, const SavePlan& plan) {
+void note_joined(const RankOptions& options, const LocalRank& rank, const SavePlan& plan) {
   const RankConfig& config = options.config;
-  if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0) {
-    const LauncherMarks marks(config.dir);
-    marks.mark_opened({config.rank});
-    if (config.rank == 0) marks.mark_lived(plan.lineage.launch, restarts);
-  }
+  if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank});
   if (config.rank == 0 && !rank.rejoined() && !options.launch_notes.empty()) {
     note_series(options.launch_notes, plan.lineage.launch, plan.series.directory);
   }
+}
+
+// From now on another `open` means another store. After a failed restore it is only another try.
+void note_loaded(const RankOptions& options, const SavePlan& plan) {
+  const RankConfig& config = options.config;
+  if (config.rank != 0) return;
+  if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0) {
+    LauncherMarks(config.dir).mark_lived(plan.lineage.launch, restarts);
+  }
+  if (!options.launch_notes.empty()) note_open_store(options.launch_notes);
 }
 
 std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChooser& outset) {
@@ -112,12 +118,13 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
       plan = peer.view().plan();
       is_restoring = peer.view().restoring();
     });
-    tell_launcher(options, *started, plan);
+    note_joined(options, *started, plan);
     if (is_restoring) {
       outset.find(plan.source)
           .run(*started, *started->layout(),
                {config.rank, config.open_timeout, config.interrupted});
     }
+    note_loaded(options, plan);
     return started;
   });
   if (config.rank == 0 && !rank->rejoined()) {

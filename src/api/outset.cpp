@@ -92,9 +92,9 @@ RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) c
 std::string OutsetChooser::after_requeue() const {
   const std::string& resume = options_.launch_resume;
   if (resume.empty()) return {};
-  const auto earlier = noted_series(options_.launch_notes);
-  if (earlier.empty()) return resume;
+  if (!has_noted_open_store(options_.launch_notes)) return resume;
   if (options_.restore != resume) return {};
+  const auto earlier = noted_series(options_.launch_notes);
   const auto is_of_this_run = [&](const SeriesEntry& entry) {
     return entry.origin &&
            std::ranges::count(earlier | std::views::keys, entry.origin->lineage.launch) > 0;

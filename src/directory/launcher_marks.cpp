@@ -8,6 +8,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr const char* kMarksFolder = "holdfast.marks";
+constexpr const char* kOpenStoreSuffix = ".opened";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
@@ -50,6 +51,14 @@ bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(
 
 void note_series(const std::filesystem::path& file, uint64_t launch, const std::string& series) {
   std::ofstream(file, std::ios::app) << fmt::format("{} {}", launch, series) << '\0';
+}
+
+void note_open_store(const std::filesystem::path& file) {
+  const std::ofstream mark(file.native() + kOpenStoreSuffix, std::ios::app);
+}
+
+bool has_noted_open_store(const std::filesystem::path& file) {
+  return std::ifstream(file.native() + kOpenStoreSuffix).is_open();
 }
 
 std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem::path& file) {

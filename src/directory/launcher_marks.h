@@ -38,5 +38,8 @@ class LauncherMarks {
 // have chosen another place than the batch script. Newest first, each with its launch.
 void note_series(const std::filesystem::path& file, uint64_t launch, const std::string& series);
 std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem::path& file);
+// Whether `open` has succeeded for any of them. One whose restore failed has not used the snapshot.
+void note_open_store(const std::filesystem::path& file);
+bool has_noted_open_store(const std::filesystem::path& file);
 
 }  // namespace holdfast::core

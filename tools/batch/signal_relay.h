@@ -11,8 +11,8 @@
 namespace holdfast::tools {
 
 // Gives a task's ranks each of Slurm's signals once. Slurm sends them to the task alone, to its
-// process group or to all its descendants, as the site has chosen. So the ranks have a group of their
-// own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
+// process group or to all its descendants, as the site has chosen. So the ranks have a group of
+// their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
 // SIGTERM is held back from processes that have no handler for it, so that the job can be saved.
 class SignalRelay {

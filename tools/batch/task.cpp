@@ -29,7 +29,7 @@ constexpr int kCannotRun = 127;
 constexpr uint32_t kRoundsToTakeOver = 4;
 constexpr uint32_t kRoundsToSucceed = 30;
 constexpr uint32_t kRoundsToEndStranded = 10;  // Reached only if a node is lost meanwhile.
-constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
+constexpr uint32_t kLooksInHold = 10;          // In each period, while the ranks' SIGTERM is held.
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
 constexpr core::Duration kObeysSignalWithin = 300s;
 

@@ -45,16 +45,14 @@ std::vector<std::string> environment_of(const Launch& launch) {
 
 // Runs in the child. The parent may have died before the request to follow it took effect.
 bool follow_parent(pid_t parent, pid_t group) {
-  return setpgid(0, group) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 &&
-         getppid() == parent;
+  return setpgid(0, group) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent;
 }
 
 // Runs between fork and exec, so it may not allocate. Returns only on failure.
 void become(const Launch& launch, pid_t parent, char** arguments, char** environment) {
   sigset_t none;
   sigemptyset(&none);
-  if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 ||
-      !follow_parent(parent, launch.group))
+  if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 || !follow_parent(parent, launch.group))
     return;
   if (launch.network >= 0 && setns(launch.network, CLONE_NEWNET) != 0) return;
   const int input = launch.input >= 0 ? launch.input : open("/dev/null", O_RDONLY | O_CLOEXEC);

@@ -21,7 +21,9 @@ with holdfast.open(retry_for=30) as store:
         print("NEXT JOB finds", store.get("state").value, flush=True)
         open("done", "w").close()
 """
-REQUEUE = "await test -e half; holdfast snapshot --dir holdfast-1; scontrol requeue 1; release_requeued"
+REQUEUE = (
+    "await test -e half; holdfast snapshot --dir holdfast-1; scontrol requeue 1; release_requeued"
+)
 output = play(
     f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
     sbatch --nodes=3 job.sbatch $PYTHON model.py; {"" if CONTROL else REQUEUE}
@@ -33,4 +35,6 @@ output = play(
 print(output)
 if "NEXT JOB finds" not in output:
     give_up("the next job did not run")
-verdict("finds b'finished'" not in output and "the next job lacks all that was stored after the requeue")
+verdict(
+    "finds b'finished'" not in output and "the next job lacks all that was stored after the requeue"
+)
