@@ -47,8 +47,8 @@ holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* c
 
 holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_claim* claim) {
   return guarded([&] {
-    const auto [index, id] = required(claim, "the claim");
-    return numbered(id != 0 && usable(ledger).ledger.renew({index, id}) ? 1 : 0);
+    const uint64_t id = __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
+    return numbered(id != 0 && usable(ledger).ledger.renew({claim->index, id}) ? 1 : 0);
   });
 }
 
@@ -56,11 +56,11 @@ holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_cl
 holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                        const void* result, size_t result_size) {
   return guarded([&] {
-    const auto [index, id] = required(claim, "the claim");
+    const uint64_t id = __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
     const auto bytes = required(static_cast<const char*>(result), result_size, "the result");
     const bool has_won =
-        id != 0 && usable(ledger).ledger.finish({index, id}, {bytes.data(), bytes.size()});
-    claim->id = 0;
+        id != 0 && usable(ledger).ledger.finish({claim->index, id}, {bytes.data(), bytes.size()});
+    __atomic_store_n(&claim->id, 0, __ATOMIC_RELAXED);  // Threads may share the claim.
     return numbered(has_won ? 1 : 0);
   });
 }

@@ -278,41 +278,55 @@ bool Ledger::finish(TaskClaim claim, std::string_view result) {
   if (result.size() > kMaxValueBytes) {
     throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
   }
-  WriteFate fate;
+  // Threads may share a claim. The later one is then a repeat of the earlier, or comes too late.
+  const std::scoped_lock one_at_a_time(finishing_[claim.id / 2 % finishing_.size()]);
+  Finish finish;
   {
     const std::scoped_lock lock(mutex_);
-    if (auto earlier = unreported_finishes_.extract(claim.id)) fate = earlier.mapped();
+    if (auto earlier = unreported_finishes_.extract(claim.id)) finish = {earlier.mapped(), true};
   }
   try {
     // The page cannot tell, once the ledger is retired.
-    return client_.has_happened(fate) || store_result(claim, result, fate);
+    return client_.has_happened(finish.fate) || store_result(claim, result, finish);
   } catch (const std::exception&) {
     const std::scoped_lock lock(mutex_);
-    if (fate.status == Status::kOk || fate.status == Status::kUnknown) {
+    if (finish.is_repeat || finish.has_tried) {
       if (unreported_finishes_.size() >= kMostUnreportedFinishes) {
         unreported_finishes_.erase(unreported_finishes_.begin());
       }
-      unreported_finishes_[claim.id] = fate;
+      unreported_finishes_[claim.id] = finish.fate;
     }
     throw;
   }
 }
 
-bool Ledger::store_result(TaskClaim claim, std::string_view result, WriteFate& fate) {
+TaskSlot Ledger::read_slot(int64_t task) {
+  const TaskPage page = pages_.page(task / pages_.page_tasks()).read();
+  pages_.check_size(page);
+  const uint64_t place = task % pages_.page_tasks();
+  return place < page.slots.size() ? page.slots[place] : TaskSlot{};
+}
+
+bool Ledger::store_result(TaskClaim claim, std::string_view result, Finish& finish) {
   const bool is_apart = result.size() > kMostResultBytesInPage;
   const std::string apart = is_apart ? pages_.result_key(claim.task, claim.id) : "";
-  if (is_apart) client_.run({Op::kPut, apart, Value::copy_of(result)});
+  // If an earlier call with this claim has won, its result must not be overwritten.
+  const TaskSlot before = is_apart ? read_slot(claim.task) : TaskSlot{};
+  if (is_apart && !before.is_finished()) client_.run({Op::kPut, apart, Value::copy_of(result)});
   const auto finish_slot = [&](TaskSlot& slot) {
     if (slot.is_finished()) return false;
     slot = {.stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
             .claim = claim.id,
             .result = std::string(is_apart ? "" : result)};
-    return true;
+    return finish.has_tried = true;
   };
-  const TaskSlot after = change(claim.task, finish_slot, &fate);
-  const bool has_won = after.is_finished() && after.claim == claim.id;
-  if (is_apart && !has_won) client_.run({Op::kErase, apart});
-  return has_won;
+  const TaskSlot after =
+      before.is_finished() ? before : change(claim.task, finish_slot, &finish.fate);
+  const bool is_own = after.is_finished() && after.claim == claim.id;
+  if (is_apart && !(is_own && after.stage == TaskSlot::Stage::kFinishedApart)) {
+    client_.run({Op::kErase, apart});
+  }
+  return is_own && (finish.fate.status == Status::kOk || finish.is_repeat);
 }
 
 }  // namespace holdfast::core

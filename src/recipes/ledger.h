@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <mutex>
 
@@ -21,7 +22,8 @@ class Ledger {
   std::optional<TaskClaim> claim();
   // Returns whether the claim still stands.
   bool renew(TaskClaim claim);
-  // Returns whether this claim is the one that finished the task. It need not be the latest.
+  // Returns whether this call, or a failed one that it repeats, finished the task. The claim need
+  // not be the latest.
   bool finish(TaskClaim claim, std::string_view result);
   LedgerPages& pages() { return pages_; }
 
@@ -31,6 +33,13 @@ class Ledger {
     uint64_t claim = 0;
     uint64_t renewals = 0;
     Time since;
+  };
+
+  // One call's writing of a task's slot.
+  struct Finish {
+    WriteFate fate;
+    bool is_repeat = false;  // Of a call that had tried, and ended in an error.
+    bool has_tried = false;
   };
 
   void start_over();
@@ -46,7 +55,8 @@ class Ledger {
   bool move_on_in(PageSpan part);
   bool move_into(PageSpan span);
   void announce_end();
-  bool store_result(TaskClaim claim, std::string_view result, WriteFate& fate);
+  bool store_result(TaskClaim claim, std::string_view result, Finish& finish);
+  TaskSlot read_slot(int64_t task);
   TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate = nullptr);
 
   Client& client_;
@@ -54,6 +64,8 @@ class Ledger {
   const Duration lease_;
   const Owner self_;
   const uint64_t handle_;
+
+  std::array<CallMutex, 16> finishing_;  // By claim. Taken before mutex_.
 
   CallMutex mutex_;      // For the rest.
   uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.

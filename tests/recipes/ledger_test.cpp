@@ -55,6 +55,19 @@ TEST_F(TaskLedger, TheRepeatOfAFinishLearnsWhatTheFirstTryDidAfterRetiring) {
   EXPECT_TRUE(job_.keys_with("tasks/").empty());
 }
 
+TEST_F(TaskLedger, ASecondFinishOfAClaimIsFalseAndChangesNothing) {
+  Ledger elsewhere(other_, "l", kTasks, kLease);
+  for (const int first : {0, 1}) {
+    for (const size_t second : {5, 500}) {
+      const TaskClaim claim = ledger_.claim().value();
+      EXPECT_TRUE(ledger_.finish(claim, result_of(first)));
+      EXPECT_FALSE(ledger_.finish(claim, std::string(second, 's')));
+      EXPECT_FALSE(elsewhere.finish(claim, std::string(second, 's')));
+      EXPECT_EQ(ledger_.pages().result(claim.task).value().bytes(), result_of(first));
+    }
+  }
+}
+
 TEST_F(TaskLedger, RetiringCountsEveryFinishThatWasTrue) {
   int64_t won = 0;
   other_.before_call = [&](const Call&) {
