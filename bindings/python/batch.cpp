@@ -66,21 +66,24 @@ py::object Batch::outcome(size_t index, const holdfast_result& result) const {
   return outcome_of(arguments[index].answers, arguments[index].delivered(result));
 }
 
-py::list Batch::outcomes(std::vector<holdfast_result>& results) const {
+py::list Batch::outcomes(Results& results) const {
+  auto& [raw, objects, count] = results;
   if (PyErr_Occurred() != nullptr) {
-    for (holdfast_result& result : results) holdfast_release(&result);
+    for (size_t index = count; index < raw.size(); ++index) holdfast_release(&raw[index]);
     throw py::error_already_set();
   }
-  py::list list;
-  Pace pace;
-  for (size_t index = 0; index < results.size(); ++index) {
-    pace.step();
+  for (Pace pace; count < raw.size(); pace.step()) {
+    const size_t index = count;
     // Making an exception is slow, and an outage fails many calls alike.
-    const bool again = index > 0 && results[index].status == HOLDFAST_UNAVAILABLE &&
-                       results[index].message == results[index - 1].message;
-    list.append(again ? py::object(list[index - 1]) : outcome(index, results[index]));
+    const bool again = index > 0 && raw[index].status == HOLDFAST_UNAVAILABLE &&
+                       raw[index].message == raw[index - 1].message;
+    const py::object made = again ? py::object(objects[index - 1]) : outcome(index, raw[index]);
+    // Making an exception can run the collector, which may let another thread in. An item cannot.
+    if (count > index) continue;
+    objects.append(made);
+    ++count;
   }
-  return list;
+  return objects;
 }
 
 }  // namespace holdfast::python

@@ -8,6 +8,13 @@
 
 namespace holdfast::python {
 
+// A batch's results, of which the first `count` have been turned into objects.
+struct Results {
+  std::vector<holdfast_result> raw;
+  py::list objects{};
+  size_t count = 0;
+};
+
 // Many calls, converted for the C API. Other threads run while it is made, read or destroyed.
 struct Batch {
   Batch() = default;
@@ -18,7 +25,7 @@ struct Batch {
 
   // What the user gets for the result of call `index`.
   [[nodiscard]] py::object outcome(size_t index, const holdfast_result& result) const;
-  py::list outcomes(std::vector<holdfast_result>& results) const;  // Takes them.
+  py::list outcomes(Results& results) const;  // Turns the rest. Threads may share that work.
 
   std::deque<Argument> arguments;  // Of the calls that were not skipped.
   std::vector<holdfast_call> calls;

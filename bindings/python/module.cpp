@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "arguments.h"
 #include "batch.h"
@@ -56,14 +57,29 @@ struct Task {
     return checked(without_gil([&] { return holdfast_task_wait(task.get(), seconds); })).number;
   }
 
+  // The same list each time, so no signal's exception can lose it.
   [[nodiscard]] py::list results() const {
-    std::vector<holdfast_result> raw(batch->calls.size());
-    checked(without_gil([&] { return holdfast_task_results(task.get(), raw.data(), raw.size()); }));
-    return batch->outcomes(raw);
+    std::vector<holdfast_result>& raw = taken->results.raw;
+    raw.resize(batch->calls.size());
+    checked(without_gil([&] {
+      const std::scoped_lock lock(taken->mutex);
+      if (taken->is_whole) return holdfast_result{.status = HOLDFAST_OK};
+      const auto result = holdfast_task_results(task.get(), raw.data(), raw.size());
+      taken->is_whole = result.status == HOLDFAST_OK;
+      return result;
+    }));
+    return batch->outcomes(taken->results);
   }
+
+  struct Taken {
+    std::mutex mutex;  // Never held with the GIL.
+    bool is_whole = false;
+    Results results;
+  };
 
   Handle<holdfast_task> task;
   std::unique_ptr<Batch> batch = std::make_unique<Batch>();
+  std::unique_ptr<Taken> taken = std::make_unique<Taken>();
 };
 
 struct Queue {
@@ -89,17 +105,16 @@ struct Queue {
     return {first, first + count};
   }
 
-  py::list collect(py::handle timeout) {
+  // Appends to `finished`, as a pending signal's exception would drop a returned list.
+  void collect(py::handle timeout, py::list finished) {
     const double seconds = seconds_of(timeout);
     std::array<holdfast_result, kCollected> raw{};
     const holdfast_result result =
         without_gil([&] { return holdfast_collect(queue.get(), raw.data(), raw.size(), seconds); });
     if (result.status != HOLDFAST_TIMEOUT) checked(result);
-    py::list finished;
     for (const holdfast_result& one : std::span(raw).first(result.size)) {
       finished.append(py::make_tuple(one.tag, finish(one)));
     }
-    return finished;
   }
 
   // Making an object can let another thread in, so this settles the books first.
@@ -118,21 +133,31 @@ struct Queue {
 };
 
 struct Cursor {
-  // A list of keys, or None after the last.
+  // A key, or None after the last.
   py::object next() {
+    while (rest.empty()) {
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+      if (rest.empty() && !turn_page()) return py::none();  // A handler may have turned it.
+    }
+    py::object key = py::bytes(rest.front().key, rest.front().key_size);
+    rest = rest.subspan(1);
+    return as_text ? owned(PyUnicode_FromEncodedObject(key.ptr(), "utf-8", "surrogateescape"))
+                   : key;
+  }
+
+  bool turn_page() {
     if (std::exchange(busy, true)) throw py::value_error("another thread is advancing this scan");
     const holdfast_entry* entries = nullptr;
     const auto result = without_gil([&] { return holdfast_cursor_next(cursor.get(), &entries); });
     busy = false;
-    if (result.status == HOLDFAST_NOT_FOUND) return py::none();
-    py::list keys;
-    for (const holdfast_entry& entry : std::span(entries, checked(result).size)) {
-      keys.append(py::bytes(entry.key, entry.key_size));
-    }
-    return keys;
+    if (result.status == HOLDFAST_NOT_FOUND) return false;
+    rest = std::span(entries, checked(result).size);
+    return true;
   }
 
   Handle<holdfast_cursor> cursor;
+  bool as_text = false;
+  std::span<const holdfast_entry> rest{};
   bool busy = false;  // Another step would free this one's entries.
 };
 
@@ -210,7 +235,8 @@ struct Store {
     if (raw.size() > HOLDFAST_MAX_BATCH || (!raw.empty() && std::ranges::all_of(raw, closed))) {
       raise(raw.front());
     }
-    return batch.outcomes(raw);
+    Results results{std::move(raw)};
+    return batch.outcomes(results);
   }
 
   [[nodiscard]] Task start(py::handle each, py::handle source) const {
@@ -233,7 +259,8 @@ struct Store {
   }
 
   [[nodiscard]] Cursor scan(py::handle prefix) const {
-    return {on_prefix(holdfast_cursor_free, holdfast_scan, prefix)};
+    return {on_prefix(holdfast_cursor_free, holdfast_scan, prefix),
+            py::isinstance<py::str>(prefix)};
   }
 
   [[nodiscard]] Queue queue() const {

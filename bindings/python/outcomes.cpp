@@ -65,7 +65,8 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
   auto message = py::reinterpret_steal<py::object>(PyUnicode_DecodeUTF8(
       result.message, static_cast<Py_ssize_t>(std::strlen(result.message)), "backslashreplace"));
   if (op == HOLDFAST_GET_INTO && result.size > 0) {
-    message = py::str("{} ({} bytes)").format(message, result.size);
+    // Python's own formatting may run a signal handler.
+    message = message + py::str(" (" + std::to_string(result.size) + " bytes)");
   }
   const py::object type = errors().attr(exception_name(result.status));
   py::object error = type(message);

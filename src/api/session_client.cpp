@@ -98,11 +98,14 @@ std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
-  const Session::Work work(session_);
   Scanner scanner(session_.endpoint(), session_.size(), prefix, session_.call_options().retry_for);
   std::vector<std::string> keys;
   std::vector<Item> items;
-  for (Status status{}; (status = scanner.step(items)) != Status::kNotFound;) {
+  const auto step = [&] {
+    const Session::Work work(session_);
+    return scanner.step(items);
+  };
+  for (Status status{}; (status = step()) != Status::kNotFound;) {
     if (status != Status::kOk) throw CallFailed({.status = status, .is_lost = scanner.is_lost()});
     if (session_.is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);
     for (Item& item : items) keys.push_back(std::move(item.key));
@@ -115,9 +118,10 @@ Duration SessionClient::retry_for() const {
 }
 
 CrewPtr SessionClient::held_crew(Epoch wanted) {
-  const Session::Work work(session_);
+  if (session_.closing()) throw Failure(HOLDFAST_CLOSED);
   const std::scoped_lock lock(mutex_);
   if (LocalRank* rank = session_.local()) {
+    const Session::Work work(session_);
     rank->inspect([&](const Peer& peer) {
       if (crew_ && crew_->epoch() == peer.view().epoch()) return;
       crew_ = std::make_shared<const Crew>(peer.view());

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import threading
-from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, AnyStr, Generic, TypeVar
 
 from . import _native
@@ -23,8 +21,6 @@ class Task(Generic[T]):
         self._store = store
         self._task = task
         self._finish = finish
-        self._results: list[Any] | None = None
-        self._lock = threading.Lock()
 
     def done(self) -> bool:
         """Whether it has ended, well or badly."""
@@ -32,11 +28,7 @@ class Task(Generic[T]):
 
     def wait(self, timeout: float | None = None) -> T:
         """Returns its result or raises its error. Raises Timeout if it still runs."""
-        number = self._task.wait(timeout)
-        with self._lock:
-            if self._results is None:
-                self._results = self._task.results()
-        return self._finish(number, self._results)
+        return self._finish(self._task.wait(timeout), self._task.results())
 
     result = wait
 
@@ -61,6 +53,7 @@ class Queue:
     def __init__(self, store: object, queue: _native.Queue) -> None:
         self._store = store
         self._queue = queue
+        self._kept: list[tuple[int, Any]] = []
 
     def submit(self, calls: Iterable[Call]) -> range:
         """Starts the calls, waiting only for room, and returns a tag for each."""
@@ -71,28 +64,29 @@ class Queue:
 
         The list is empty after the timeout, or if no call is in flight.
         """
-        return self._queue.collect(timeout)
+        # Python runs signal handlers as a native call returns, and one may raise.
+        finished, self._kept = self._kept, []
+        try:
+            if not finished:
+                self._queue.collect(timeout, finished)
+        except BaseException:
+            self._kept += finished
+            raise
+        return finished
 
 
 class Scan(Generic[AnyStr]):
     """An iterator over keys. After it raises Unavailable, iterating again carries on."""
 
-    def __init__(self, store: object, cursor: _native.Cursor, prefix: AnyStr) -> None:
+    def __init__(self, store: object, cursor: _native.Cursor) -> None:
         self._store = store
-        self._cursor = cursor
-        self._as_text = isinstance(prefix, str)
-        self._page: deque[Any] = deque()
+        self._keys: Iterator[Any] = iter(cursor.next, None)
 
     def __iter__(self) -> Scan[AnyStr]:
         return self
 
     def __next__(self) -> AnyStr:
-        while not self._page:
-            keys = self._cursor.next()
-            if keys is None:
-                raise StopIteration
-            self._page.extend(
-                key.decode("utf-8", "surrogateescape") if self._as_text else key for key in keys
-            )
-        key: AnyStr = self._page.popleft()
-        return key
+        key: AnyStr
+        for key in self._keys:  # After a call, a signal's exception could drop the key.
+            return key
+        raise StopIteration

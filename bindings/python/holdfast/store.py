@@ -146,7 +146,7 @@ class Store:
     def scan(self, prefix: AnyStr) -> Scan[AnyStr]: ...
     def scan(self, prefix: Any = "") -> Scan[Any]:
         """Every key with the prefix, once, in no set order, and of the prefix's type."""
-        return Scan(self, self._store.scan(prefix), prefix)
+        return Scan(self, self._store.scan(prefix))
 
     def erase_prefix(self, prefix: Key) -> Task[int]:
         """Starts erasing the keys with a prefix. The task's result is how many it erased."""
