@@ -137,7 +137,7 @@ void Relay::on(Reply&& reply) {
         replier_.pass_back({path, reply.verdict, {.number = reply.outcome.number}});
       }
     }
-    if (group.upstream.hold > 0) drop_answered(group);
+    if (group.upstream.hold > 0) drop_answered(group, reply.path);
     if (reply.verdict == Verdict::kHeld) {
       group.overdue_at = context_.now + context_.settings.call_deadline;
     } else {
@@ -153,12 +153,11 @@ void Relay::on(Reply&& reply) {
 }
 
 // A wait is held again before its last hold is over. One answer does for both.
-void Relay::drop_answered(Group& group) {
-  const auto name_of = [](const ReturnPath& path) { return std::pair(path.origin, path.number); };
-  absl::flat_hash_set<std::pair<Member, uint64_t>> answered{name_of(group.upstream.path)};
-  for (const ReturnPath& path : group.sharers) answered.insert(name_of(path));
+void Relay::drop_answered(Group& group, const ReturnPath& onward) {
+  absl::flat_hash_set<ReturnPath::Way> answered{onward.way()};
+  for (const ReturnPath& path : group.sharers) answered.insert(path.way());
   std::erase_if(group.waiting,
-                [&](const ReturnPath& path) { return !answered.insert(name_of(path)).second; });
+                [&](const ReturnPath& path) { return !answered.insert(path.way()).second; });
 }
 
 // The upstream request is over.

@@ -44,7 +44,7 @@ class Relay {
   void send_upstream(Group& group);
   void on_held(Group& group);
   void send_next(Group& group);
-  static void drop_answered(Group& group);
+  static void drop_answered(Group& group, const ReturnPath& onward);
   void refuse_all(uint64_t key);
   void move_on(uint64_t key);
   [[nodiscard]] std::vector<uint64_t> keys_where(absl::FunctionRef<bool(const Group&)> holds) const;

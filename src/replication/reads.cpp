@@ -43,9 +43,9 @@ void Reads::answer(Request&& request) {
     if (waiter_count_ >= kMaxWaiters || services_.spare_memory().critical) return;
     // It outlasts its hold, so that it is still here while its origin checks and has it held again.
     const Time expires = services_.context.now + 2 * request.hold_time() + kResendBackstop;
-    const std::pair name(request.path.origin, request.path.number);
+    const ReturnPath::Way way = request.path.way();
     const Waiter waiter{std::move(request.path), request.argument, expires};
-    waiter_count_ += waiters_[request.key].insert_or_assign(name, waiter).second ? 1 : 0;
+    waiter_count_ += waiters_[request.key].insert_or_assign(way, waiter).second ? 1 : 0;
     sweep_at_ = std::min(sweep_at_, expires);
     return;
   }
@@ -129,7 +129,7 @@ Time Reads::expire_waiters() {
   for (auto& [key, waiters] : waiters_) {
     waiter_count_ -=
         absl::erase_if(waiters, [&](const auto& each) { return each.second.expires <= now; });
-    for (const auto& [name, waiter] : waiters) earliest = std::min(earliest, waiter.expires);
+    for (const auto& [way, waiter] : waiters) earliest = std::min(earliest, waiter.expires);
   }
   absl::erase_if(waiters_, [](const auto& pair) { return pair.second.empty(); });
   return sweep_at_ = std::max(earliest, now + kSweepInterval);

@@ -28,8 +28,8 @@ class Reads {
     Time expires;
   };
 
-  // By origin and number, so that a wait that is held again replaces itself.
-  using Waiters = absl::btree_map<std::pair<Member, uint64_t>, Waiter>;
+  // A wait that is held again by the same way replaces itself.
+  using Waiters = absl::btree_map<ReturnPath::Way, Waiter>;
 
   [[nodiscard]] Outcome page(const Request& request);
   void note_replaced(const Entry& entry);

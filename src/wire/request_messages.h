@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 
 #include "wire/block_handle.h"
 #include "wire/call.h"
@@ -49,6 +50,11 @@ struct ReturnPath {
   // The origin's own link to the primary is in doubt, so a large answer is to take the hops too.
   bool by_hops = false;
   HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops)
+
+  // The same for two attempts only if one answer does for both. Each hop on the way may hold other
+  // reads behind this one, until its answer passes there.
+  using Way = std::tuple<Member, uint64_t, uint64_t, decltype(hops)>;
+  [[nodiscard]] Way way() const { return {origin, number, share, hops}; }
 
   void ask_for_rest(Duration rest) {
     rest_ms = std::clamp<int64_t>(rest / std::chrono::milliseconds(1), rest_ms, UINT16_MAX);

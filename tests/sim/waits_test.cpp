@@ -76,6 +76,43 @@ TEST(Waits, ThroughAnyNumberOfHopsTheyWakeAtOnceWheneverTheKeyIsWritten) {
   }
 }
 
+// A hop holds one wait for all that are like it.
+TEST(Waits, ThoseBehindOneThatIsHeldForLongerWakeAtOnce) {
+  for (Span after = 2s; after < 9s; after += 700ms) {
+    Script job(job_with_three_hops());
+    for (int wait = 0; wait < 600; ++wait)
+      start_wait(job, job.client(), std::to_string(wait) + std::string(1000, 'x'), 1min);
+    std::vector<Script::Pending> waits;
+    for (Span age{}; age < after; age += 100ms) {
+      waits.push_back(start_wait(job, job.client(), Script::kKey, 1min));
+      job.pass(100ms);
+    }
+    ASSERT_EQ(job.finish(start_call(job, job.primary(), {Op::kPut, Script::kKey})).status,
+              Status::kOk);
+    job.pass(20ms);
+    EXPECT_EQ(std::ranges::count_if(waits, [](const auto& wait) { return !*wait; }), 0)
+        << after.count();
+  }
+}
+
+TEST(Waits, ThoseBehindOneThatTakesAnotherWayWakeAtOnce) {
+  for (Rank moved; moved.value < 64; moved = moved.next()) {
+    Script job(job_with_three_hops());
+    std::vector<Script::Pending> waits{start_wait(job, moved, "go", 1min)};
+    job.pass(10ms);
+    for (Rank rank; rank.value < 64; rank = rank.next()) {
+      waits.push_back(start_wait(job, rank, "go", 1min));
+    }
+    job.pass(10ms);
+    job.faults.break_connections({moved});
+    job.pass(300ms);
+    ASSERT_EQ(job.finish(start_call(job, job.client(), {Op::kPut, "go"})).status, Status::kOk);
+    job.pass(20ms);
+    EXPECT_EQ(std::ranges::count_if(waits, [](const auto& wait) { return !*wait; }), 0)
+        << moved.value;
+  }
+}
+
 TEST(Waits, OneWhoseBlockArrivesAtItsTimeoutTimesOut) {
   Job shape = Script::job(9, 4);
   shape.model.node_bytes_per_second = 1e9 / 8;

@@ -3,7 +3,6 @@
 Each rank has 2,000 waits. --control cuts nothing.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 524.
 
 import time
 
