@@ -264,20 +264,31 @@ void Origin::send(uint64_t number, Pending& pending) {
   hand_on(std::move(request), pending);
 }
 
+// Whether the call may move a large value, which its target's link has lately not carried.
+bool Origin::goes_round(const Pending& pending) const {
+  const Call& call = pending.call;
+  return large_detours_.has(pending.target, context_.now) && !goes_to_rank(call.op) &&
+         (!is_write(call.op) || call.value.large());
+}
+
 bool Origin::doubts_link_to_target(const Pending& pending) const {
+  if (goes_round(pending)) return true;
   if (pending.detours == 0) return false;
   return context_.host.last_heard(context_.view->member(pending.target)) < context_.now - kHoldUp;
 }
 
 void Origin::hand_on(Request&& request, Pending& pending) {
   const bool is_own = pending.target == context_.self.rank;
-  pending.first_hop = is_own || (pending.is_block() && pending.detours == 0)
+  const bool needs_hop = request.path.by_hops || goes_round(pending);
+  pending.first_hop = is_own || (pending.is_block() && pending.detours == 0 && !needs_hop)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
   // That is the very link in doubt.
-  if (request.path.by_hops && !is_own && pending.first_hop == pending.target) {
+  if (needs_hop && !is_own && pending.first_hop == pending.target) {
     pending.first_hop = router_.first_hop(pending.target, ++pending.detours);
   }
+  pending.is_direct =
+      pending.first_hop == pending.target || (!is_write(request.op) && !request.path.by_hops);
   if (is_own) {
     if (pending.is_block()) *pending.has_left = true;
     own.push_back(std::move(request));
@@ -349,6 +360,9 @@ void Origin::on(Reply&& reply) {
   }
 
   repeats_.on_answer();
+  if (pending.moved_large_value_directly(outcome)) {
+    large_detours_.on_passed_directly(pending.target);
+  }
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
   } else if (!pending.is_held()) {

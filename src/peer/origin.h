@@ -7,6 +7,7 @@
 
 #include "membership/membership.h"
 #include "peer/call_gate.h"
+#include "peer/large_detours.h"
 #include "peer/refusals.h"
 #include "peer/repeat_budget.h"
 #include "peer/rest_checks.h"
@@ -43,6 +44,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] bool is_lasting_wait(uint64_t number) const;  // It has heard "not yet".
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
+  void on_bulk_link_lost(Rank peer) { large_detours_.on_broken(peer, context_.now); }
   Time tick();
 
   void add_to(Stats& stats) const;
@@ -87,6 +89,7 @@ class Origin : private CallGate::Caller {
     bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
     bool awaits_range = false;  // That was down when the call was made.
     bool had_setback = false;   // In its last attempt.
+    bool is_direct = false;     // A large value of that attempt takes no hop.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
     uint32_t attempts = 0;      // Of a write, under its present number.
@@ -102,6 +105,10 @@ class Origin : private CallGate::Caller {
              (goes_ahead ? kCallDeadline : Duration{});
     }
     [[nodiscard]] bool is_block() const { return has_left != nullptr; }
+    [[nodiscard]] bool moved_large_value_directly(const Outcome& outcome) const {
+      return is_direct && outcome.status == Status::kOk &&
+             (is_write(call.op) ? call.value : outcome.value).large();
+    }
     [[nodiscard]] bool has_grace() const {
       return is_write(call.op) && is_user_call(call.op) && deadline == began + kCallDeadline;
     }
@@ -131,6 +138,7 @@ class Origin : private CallGate::Caller {
   void hand_on(Request&& request, Pending& pending);
   static void note_attempt(Pending& pending);
   void on_held(Pending& pending);
+  [[nodiscard]] bool goes_round(const Pending& pending) const;
   [[nodiscard]] bool doubts_link_to_target(const Pending& pending) const;
   void finish(uint64_t number, Outcome&& outcome);
   void report(const Pending& pending, Outcome&& outcome);
@@ -168,6 +176,7 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   RepeatBudget repeats_;
+  LargeDetours large_detours_;
   WaitChecks checks_;
   WaitLinks wait_links_{context_};
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.

@@ -132,6 +132,7 @@ bool Origin::is_kept_by_primary(const Pending& pending) const {
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
+  large_detours_.on_view(news);
   if (!context_.closed()) end_lost_calls();
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {

@@ -79,6 +79,10 @@ class Peer::Parts final : private RouterHost {
     relay_.on_link_lost(peer);
     replier.on_link_lost(peer);
     origin_.on_link_lost(peer);
+    if (loss == LinkLoss::kBroken && context.view->is_current(peer) &&
+        context.is_linked(peer.rank)) {
+      origin_.on_bulk_link_lost(peer.rank);
+    }
   }
 
   Time flush() {

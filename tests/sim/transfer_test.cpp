@@ -270,5 +270,43 @@ TEST(Transfer, ALargeValueIsReadAcrossACutLink) {
   }
 }
 
+// Of the calls in `span`. Small ones pass meanwhile, so the primary never seems to be cut off.
+int failed_large_calls(Script& job, Op op, const std::string& block, Span span) {
+  int failed = 0;
+  for (const Instant end = job.cluster.agenda().now() + span; job.cluster.agenda().now() < end;) {
+    const Script::Pending call = job.start(job.client(), op, op == Op::kPut ? block : "");
+    do {
+      job.cluster.process(job.client())
+          .call({.op = Op::kGuest, .target = job.primary().value}, [](const auto& /*end*/) {});
+      job.pass(300ms);
+    } while (!*call);
+    failed += (*call)->status == Status::kOk ? 0 : 1;
+  }
+  return failed;
+}
+
+TEST(Transfer, LargeValuesGoRoundACallersLinkThatDropsLargePackets) {
+  for (const size_t link_budget : {1, 256}) {
+    for (const size_t bytes : {kLargeValueBytes, size_t{1} << 20}) {
+      for (const Op op : {Op::kPut, Op::kGet}) {
+        SCOPED_TRACE(testing::Message() << link_budget << " " << bytes << " " << is_write(op));
+        Job shape = slow_job(1);
+        shape.sites = uniform_sites(32, 1, 4);
+        shape.settings.link_budget = link_budget;
+        shape.model.stall_limit = 2s;  // As real sockets are set.
+        Script job(shape);
+        const std::string block = block_of(bytes);
+        ASSERT_EQ(job.put(block).status, Status::kOk);
+        job.faults.drop_large_packets({job.client()}, {job.primary()}, kForGood);
+        job.faults.drop_large_packets({job.primary()}, {job.client()}, kForGood);
+        failed_large_calls(job, op, block, 6s);
+        EXPECT_EQ(failed_large_calls(job, op, block, 10s), 0);
+        // The direct link is tried again twice.
+        EXPECT_LE(failed_large_calls(job, op, block, 60s), 4);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -4,7 +4,6 @@ put of a block fails for as long as that lasts. Nobody is suspended, and nothing
 --control cuts the same link wholly; the puts then go round it.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 522.
 
 import time
 
