@@ -1,12 +1,12 @@
-# In three simulated seeds, a lookup leaves out a close rank or `recover` asks for its flag
+# A lookup left out a close rank, and `recover` counted as dead a rank that it heard from
 
-Rank: 3. Status: open. Tests: `cases.stress.simulated_lookup_or_recover_is_too_careful`.
+Rank: 3. Status: fixed. Tests: `kademlia.Lookup/LookupWithBudget.FindsARankThatMissedItsFirstQuestion`, `membership.Recover.DoesNotCountARankThatIsTakenForDeadAndHeardFromThoughProbesMissIt`, `cases.stress.simulated_lookup_or_recover_is_too_careful`.
 
-**Found by** the simulator, in 200,000 fresh seeds. Two of the three fail at 4d7ed89 too. No data was lost, and no call answered wrongly.
+**Found by** the simulator, in 200,000 fresh seeds. No data was lost, and no call answered wrongly. The checks were suspected, but in all three seeds the system was at fault, and they are unchanged.
 
-| Seed | What happened |
-|---|---|
-| 610022992, 610175676 | One rank's answer to a lookup did not come within its 250 ms, so the list of closest ranks lacks that rank. `holdfast locate` prints that list; a key's holders come from the view |
-| 610185429 | Two of four ranks died, and the view had a third as dead because it rejected connections. `recover` asked for `--accept-old-values`. The check counts only the two, as the third still ran |
+| Seed | Cause | Fix |
+|---|---|---|
+| 610022992, 610175676 | The asker had dropped its connection to a rank in a cut, seconds earlier, and that rank had not noticed. It answered on the old one, and only it learnt of the break. A lookup asked again only after a break that it saw itself | A rank that has not answered in half of its 250 ms is asked once more |
+| 610185429 | The view had a live rank as dead, and a cut had just ended. Three of its messages arrived during `recover`, but only an answer to a probe counted, and the probes were still stuck. With that rank the dead were enough to need `--accept-old-values` | Any message counts. The rank then has to vote |
 
-**Not tried.** Each may be the check's fault and not the system's: a lookup cannot wait for ever, and a rank that is known as dead may have decided with the others. Neither has been shown, so the checks are unchanged.
+**Cost.** One more message to each silent rank in a lookup. If a rank's message arrives during `recover` and it has died since, the command asks to have it named.

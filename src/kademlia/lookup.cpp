@@ -36,12 +36,17 @@ Time Lookup::advance(Time now, absl::FunctionRef<bool(Rank)> is_up,
       ++asked_;
       candidate.state = State::kAsked;
       candidate.overdue = now + kPatience;
+      candidate.repeat_at = now + kPatience / 2;
       ask(candidate.rank);
     }
     if (candidate.state == State::kAsked) {
       if (candidate.overdue <= now) continue;
+      if (candidate.repeat_at <= now) {
+        candidate.repeat_at = kNever;
+        ask(candidate.rank);
+      }
       ++waiting;
-      next = std::min({next, candidate.overdue, ends_});
+      next = std::min({next, candidate.repeat_at, candidate.overdue, ends_});
     }
     ++hopeful;
   }

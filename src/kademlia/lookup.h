@@ -39,6 +39,8 @@ class Lookup {
     Rank rank;
     State state = State::kHeardOf;
     Time overdue;
+    // The answer may go on a connection that this end has dropped, and only its sender learns that.
+    Time repeat_at;
     bool asked_again = false;
   };
 

@@ -410,6 +410,7 @@ void Membership::on_heard(Member from, Epoch epoch) {
   roles.suspicions_.on_heard(from);
   roles.co_watcher_.on_heard(from);
   roles.closer_.on_heard(from);
+  roles.recoveries_.on_heard(from);
   if (roles.sightings_.on_heard(from)) roles.changed_ = true;
   if (epoch > roles.context_.view->epoch()) {
     roles.broadcast_.want(from, epoch);

@@ -69,6 +69,20 @@ TEST_P(LookupWithBudget, DoesNotCountSilentRanksAsTheClosest) {
   expect_true_closest(layout, mesh, [&](Rank rank) { return layout.domain_of(rank).value != 2; });
 }
 
+TEST_P(LookupWithBudget, FindsARankThatMissedItsFirstQuestion) {
+  const KademliaId target = layout.id_of(Rank{7});
+  std::vector<Rank> found;
+  mesh.silence({7});
+  mesh[{0}].lookup(target, [&](std::vector<Rank> ranks) { found = std::move(ranks); });
+  mesh.wake({0});
+  mesh.run(50ms);
+  mesh.silence({7}, false);
+  mesh.run(1s);
+  std::vector<Rank> closest = by_distance(layout, target, everyone);
+  closest.resize(Lookup::kResults);
+  EXPECT_EQ(found, closest);
+}
+
 TEST_P(LookupWithBudget, RefillsBucketsAndThenFallsSilent) {
   std::vector<std::vector<Rank>> at_launch;
   for (const Rank rank : layout.by_id()) at_launch.push_back(mesh[rank].neighbours());

@@ -67,6 +67,17 @@ TEST(Recover, DoesNotCountARankThatIsTakenForDeadAndAnswers) {
   EXPECT_TRUE(job.view().is_up(Rank{3}));
 }
 
+TEST(Recover, DoesNotCountARankThatIsTakenForDeadAndHeardFromThoughProbesMissIt) {
+  WarmTroupe job(4, 1, 0);
+  job.reject([](const Letter& letter) { return letter.to.rank == Rank{3}; });
+  job.run(2s);
+  ASSERT_TRUE(job.view().is_dead({{3}}));
+  job.set({{1}, {2}}, State::kSilent);
+  job.drop([](const Letter& letter) { return letter.to.rank == Rank{3} && letter.is<Probe>(); });
+  EXPECT_EQ(recover(job, {0}, {{{1}, {2}}}).status, Status::kOk);
+  EXPECT_TRUE(job.view().is_up(Rank{3}));
+}
+
 // Only the restarted rank knows of its restart, and it is paused while the others recover.
 TEST(Recover, StrandsAProcessThatOnlyTheDeadHadAdmitted) {
   WarmTroupe job(7, 1, 0);

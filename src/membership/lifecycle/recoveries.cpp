@@ -128,9 +128,15 @@ bool Recoveries::risks_old_values() const {
          dead_could_have_written(all_dead(), *context_.view);
 }
 
+// Any message will do, as the probes may be stuck on a link that a cut has stalled. One from a rank
+// that has died since only makes the user name it. A drained process may run on, but never votes.
+void Recoveries::on_heard(Member from) {
+  if (!attempt_ || attempt_->proposing || context_.view->state(from.rank).is_drained_out()) return;
+  std::erase(attempt_->known_dead, from);
+}
+
 void Recoveries::on_probe_answer(Member from, Time sent) {
   if (!attempt_ || sent < attempt_->began) return;
-  if (!attempt_->proposing) std::erase(attempt_->known_dead, from);
   if (!std::ranges::binary_search(attempt_->request.dead, from.rank)) return;
   if (std::ranges::count(attempt_->answering, from.rank) == 0) {
     attempt_->answering.push_back(from.rank);

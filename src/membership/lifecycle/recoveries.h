@@ -12,7 +12,7 @@ namespace holdfast::core {
 // to every survivor, all of whom must agree, as any of them may hold the council's last decision.
 //
 // Ranks that the view lists as dead need not be declared again. They are probed too, and vote only
-// if they answer, or if a restart of theirs is on record.
+// if they are heard from, or if a restart of theirs is on record.
 //
 // If the dead could have decided views, those are given up, and the recovery begins an era.
 //
@@ -28,6 +28,7 @@ class Recoveries {
   // The same for a restart that would need the vote of the seat that it replaces. The old
   // process's kernel has said that it has ended, so it is not probed.
   void force_join(const Join& join);
+  void on_heard(Member from);
   void on_probe_answer(Member from, Time sent);
   void on_later_view(Member from, Epoch epoch);
   void on_view();
