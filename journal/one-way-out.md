@@ -116,5 +116,5 @@ library imports, only `fmt::vformat` allocated within a step, so it is compiled 
 - With the whole reserve gone, a rank that keeps a caller waiting for 1.5 s still stops, as a crash. The other choice is to block that call for ever.
 - With a replaced `operator new` and a handler that aborts, the program's handler runs first.
 - A Python program that fails with `sys.exit` outside `with` is listed as down only after the interpreter's own shutdown, `MPI_Finalize` included.
-- With a rendezvous on several machines, a rank that was cut off while the job closed has no record to ask, and waits for `recover`.
+- With a rendezvous on several machines, a rank that was cut off while the job closed has no record to ask, and depends on [a notice](bugs/049-cut-off-rank-misses-end.md).
 - A guest of a job that was killed on other machines still gets `Unavailable`.

@@ -32,7 +32,7 @@ class Host {
   [[nodiscard]] virtual Duration least_round_trip() const { return {}; }
   [[nodiscard]] virtual bool has_guest(uint64_t /*name*/) const { return false; }  // Op::kGuest.
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
-  // Whether the job's record said that it has ended, when it was last read. Does not block.
+  // Whether the job's record, when last read, or a notice said that it has ended. Does not block.
   virtual bool job_has_ended() { return false; }
   // The ranks that the record listed then.
   virtual std::vector<Contact> contacts_on_record() { return {}; }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <thread>
 
 #include "base/block_pool.h"
 #include "bootstrap/startup.h"
@@ -12,6 +13,7 @@
 #include "guest/home_rank.h"
 #include "kademlia/capacity.h"
 #include "peer/peer.h"
+#include "rank/end_notices.h"
 #include "rank/record_keeper.h"
 #include "rank/record_notes.h"
 #include "rank/rendezvous_caller.h"
@@ -29,6 +31,8 @@ namespace {
 constexpr Duration kShutdownWait = 500ms;
 constexpr std::chrono::seconds kLastRecordWait = 20s;
 constexpr Duration kTidyInterval = 1s;
+constexpr Duration kNoticeSenderWait = 1s;
+constexpr Duration kNoticeSenderPoll = 1ms;
 // Each step of giving freed memory back is followed by a rest of so many times its length.
 constexpr int kDrainRests = 4;
 constexpr Duration kLongestDrainRest = 1ms;
@@ -91,6 +95,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
+  [[nodiscard]] bool awaits_notice_sender() const {
+    return may_lack_shared_record() && end_notices_.awaits_sender(peer_->view());
+  }
+
   void stop_within(Duration time) { stop_by_ = after(read_clock(), time); }
 
   [[nodiscard]] Intake intake() const override { return peer_->intake(); }
@@ -127,6 +135,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       release_idle_memory();
       if (!peer_->replaced() && !peer_->job_ended()) {
         keeper_.maintain();
+        if (may_lack_shared_record()) end_notices_.maintain(peer_->view());
         rendezvous_caller_.call(peer_->view(), [this] { return describe_launch(); });
       }
     }
@@ -141,7 +150,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   void stop(std::string_view failure) override {
     stopping_ = true;
-    if (peer_->job_ended()) keeper_.confirm_end(peer_->view());
+    if (peer_->job_ended()) {
+      keeper_.confirm_end(peer_->view());
+      end_notices_.announce();
+    }
     if (failure.empty()) {
       reactor().poll_all();
       reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
@@ -189,7 +201,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
           const std::lock_guard lock(record->mutex);
           if (job && job->secret == secret) record->contacts = std::move(job->contacts);
         });
-    return record_->ended;
+    return record_->ended || end_notices_.has_heard();
   }
   std::vector<Contact> contacts_on_record() override {
     const std::lock_guard lock(record_->mutex);
@@ -212,6 +224,10 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (!stopping_) peer_->link_lost(other, loss);
   }
 
+  [[nodiscard]] bool may_lack_shared_record() const {
+    return net_.rendezvous || config_.all_gather;
+  }
+
   void review_view() {
     const View& view = peer_->view();
     if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
@@ -229,6 +245,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     const Purpose purpose = connection->purpose();
     if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
       if (!stopping_ && !peer_->replaced()) gateway_.adopt(std::move(connection));
+    } else if (purpose == Purpose::kEndNotice) {
+      end_notices_.adopt(std::move(connection));
     } else if (purpose != Purpose::kProbe && connection->peer().rank.value < layout_->size()) {
       links_->adopt(std::move(connection));
     }
@@ -249,6 +267,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   RecordKeeper keeper_{config_, net_.identity, background_};
   RecordNotes notes_{config_, net_.identity, background_};
   RendezvousCaller rendezvous_caller_{net_};
+  EndNotices end_notices_{net_};
   std::optional<Epoch> reviewed_;
   uint64_t kept_free_ = 0;
   Time next_tidy_;
@@ -262,6 +281,16 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
  public:
   using LoopEndpoint::LoopEndpoint;
+
+  // So that a cut right after `open` does not leave the rank without word of the job's end.
+  void await_notice_sender() {
+    for (const Time end = read_clock() + kNoticeSenderWait; read_clock() < end;) {
+      bool awaits = false;
+      loop().locked([&] { awaits = machine().awaits_notice_sender(); });
+      if (!awaits) return;
+      std::this_thread::sleep_for(kNoticeSenderPoll);
+    }
+  }
 
   void inspect(const std::function<void(const Peer&)>& look) override {
     loop().locked([&] { look(machine().peer()); });
@@ -291,7 +320,9 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
 std::unique_ptr<LocalRank> open_rank(RankConfig config) {
   // The application may change its working directory later.
   if (!config.dir.empty()) config.dir = std::filesystem::absolute(config.dir);
-  return std::make_unique<TcpRank>(std::move(config));
+  auto rank = std::make_unique<TcpRank>(std::move(config));
+  rank->await_notice_sender();
+  return rank;
 }
 
 }  // namespace holdfast::core

@@ -113,7 +113,8 @@ void Connection::hear_hello() {
   Greeting hello;
   if (!hear(hello)) return;
   Handshake& handshake = introduction_->handshake = Handshake(listener_->secret);
-  if (listener_->meeting && hello.purpose >= Purpose::kStart && !handshake.take_hello(hello)) {
+  const bool may_be_meeting = hello.purpose == Purpose::kStart || hello.purpose == Purpose::kProbe;
+  if (listener_->meeting && may_be_meeting && !handshake.take_hello(hello)) {
     handshake = Handshake(*listener_->meeting);
   }
   if (!handshake.take_hello(hello)) {

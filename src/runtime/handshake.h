@@ -21,7 +21,15 @@ uint64_t random_number();
 // A guest's name for itself, and for whichever rank may listen at an address.
 inline constexpr Member kAnyone{{std::numeric_limits<uint32_t>::max()}, {}};
 
-enum class Purpose : uint32_t { kSmallLane, kBulkLane, kGuest, kStart, kProbe, kLast = kProbe };
+enum class Purpose : uint32_t {
+  kSmallLane,
+  kBulkLane,
+  kGuest,
+  kStart,
+  kProbe,
+  kEndNotice,
+  kLast = kEndNotice
+};
 
 // A hello or an answer. They are equally long, so a socket that TCP has connected to itself fails
 // at once on its own hello.

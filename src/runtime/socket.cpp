@@ -132,7 +132,13 @@ void watch_idle_peer(const Descriptor& socket, bool watches) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, watches ? 1 : 0);
 }
 
+void keep_sending_for(const Descriptor& socket, Duration time) {
+  const auto milliseconds = std::chrono::duration_cast<std::chrono::milliseconds>(time);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds.count()));
+}
+
 void delay_acks(const Descriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
+void acknowledge_now(const Descriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1); }
 
 bool is_backing_off(const Descriptor& socket) {
   tcp_info info{};

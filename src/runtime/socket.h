@@ -20,6 +20,7 @@ Descriptor accept_socket(const Descriptor& listener);
 
 // Has TCP hold back acknowledgements for an answer to carry, until one has waited in vain.
 void delay_acks(const Descriptor& socket);
+void acknowledge_now(const Descriptor& socket);
 
 // Whether TCP has resent the same data in vain, and now waits longer each time.
 bool is_backing_off(const Descriptor& socket);
@@ -41,5 +42,7 @@ Address remote_address(const Descriptor& socket);
 Address route_source(const Address& target);
 // Has the kernel break an idle connection within seconds if the other host falls silent.
 void watch_idle_peer(const Descriptor& socket, bool watches);
+// Has the kernel resend unacknowledged data for this long, even once the socket is closed.
+void keep_sending_for(const Descriptor& socket, Duration time);
 
 }  // namespace holdfast::core

@@ -69,8 +69,13 @@ struct WriteIdGrant {
   HOLDFAST_FIELDS(first, granted_in)
 };
 
+// The sender takes the job for ended.
+struct EndNotice {
+  HOLDFAST_FIELDS()
+};
+
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
                             Progress, EncodedRoster, Registrations, RegistrationAnswers,
-                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt>;
+                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice>;
 
 }  // namespace holdfast::core

@@ -1,7 +1,6 @@
 """With a rendezvous, a rank that was cut off while the job closed waits in `close` until it is killed."""
 
 # Needs: root.
-# Expected to fail: bug 49.
 
 import os
 import subprocess

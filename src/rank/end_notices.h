@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "membership/view/view.h"
+#include "runtime/channel.h"
+#include "runtime/networking.h"
+
+namespace holdfast::core {
+
+// Tells a rank that was cut off that the job has ended, where hosts share no record of that. By the
+// time its cable is mended no process is left, and refusals prove nothing. So each rank keeps a
+// connection to the next ranks on the ring, which no cut breaks, as nothing is sent on it. At the
+// end it writes a notice there, which its kernel goes on sending after the process has exited.
+class EndNotices {
+ public:
+  explicit EndNotices(Networking& net) : net_(net) {}
+
+  // Call about once a second while the job runs.
+  void maintain(const View& view);
+  void adopt(ConnectionPtr connection);
+  // Call if the job has ended, and let the reactor send before this is destroyed.
+  void announce();
+
+  bool has_heard();
+  // Whether the job has just been launched, and the rank before this one has yet to connect.
+  [[nodiscard]] bool awaits_sender(const View& view) const;
+
+ private:
+  Networking& net_;
+  std::map<Member, ChannelPtr> to_;
+  std::deque<ChannelPtr> from_;  // Oldest first.
+  bool has_heard_ = false;
+};
+
+}  // namespace holdfast::core
