@@ -42,6 +42,9 @@ Ranks that went from their looks to the same barrier of the store are one life. 
 store. Two doubts can end by another process's next call: a monitor frees its handle, or a writer goes on. A put waits up to a second for that, and is then
 refused. Safety does not rest on that time.
 
+**Who is told** is a rule of its own, and changes no verdict. A replaced writer hears at its next put, which may never come. So a put that discards a part which may be of its own life is refused too. A life's
+puts follow all its looks, so that is a part whose writer joined after this handle's look, or put it after that look and after one of its own ([bug 680](bugs/680-last-step-dropped-in-silence.md)).
+
 ## What no rule can do
 
 A rule sees only calls, deaths and closes. In each row they are the same in both histories, so one of the two is judged wrongly.
@@ -67,6 +70,7 @@ once it reads a part, and only by a survivor that has read its own ([420](bugs/4
 | Only the newest `parts` tickets may write | One poller pushes a writer out |
 | A look fences the old writers | A poller stops the model |
 | Hold a doubtful step back until its writers have put the next | A last or only step would never be whole, with no error |
+| Refuse every put that would have completed a step and does not | Refuses the ordinary restart after a kill in a life's first step |
 | Give a first look the step that an earlier silent look got | A reader can get an old step for good |
 | Do not doubt ranks while no rank has failed | Mixed steps: bug [192](bugs/192-calm-ranks-mix-two-lives.md) |
 | A survivor takes a ticket when it reads its part | Missed those that read early or not at all, and made a read-back look like a restart |
@@ -78,12 +82,12 @@ The inferred rule did not become simpler. Each attempt at a shorter one either m
 
 `recipes.CheckpointLives` plays every order of two lives on the real recipe, and then random orders of three, whose puts are interrupted, fail and are
 killed between plain calls. Named lives must keep all four wishes with or without a barrier, with kept or new handles, any reads, any order of parts, and writers that poll.
-Unnamed lives must never mix in any of those that the table above does not rule out. Each random test was once run on 120,000 orders. The wider check found
+Unnamed lives must never mix in any of those that the table above does not rule out, and with a barrier a step whose puts all succeed must be saved. Each random test was once run on 120,000 orders. The wider check found
 these mixes in the rule as first mended: a survivor that puts another of its parts first; a process that resumes through a second handle; two survivors whose
 looks fall between the same tickets; and a survivor of two restarts that reads nothing.
 
 ## Cost
 
 A named life's `latest` writes nothing. For unnamed lives of several parts, a guest's put asks its gateway one more question, and a step that is in doubt one for each
-writer. Freeing a handle that has looked and not put writes a key, and so does opening the next. A program that opens a handle for each put, as Tidewater does, makes each a
+writer. A put that follows its writer's look reads the tickets once more. Freeing a handle that has looked and not put writes a key, and so does opening the next. A program that opens a handle for each put, as Tidewater does, makes each a
 restart: about six more small calls, and a `Conflict` if two race. None of this was timed.

@@ -8,7 +8,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
-| Checkpoints | Without `resume`, a last step can be dropped with no error: when a doubt ends it, or a survivor that reads parts runs ahead of its successor. A run that saves nothing can make the next one's late starter displace its fellows, which would fail `checkpoints_under_fire` (75 of 300 simulated schedules with a forced stall, 0 of 1,000 without) |
 | Barrier | It left two keys, not one, in 15 of 117 rounds |
 | Python | One test of daemon threads hung in 4 of 8 exits, perhaps in its own finalizers |
 | Snapshots | A `holdfast snapshot` that two periodic saves overtake is pruned, and blames its path. Restarts that come faster than a save takes may prevent all saves |

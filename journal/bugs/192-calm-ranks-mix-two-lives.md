@@ -6,8 +6,8 @@ Rank: 1. Status: fixed. Tests: `cases.ensemble.calm_ranks_mix_two_lives`, `cases
 
 **Cause.** Silent tickets of ranks were ignored while the view had not changed.
 
-**Fix.** They count like those of guests, unless the writers went from their looks to the same barrier of the store. If no failure explains a restart,
-the put that would complete the step is refused too, so that the model is told.
+**Fix.** They count like those of guests, unless the writers went from their looks to the same barrier of the store. The put that would complete the step is refused too,
+so that the model is told ([bug 680](680-last-step-dropped-in-silence.md)).
 
 **Cost.** Bug 196 now also hits ranks that wait at another kind of barrier. A model testing the clients had found that the exception failed them anyway,
 after any rank's `close` and in a second start.

@@ -9,8 +9,8 @@ Rank: 2. Status: partly fixed. Tests: `cases.ensemble.model_with_io_processes_ne
 
 **Fix.** Such a model works if it starts with `resume`, if those processes open with `keep=0`, or if its writers are ranks that wait at the store's barrier.
 
-**Still open** otherwise, as a mixed step is worse than an error ([why](../checkpoint-lives.md#what-no-rule-can-do)). A writer gets a `Conflict` whose message names the cures. It may come only at its next
-put, after the step was acknowledged and not saved.
+**Still open** otherwise, as a mixed step is worse than an error ([why](../checkpoint-lives.md#what-no-rule-can-do)). The put that would complete the step gets a `Conflict` whose message names the cures
+([bug 680](680-last-step-dropped-in-silence.md)).
 
 | Calls | No restart | A restart |
 |---|---|---|

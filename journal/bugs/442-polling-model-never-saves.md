@@ -6,7 +6,8 @@ Rank: 2. Status: fixed. Tests: `cases.ensemble.polling_model_never_saves_after_e
 
 **Cause.** A replaced writer that had looked again may have been of the next life, which puts that life's first step in doubt. The start that was refused for it left another such writer, and so on for ever.
 
-**Fix.** The doubt falls on the writer that looked, and not on the one that completes the step. If its next put goes on beyond that step, it had only polled. That is noted, and this doubt is then not raised until a step is whole.
+**Fix.** If a doubted writer's next put goes on beyond that step, it had only polled. That is noted, and this doubt is then not raised until a step is whole. Since [bug 680](680-last-step-dropped-in-silence.md) it is also
+noted when the put that would complete the first step is refused, as no next put need follow then.
 
 **Cost.** One start may still end `Conflict`. If a model whose writers poll then restarts twice more with no whole step, and a survivor keeps its handle, that step can mix. Those are the calls of this bug.
 

@@ -54,7 +54,7 @@ void drop_parts(CheckpointRecord& record, uint64_t random,
     }
     SavedStep kept{.id = {old.id.number, old.id.save + random},
                    .losses = old.losses,
-                   .follows_poll = old.follows_poll};
+                   .put_after_poll = old.put_after_poll};
     for (SavedStep::Part& part : old.parts) {
       if (goes(old.id.number, part)) continue;
       kept.parts.push_back({part.index, old.save_of(part.index), part.stale_mark});
@@ -147,6 +147,26 @@ std::optional<PartWriters::Handles> CheckpointRecord::in_the_way(const PartWrite
   return writers.gone_back_with(newcomer);
 }
 
+// A life's puts all come after its looks. A writer that had joined before may be of it only if the
+// look that it resumed with was taken for a poll.
+bool CheckpointRecord::may_be_fellows(const PartWriters::Handles& handles, Moment look,
+                                      std::optional<int64_t> number,
+                                      const PartWriter* rival) const {
+  return std::ranges::any_of(steps, [&](const SavedStep& step) {
+    if (step.is_whole || number.value_or(step.id.number) != step.id.number) return false;
+    return std::ranges::any_of(step.parts, [&](const SavedStep::Part& part) {
+      const PartWriter* writer = writers.writer_of(part.index);
+      if (writer == nullptr || writer == rival ||
+          !std::ranges::binary_search(handles, writer->handle))
+        return false;
+      const bool is_older =
+          writers.are_established() || (rival != nullptr && writer->look.at <= rival->look.at);
+      if (!is_older && writer->joined >= look) return true;
+      return step.put_after_poll > look || (step.put_after_poll == look && part.stale_mark == 0);
+    });
+  });
+}
+
 uint64_t CheckpointRecord::handle_of(uint32_t part) const {
   if (life) return part < named_writers.size() ? named_writers[part] : 0;
   const PartWriter* writer = writers.writer_of(part);
@@ -163,7 +183,7 @@ bool CheckpointRecord::has_stale_parts() const {
 
 bool CheckpointRecord::may_be_rolled_back(std::optional<int64_t> number) const {
   return std::ranges::any_of(steps, [&](const SavedStep& step) {
-    return number.value_or(step.id.number) == step.id.number && !step.follows_poll &&
+    return number.value_or(step.id.number) == step.id.number && !step.put_after_poll &&
            step.has_stale_part();
   });
 }
@@ -193,6 +213,19 @@ void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t ran
   drop_parts(*this, random, [&](int64_t, const SavedStep::Part& part) {
     return std::ranges::binary_search(theirs, part.index);
   });
+}
+
+void CheckpointRecord::replace_doubted(PartWriters::Handles doubted, uint64_t handle,
+                                       int64_t number, uint64_t random) {
+  if (!std::ranges::binary_search(doubted, handle) &&
+      may_be_fellows(doubted, writers.find(handle)->look.at, number)) {
+    doubted.insert(std::ranges::upper_bound(doubted, handle), handle);
+  }
+  if (doubted.size() > 1 && std::ranges::binary_search(doubted, handle) &&
+      !writers.are_established() && has_stale_parts())
+    writers.note_refused_pollers();
+  replace(doubted, random);
+  writers.note_doubted(std::move(doubted));
 }
 
 bool CheckpointRecord::drop_unfinished_part(int64_t number, uint32_t part, uint64_t random) {

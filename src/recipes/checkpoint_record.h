@@ -20,13 +20,14 @@ struct SavedStep {
   StepId id;
   std::vector<Part> parts;  // Those that are stored. Once it is whole, only those with a `save`.
   bool is_whole = false;
-  uint64_t losses = 0;        // Crew::losses when no part was missing.
-  bool follows_poll = false;  // A writer called `latest` between its last put and one of these.
+  uint64_t losses = 0;  // Crew::losses when no part was missing.
+  // When the last of them was stored whose writer had called `latest` since its put before.
+  std::optional<Moment> put_after_poll;
 
   [[nodiscard]] const Part* find(uint32_t index) const;
   [[nodiscard]] bool has_stale_part() const;  // A whole step has none.
   [[nodiscard]] uint64_t save_of(uint32_t index) const;
-  HOLDFAST_FIELDS(id, parts, is_whole, losses, follows_poll)
+  HOLDFAST_FIELDS(id, parts, is_whole, losses, put_after_poll)
 };
 
 // A life that its processes have named by `resume`. Only they may write.
@@ -80,6 +81,11 @@ struct CheckpointRecord {
   // As PartWriters::in_the_way, with those whose parts may have been rolled back.
   [[nodiscard]] std::optional<PartWriters::Handles> in_the_way(const PartWriter& newcomer,
                                                                uint32_t part) const;
+  // Whether they have an unfinished part, or one of that step, that may be of one life with a
+  // handle which looked then, and whose part the `rival` has been writing.
+  [[nodiscard]] bool may_be_fellows(const PartWriters::Handles& handles, Moment look,
+                                    std::optional<int64_t> number = {},
+                                    const PartWriter* rival = nullptr) const;
 
   void drop(StepId id);
   void end_life();
@@ -87,6 +93,9 @@ struct CheckpointRecord {
   // These two rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
   bool drop_unfinished_part(int64_t number, uint32_t part, uint64_t random);
+  // For the doubt that arose when `handle` put the last part of that step.
+  void replace_doubted(PartWriters::Handles doubted, uint64_t handle, int64_t number,
+                       uint64_t random);
   // Returns whether that changed anything.
   bool mark_stale(uint64_t handle, uint64_t mark);
   void make_whole(StepId id, uint32_t keep);

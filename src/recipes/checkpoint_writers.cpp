@@ -118,12 +118,6 @@ bool PartWriters::has_read_back_besides(uint64_t handle) const {
   });
 }
 
-bool PartWriters::have_looked_in(Epoch view) const {
-  return std::ranges::all_of(writers_, [&](const PartWriter& each) {
-    return each.look.view == view && each.joined >= writers_.back().look.at;
-  });
-}
-
 bool PartWriters::has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const {
   std::vector<uint64_t> excused = closed_;
   excused.insert(excused.end(), freed.begin(), freed.end());

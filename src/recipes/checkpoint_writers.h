@@ -14,6 +14,9 @@
 //   A step becomes whole only if the order of those calls leaves no room for two lives among its
 //   writers. Where it does leave room, the writer that looked earlier is replaced.
 //
+// A replaced writer hears of it at its next put, which may never come. So a put that discards a
+// part which may be of its own life is refused too.
+//
 // Each look takes a numbered ticket, but for a writer's. A ticket that no writer holds is "silent":
 // it may be that of a process which has yet to put, or never will as its life is over.
 // journal/checkpoint-lives.md has the argument.
@@ -44,10 +47,9 @@ struct ResumeLook {
   Moment at;
   bool follows_another = false;  // Its process has looked before, perhaps in an earlier life.
   std::optional<StepId> base;    // Nothing if it has not called `latest`.
-  std::optional<Epoch> view;     // Of a rank.
   uint64_t restarts = 0;         // Of the job's ranks.
   bool has_reopened = false;     // Its process has freed a handle that had looked and not put.
-  HOLDFAST_FIELDS(at, follows_another, base, view, restarts, has_reopened)
+  HOLDFAST_FIELDS(at, follows_another, base, restarts, has_reopened)
 };
 
 struct PartWriter {
@@ -85,6 +87,7 @@ class PartWriters {
   [[nodiscard]] std::vector<uint32_t> parts_of(const Handles& handles) const;  // Sorted.
   // Whether the present writers have made a step whole.
   [[nodiscard]] bool are_established() const { return are_established_; }
+  [[nodiscard]] bool do_writers_poll() const { return do_writers_poll_; }
   // The ticket counter is at least this, unless a reset has emptied it.
   [[nodiscard]] uint64_t tickets() const { return tickets_; }
   // The moment of a look without a ticket, or of a first put, at this reading of the counter.
@@ -100,8 +103,6 @@ class PartWriters {
   // Whether one is a dead or drained rank, whose parts the others may have gone back to take over.
   [[nodiscard]] bool may_share_out_a_rank(const Crew& crew) const;
   [[nodiscard]] bool has_read_back_besides(uint64_t handle) const;
-  // Whether all are ranks that looked in that view, and before any had put.
-  [[nodiscard]] bool have_looked_in(Epoch view) const;
   [[nodiscard]] bool resumed_apart_from(const ResumeLook& look) const;
 
   // Those that must go before `newcomer` may write `part`. Nothing if it is the one to go.
@@ -137,6 +138,8 @@ class PartWriters {
   // For a writer that was replaced, and whose next put shows that its last look was a poll.
   bool note_refused_poller(uint64_t handle);
   void note_doubted(Handles handles) { doubted_ = std::move(handles); }
+  // For a first step that is refused after a writer's look. No such put need follow then.
+  void note_refused_pollers() { has_refused_poller_ = true; }
   void note_put(uint64_t handle, std::optional<GuestSeat> seat, bool follows_look);
   void note_whole_step();
 

@@ -105,7 +105,7 @@ class Checkpoints {
   void judge_revisit(Record& record, int64_t step, uint32_t part);
   void revoke_if_mixed(Record& record, int64_t step, uint32_t part);
   PartWriter as_newcomer(const Record& record);
-  bool clear_way(Record& record, const PartWriter& newcomer, uint32_t part);
+  bool clear_way(Record& record, const PartWriter& newcomer, int64_t step, uint32_t part);
   void check_bases(Record& record);
   Doubt doubt_in(const CheckpointRecord& state);
   void replace_overtaken(Record& record);

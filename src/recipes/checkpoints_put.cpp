@@ -109,7 +109,7 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
     if (life_ == 0 && !writes(*record, part)) {
       revoke_if_mixed(record, step, part);
       newcomer = as_newcomer(record);
-      if (!clear_way(record, *newcomer, part)) continue;
+      if (!clear_way(record, *newcomer, step, part)) continue;
     }
     record.update([&](CheckpointRecord& state) { return enter(state, newcomer, step, part); });
   }
@@ -182,7 +182,7 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
       return false;
     }
     step->parts.push_back({part});
-    step->follows_poll |= follows_look;
+    if (follows_look) step->put_after_poll = state.writers.after(read_tickets());
     if (!state.life) state.writers.note_put(handle, seat, follows_look);
     is_stored = true;
     if (step->parts.size() < parts_) return true;
@@ -196,9 +196,8 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
     if (doubt.writers.empty()) {
       state.make_whole(id, keep_);
     } else {
-      state.replace(doubt.writers, client_.random());
-      state.writers.note_doubted(doubt.writers);
-      is_stored = !std::ranges::binary_search(doubt.writers, handle);
+      state.replace_doubted(doubt.writers, handle, id.number, client_.random());
+      is_stored = state.has_writer(handle);
     }
     return true;
   };

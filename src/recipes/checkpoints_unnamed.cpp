@@ -118,9 +118,7 @@ void Checkpoints::look(Record& record, StepId base) {
     if (idle_.ticket != 0) withdraw_ticket(idle_.ticket);
     idle_.ticket = look.at.tickets();
   }
-  const CrewPtr crew = client_.crew();
-  if (client_.member()) look.view = crew->epoch();
-  look.restarts = crew->restarts();
+  look.restarts = client_.crew()->restarts();
   idle_.count = std::min(idle_.count + 1, kMostLooksWithTicket);
   resume_as(look, client_.next_barrier());
 }
@@ -257,8 +255,10 @@ PartWriter Checkpoints::as_newcomer(const Record& record) {
 }
 
 // Removes what keeps the newcomer from joining, and erases it. That is a write of its own, as it
-// needs no room and makes some. Returns whether there was nothing to remove.
-bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t part) {
+// needs no room and makes some. Returns whether there was nothing to remove. The newcomer is
+// refused if that may have been a part of its own life.
+bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, int64_t step,
+                            uint32_t part) {
   bool is_refused = false;
   const bool has_removed = record.update([&](CheckpointRecord& state) {
     check_life(state, part);
@@ -269,6 +269,8 @@ bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, uint32_t
     const std::optional<PartWriters::Handles> earlier = state.in_the_way(newcomer, part);
     is_refused = !earlier;
     if (is_refused || earlier->empty()) return false;
+    is_refused =
+        state.may_be_fellows(*earlier, newcomer.look.at, step, state.writers.writer_of(part));
     state.replace(*earlier, client_.random());
     return true;
   });
@@ -287,8 +289,9 @@ void Checkpoints::check_bases(Record& record) {
   record.update([&](CheckpointRecord& state) {
     if (!are_apart(state.writers)) return false;
     const PartWriters::Handles earlier = state.writers.left_behind(parts_, read_tickets());
-    if (!earlier.empty()) state.replace(earlier, client_.random());
-    return !earlier.empty();
+    if (earlier.empty() || state.may_be_fellows(earlier, look_.at)) return false;
+    state.replace(earlier, client_.random());
+    return true;
   });
   if (is_replaced(*record)) refuse(kReplaced);
   if (!are_apart(record->writers)) return;
@@ -307,11 +310,12 @@ Checkpoints::Doubt Checkpoints::doubt_in(const CheckpointRecord& state) {
     const PartWriters::Handles doubted = writers.doubted(
         [&](const PartWriters::Handles& some) { return liveness_of(writers, some); },
         state.has_stale_parts(), read_tickets());
-    // With no failure to explain a restart, this put fails too, so that the model is surely told.
-    if (!doubted.empty()) return {writers.have_looked_in(client_.crew()->epoch()) ? all : doubted};
+    if (!doubted.empty()) return {doubted};
     const PartWriters::Handles awaited =
         state.has_stale_parts() ? writers.awaited() : PartWriters::Handles{};
-    if (!awaited.empty()) return {awaited, true};
+    // Where writers poll, those are more likely slow than gone, so this put must not succeed
+    // either.
+    if (!awaited.empty()) return {writers.do_writers_poll() ? all : awaited, true};
     if (state.has_stale_parts() && writers.may_have_reopened_to_resume()) return {all, true};
   }
   if (writers.has_put_after_look()) {

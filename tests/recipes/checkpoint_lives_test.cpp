@@ -202,6 +202,11 @@ class Play {
     require(agrees || !cast_.names_lives, "one life is given two steps");
   }
 
+  // A writer that has read its parts of the latest step back has done all that a survivor does.
+  [[nodiscard]] bool may_resume() const {
+    return !cast_.names_lives && cast_.writers_poll.value_or(Reads::kNothing) != Reads::kNothing;
+  }
+
   void put(Role& role) {
     const auto step = role.base + 1 + static_cast<int64_t>(role.puts / role.parts.size());
     const uint32_t part = role.parts[role.puts % role.parts.size()];
@@ -220,20 +225,36 @@ class Play {
     actors_busy_.erase(role.actor);
     role.is_refused = status == Status::kConflict;
     story += role.is_refused ? "=refused;" : ";";
-    // One that has read its parts of the latest step back has done all that a survivor does.
-    const bool may_resume =
-        !cast_.names_lives && cast_.writers_poll.value_or(Reads::kNothing) != Reads::kNothing;
-    require(role.is_refused || (status == Status::kOk && (!is_replaced || may_resume)),
+    require(role.is_refused || (status == Status::kOk && (!is_replaced || may_resume())),
             "a replaced writer goes on");
     require(!role.is_refused || !cast_.names_lives || role.life < last_to_look_,
             "the newest life is refused");
     require(!role.is_refused || cast_.lives.size() > 1, "a model with one life is refused");
   }
 
+  // No writer need put again, so one of a step's own puts must say if it is not saved.
+  void check_saved(int64_t latest) {
+    if (!cast_.names_lives && (!cast_.has_barrier || may_resume())) return;
+    size_t steps = SIZE_MAX;
+    int64_t base = 0;
+    for (const Role& role : roles_) {
+      if (role.life != last_to_look_) continue;
+      if (!role.has_looked || role.is_refused || actors_busy_.contains(role.actor)) return;
+      steps = std::min(steps, role.puts / role.parts.size());
+      // Bug 88: a survivor's look may then pass for a poll, and nobody sees that they are apart.
+      if (role.base != bases_[role.life] && cast_.reads != Reads::kOwnParts) return;
+      base = std::max(base, role.base);
+    }
+    if (steps == 0 || steps == SIZE_MAX) return;
+    require(latest >= base + static_cast<int64_t>(steps),
+            "all puts succeed, and the step is not saved");
+  }
+
   void check() {
     const int64_t latest = reader_.latest();
     require(latest >= latest_, "the latest step went back");
     latest_ = latest;
+    check_saved(latest);
     for (int64_t step = 1; step <= latest; ++step) {
       const std::optional<Provenance> first = reader_.get(step, 0);
       require(first || step != latest, "the latest step cannot be read");
