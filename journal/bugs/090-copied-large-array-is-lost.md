@@ -11,5 +11,4 @@ Rank: 1. Status: fixed. Tests: `cases.calls.copied_large_array_reads_none`, `rec
 **Fix.** A plain put refuses such a head in every language, so the error comes before the `del`. Python's `store[key]` gives an array of up to 64 MiB
 with its elements, so the rename works. A missing chunk is `Lost`. The unit test fails on the old code.
 
-**Cost, limits and options.** An error from `get_array` alone would have come after the data was freed. A read that races an `erase_prefix` of the
-array can now end `Lost` instead of absent.
+**Cost, limits and options.** An error from `get_array` alone would have come after the data was freed.

@@ -67,7 +67,7 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
     }
     Session& session = *session_of(store);
     auto job = [&session, text = checked_prefix(prefix, prefix_size)] {
-      return erase_prefix(session.endpoint(), session.size(), text, session.call_options());
+      return erase_prefix(session, text);
     };
     const ReserveAccess access(Need::kVital);
     return new holdfast_task{store->session, start_job(session, Need::kVital, job)};

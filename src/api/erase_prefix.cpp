@@ -11,6 +11,7 @@
 #include "api/failure.h"
 #include "api/scanner.h"
 #include "api/session.h"
+#include "api/session_client.h"
 #include "base/memory_reserve.h"
 #include "flow/deadlines.h"
 #include "wire/codec.h"
@@ -55,7 +56,7 @@ class Eraser {
       : endpoint_(endpoint), options_(options), patience_(std::max(patience, options.retry_for)) {}
 
   // The scan goes on while earlier pages are erased, so that all ranges work at once.
-  int64_t run(Scanner& scanner) {
+  int64_t run(Scanner& scanner, ArrayRemains& remains) {
     std::vector<ScannedPage> pages;
     uint64_t pages_read = 0;
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
@@ -67,7 +68,8 @@ class Eraser {
         tolerate(status);
       }
       for (ScannedPage& page : pages) {
-        start(std::move(page));
+        std::erase_if(page.items, [&](const ItemView& item) { return remains.take(item.key); });
+        if (!page.items.empty()) start(std::move(page));
         finish_until(reserve::is_drawn_on() ? 0 : kWindowPages);
       }
     }
@@ -223,9 +225,19 @@ class Eraser {
 }  // namespace
 
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
-                     const CallOptions& options, Duration patience) {
+                     const CallOptions& options, Duration patience, ArrayRemains& remains) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint, options, patience).run(scanner);
+  return Eraser(endpoint, options, patience).run(scanner, remains);
+}
+
+int64_t erase_prefix(Session& session, const std::string& prefix) {
+  ArrayRemains remains;
+  const int64_t erased =
+      erase_prefix(session.endpoint(), session.size(), prefix, session.call_options(),
+                   SessionClient::kPatienceOfTasks, remains);
+  SessionClient client(session, SessionClient::Caller::kTask);
+  remains.free(client);
+  return erased;
 }
 
 }  // namespace holdfast::core

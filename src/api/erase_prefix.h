@@ -3,12 +3,16 @@
 #include <string>
 
 #include "api/session.h"
+#include "recipes/uploads.h"
 
 namespace holdfast::core {
 
-// Erases the keys with a prefix, waiting out failovers, and returns how many. Throws Failure.
-// Every key is promised to be usable again within the default `patience` of a failure.
+// Erases the keys with a prefix, waiting out failovers, and returns how many, without the chunks of
+// arrays. Throws Failure or CallFailed.
+int64_t erase_prefix(Session& session, const std::string& prefix);
+
+// The same, but it leaves the chunks in `remains`.
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
-                     const CallOptions& options, Duration patience = std::chrono::seconds(30));
+                     const CallOptions& options, Duration patience, ArrayRemains& remains);
 
 }  // namespace holdfast::core

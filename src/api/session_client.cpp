@@ -17,8 +17,10 @@ constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
 class SessionFlight final : public Client::Flight {
  public:
-  SessionFlight(Session& session, bool is_users, Clock::time_point hurries_from)
-      : session_(session), is_users_(is_users), hurries_from_(hurries_from) {
+  using Caller = SessionClient::Caller;
+
+  SessionFlight(Session& session, Caller caller, Duration retry_for, Clock::time_point hurries_from)
+      : session_(session), caller_(caller), retry_for_(retry_for), hurries_from_(hurries_from) {
     session.check_not_forked();
   }
   ~SessionFlight() override {
@@ -27,21 +29,20 @@ class SessionFlight final : public Client::Flight {
 
   void start(size_t first_index, std::vector<Call> calls) override {
     // Close lets calls finish, but a wait could hold it up for ever.
-    auto work = std::make_shared<Session::Work>(session_);
+    auto work = caller_ == Caller::kTask ? nullptr : std::make_shared<Session::Work>(session_);
     if (calls.front().op == Op::kWait) {
       has_waits_ = true;
       work.reset();
     }
-    const Duration retry_for = is_users_ ? session_.call_options().retry_for : Duration{};
     for (Call& call : calls) {
-      call.retry_for = retry_for;
+      call.retry_for = retry_for_;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
     }
     uncollected_ += calls.size();
     const ReserveAccess access(Need::kVital);
     with_source_of(calls, [&](CallSource source) {
       source.owner = arrived_.get();
-      source.retry_for = retry_for;
+      source.retry_for = retry_for_;
       session_.endpoint().start(source, [arrived = arrived_, first_index, left = calls.size(),
                                          work](size_t index, Outcome&& outcome) mutable {
         arrived->emplace_back(first_index + index, std::move(outcome));
@@ -63,7 +64,7 @@ class SessionFlight final : public Client::Flight {
     if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
     if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
     if (Clock::now() >= hurries_from_) session_.endpoint().stop_retrying(arrived_.get());
-    if (!is_users_ || !session_.is_interrupted()) return {};
+    if (caller_ != Caller::kUser || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);
   }
@@ -82,7 +83,8 @@ class SessionFlight final : public Client::Flight {
 
  private:
   Session& session_;
-  bool is_users_;
+  Caller caller_;
+  Duration retry_for_;
   Clock::time_point hurries_from_;
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
@@ -94,7 +96,7 @@ class SessionFlight final : public Client::Flight {
 }  // namespace
 
 std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
-  return std::make_unique<SessionFlight>(session_, caller_ == Caller::kUser, hurries_from_);
+  return std::make_unique<SessionFlight>(session_, caller_, retry_for(), hurries_from_);
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
@@ -114,7 +116,9 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
 }
 
 Duration SessionClient::retry_for() const {
-  return caller_ == Caller::kUser ? session_.call_options().retry_for : Duration{};
+  const Duration users = session_.call_options().retry_for;
+  if (caller_ == Caller::kTask) return std::max(users, kPatienceOfTasks);
+  return caller_ == Caller::kUser ? users : Duration{};
 }
 
 CrewPtr SessionClient::held_crew(Epoch wanted) {
@@ -160,7 +164,7 @@ Liveness SessionClient::liveness_of(std::span<const GuestSeat> seats) {
   for (const auto& [gateway, name] : seats) {
     calls.push_back({.op = Op::kGuest, .argument = name, .target = gateway.rank.value});
   }
-  SessionFlight flight(session_, /*is_users=*/false, hurries_from_);
+  SessionFlight flight(session_, Caller::kLibrary, /*retry_for=*/{}, hurries_from_);
   flight.start(0, std::move(calls));
   for (size_t answered = 0; answered < seats.size();) {
     for (const auto& [index, outcome] : flight.collect(kCallDeadline)) {

@@ -12,8 +12,11 @@ class Session;
 // Gives the recipes a store's calls, with its retry_for and the user's interruptions.
 class SessionClient final : public Client {
  public:
-  // The library's own calls are neither repeated nor interrupted.
-  enum class Caller : uint8_t { kUser, kLibrary };
+  // The library's own calls are neither repeated nor interrupted. A task's wait out failovers, and
+  // go on while close waits for the task.
+  enum class Caller : uint8_t { kUser, kLibrary, kTask };
+  // Every key is promised to be usable again within this time of a failure.
+  static constexpr Duration kPatienceOfTasks = std::chrono::seconds(30);
 
   explicit SessionClient(Session& session, Caller caller = Caller::kUser)
       : session_(session), caller_(caller) {}

@@ -1,5 +1,7 @@
 #include "recipes/array_head.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -56,6 +58,17 @@ bool ArrayHead::names_chunks(std::string_view value) {
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index) {
   return hidden_key(array, fmt::format("chunk/{:x}/{}", upload, index));
+}
+
+std::optional<ChunkName> ChunkName::of(std::string_view text) {
+  const std::vector<absl::string_view> words =
+      absl::StrSplit(absl::string_view(text.data(), text.size()), '/');
+  ChunkName name;
+  if (words.size() != 3 || words[0] != "chunk" || !absl::SimpleHexAtoi(words[1], &name.upload) ||
+      !absl::SimpleAtoi(words[2], &name.index)) {
+    return std::nullopt;
+  }
+  return name;
 }
 
 }  // namespace holdfast::core

@@ -28,4 +28,12 @@ struct ArrayHead {
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index);
 
+// What follows the last hidden mark in such a key.
+struct ChunkName {
+  uint64_t upload = 0;
+  uint64_t index = 0;
+
+  static std::optional<ChunkName> of(std::string_view text);
+};
+
 }  // namespace holdfast::core

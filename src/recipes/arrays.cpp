@@ -43,11 +43,8 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
       Uploads uploads(client, keys[index]);
       gives_up_writers ? uploads.abandon_all() : uploads.sweep();
     }
-  } catch (CallFailed& failed) {
-    // Only a repeat frees the chunks, so the call fails. But it must not deny the write.
-    if (has_written && failed.outcome.status == Status::kUnavailable) {
-      failed.outcome = {Status::kUnknown};
-    }
+  } catch (const CallFailed& failed) {
+    if (has_written) throw_after_write(failed);
     throw;
   }
 }
@@ -87,10 +84,8 @@ class ChunkedPut {
         if (const std::optional<Version> version = commit()) return *version;
         give_up();
       } catch (CallFailed& failed) {
-        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown) {
-          if (failed.outcome.status == Status::kUnavailable) failed.outcome = {Status::kUnknown};
-          throw;
-        }
+        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown)
+          throw_after_write(failed);
         tidy([&] { give_up(); });
         // Whatever became of that write, the array has not changed.
         if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
@@ -131,15 +126,18 @@ class ChunkedPut {
   }
 
   std::optional<Version> conclude(Version replaces, Version version) {
-    if (replaces == 0 && uploads_.confirm(head_.upload) == Uploads::Stage::kVoid) {
-      client_.run({Op::kEraseIf, key_, {}, version});
-      commit_ = {};
-      return std::nullopt;
+    const std::optional<Uploads::Stage> stage =
+        replaces == 0 ? uploads_.confirm(head_.upload) : Uploads::Stage::kCommitted;
+    if (stage != Uploads::Stage::kCommitted) {
+      // An upload that is no longer listed has been replaced, unless its head is still there.
+      const bool was_there = client_.run({Op::kEraseIf, key_, {}, version}).status == Status::kOk;
+      if (was_there || stage == Uploads::Stage::kVoid) {
+        commit_ = {};
+        return std::nullopt;
+      }
     }
     tidy([&] {
       uploads_.sweep();
-      // An erase_prefix has taken the list, and with it the chunks.
-      if (!uploads_.keeps(head_.upload)) client_.run({Op::kEraseIf, key_, {}, version});
       note_.remove();
     });
     return version;

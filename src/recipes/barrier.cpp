@@ -136,7 +136,6 @@ class Barrier {
 
   // Reads one counter, unless that one is complete. A hint says which was last found lacking.
   void look() {
-    if (!client_.crew()->works(self_)) return;
     if (counters_.size() > 1) {
       const uint32_t first = std::min<size_t>(
           decode_value<uint32_t>(client_.get(hint_key()).value).value_or(0), counters_.size() - 1);

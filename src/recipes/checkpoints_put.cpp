@@ -75,7 +75,12 @@ void Checkpoints::save(int64_t step, uint32_t part, const ArrayShape& shape, con
     const bool is_stored = note_stored(record, handle, id, part, follows_look);
     // Whoever dropped the save may have erased its parts before this one was stored.
     if (!is_stored) erase_arrays(client_, {&key, 1});
-    erase_dropped(record);
+    try {
+      erase_dropped(record);
+    } catch (const CallFailed& failed) {
+      if (is_stored) throw_after_write(failed);
+      throw;
+    }
     lock.lock();
     if (is_stored) return note_put(step, part);
     check_life(*record, part);

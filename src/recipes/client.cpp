@@ -21,6 +21,10 @@ void throw_missing(const std::string& what) {
                    what + " is missing, as after `recover --reset-lost` or an erase_prefix");
 }
 
+void throw_after_write(const CallFailed& failed) {
+  throw failed.outcome.status == Status::kUnknown ? failed : CallFailed({Status::kUnknown});
+}
+
 CrewPtr Client::crew() {
   const Epoch wanted = [&] {
     const std::scoped_lock lock(epoch_mutex_);

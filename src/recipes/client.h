@@ -28,6 +28,10 @@ class CallFailed : public std::runtime_error {
   Outcome outcome;
 };
 
+// Rethrows the failure of a call that has made its write, and then could not finish. Only a repeat
+// does the rest, so the call fails. But it must not deny the write.
+[[noreturn]] void throw_after_write(const CallFailed& failed);
+
 // What became of a write, for the repeat of a recipe that failed after making it.
 struct WriteFate {
   Status status = Status::kUnavailable;

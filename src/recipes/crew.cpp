@@ -13,6 +13,7 @@ Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size())
     const RankState& state = view.state(rank);
     if (state.is_down()) down_.push_back(rank);
     if (view.is_dead(view.member(rank)) && !state.finished) dead_.push_back(rank);
+    if (view.is_gone(view.member(rank))) gone_.push_back(rank);
     if (state.finished) finished_.push_back(rank);
     if (state.drained) drained_.push_back(view.member(rank));
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
@@ -45,6 +46,12 @@ bool Crew::has_died(const Owner& owner) const {
   if (!has_failed(owner)) return false;
   return owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
          std::ranges::binary_search(dead_, owner.member.rank);
+}
+
+bool Crew::is_gone(const Owner& owner) const {
+  return has_died(owner) &&
+         (owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
+          std::ranges::binary_search(gone_, owner.member.rank));
 }
 
 bool Crew::was_drained(const Owner& owner) const {

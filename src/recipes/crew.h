@@ -41,8 +41,10 @@ class Crew {
   [[nodiscard]] bool has_failed(const Owner& owner) const;
   // The same, or it has closed.
   [[nodiscard]] bool has_stopped(const Owner& owner) const;
-  // Whether its process died or was replaced. One that is silent, or that left, does not count.
+  // Whether its process was replaced or is taken for dead, which it may survive behind a firewall.
+  // One that is silent, or that left, does not count.
   [[nodiscard]] bool has_died(const Owner& owner) const;
+  [[nodiscard]] bool is_gone(const Owner& owner) const;  // The same, and it cannot come back.
   [[nodiscard]] bool was_drained(const Owner& owner) const;
   // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
   // change with a restore.
@@ -58,6 +60,7 @@ class Crew {
   // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.
   std::vector<Rank> down_;
   std::vector<Rank> dead_;
+  std::vector<Rank> gone_;
   std::vector<Rank> finished_;
   std::vector<Member> drained_;
   std::vector<Member> restarted_;

@@ -6,9 +6,14 @@
 #include "recipes/hidden_keys.h"
 
 namespace holdfast::core {
+namespace {
+
+constexpr std::string_view kUploadList = "uploads";
+
+}  // namespace
 
 Uploads::Uploads(Client& client, std::string array)
-    : client_(client), array_(std::move(array)), record_(client, hidden_key(array_, "uploads")) {}
+    : client_(client), array_(std::move(array)), record_(client, hidden_key(array_, kUploadList)) {}
 
 void Uploads::begin(uint64_t upload, uint64_t chunks) {
   record_.update([&](List& list) {
@@ -60,14 +65,17 @@ void Uploads::abandon(uint64_t upload, uint64_t chunks) {
 
 void Uploads::sweep(uint64_t abandoned) {
   record_.read();
-  record_.update([&](List& list) { return judge(list, abandoned); });
-  const List judged = *record_;
+  List judged;
+  record_.update([&](List& list) {
+    const bool must_write = judge(list, abandoned);
+    judged = list;
+    return must_write;
+  });
   for (const Upload& upload : judged) {
     if (upload.stage < Stage::kGivenUp) continue;
     erase_chunks(upload.id, upload.chunks);
     // A void upload stays listed for as long as its writer could commit it.
-    if (upload.stage == Stage::kGivenUp || client_.crew()->has_died(upload.owner))
-      remove(upload.id);
+    if (upload.stage == Stage::kGivenUp || client_.crew()->is_gone(upload.owner)) remove(upload.id);
   }
 }
 
@@ -85,7 +93,10 @@ bool Uploads::judge(List& list, uint64_t abandoned) {
     const Stage stage = upload.id == in_use ? Stage::kCommitted
                                             : stage_of(upload, current.version,
                                                        upload.id == abandoned || abandoned == kAll);
-    has_changed |= std::exchange(upload.stage, stage) != stage;
+    // No head can name a committed upload again, so it goes unmarked. A range that stores no values
+    // would refuse the mark.
+    has_changed |= upload.stage != stage && upload.stage != Stage::kCommitted;
+    upload.stage = stage;
   }
   return has_changed;
 }
@@ -118,6 +129,30 @@ bool Uploads::is_open(uint64_t upload) const {
 
 bool Uploads::keeps(uint64_t upload) const {
   return std::ranges::count(*record_, upload, &Upload::id) > 0;
+}
+
+bool ArrayRemains::take(std::string_view key) {
+  const size_t mark = key.rfind(kHiddenMark);
+  if (mark == std::string_view::npos) return false;
+  const std::string array(key.substr(0, mark));
+  const std::string_view rest = key.substr(mark + kHiddenMark.size());
+  if (rest == kUploadList) {
+    chunks_.try_emplace(array);
+    return true;
+  }
+  const std::optional<ChunkName> chunk = ChunkName::of(rest);
+  if (!chunk) return false;
+  uint64_t& count = chunks_[array][chunk->upload];
+  count = std::max(count, chunk->index + 1);
+  return true;
+}
+
+void ArrayRemains::free(Client& client) const {
+  for (const auto& [array, counts] : chunks_) {
+    Uploads uploads(client, array);
+    if (counts.empty()) uploads.sweep();
+    for (const auto& [upload, chunks] : counts) uploads.abandon(upload, chunks);
+  }
 }
 
 }  // namespace holdfast::core

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "recipes/shared_record.h"
 
 namespace holdfast::core {
@@ -61,6 +63,18 @@ class Uploads {
   Client& client_;
   std::string array_;
   SharedRecord<List> record_;
+};
+
+// The chunks and lists of uploads that an erase_prefix finds. It must not erase them as it finds
+// them, since it may miss a head that names them, or that is about to.
+class ArrayRemains {
+ public:
+  bool take(std::string_view key);  // False for any other key.
+  // Frees those that no head names, once the heads that were found are erased.
+  void free(Client& client) const;
+
+ private:
+  std::map<std::string, std::map<uint64_t, uint64_t>> chunks_;  // How many, by array and upload.
 };
 
 }  // namespace holdfast::core

@@ -125,7 +125,8 @@ class SlowScan final : public Endpoint {
 
 TEST(ErasePrefix, OutlastsFailuresForAsLongAsItsScanAdvances) {
   SlowScan endpoint;
-  EXPECT_EQ(erase_prefix(endpoint, 1, "p", {}, /*patience=*/30ms), 0);
+  ArrayRemains remains;
+  EXPECT_EQ(erase_prefix(endpoint, 1, "p", {}, /*patience=*/30ms, remains), 0);
 }
 
 // The record's reads and writes queue behind the log's, as they would on a frozen file system.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "recipes/upload_notes.h"
+#include "recipes/uploads.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {
@@ -39,6 +40,43 @@ class LargeArray : public testing::Test {
   FakeProcess writer_{job_, Member{{1}}};
   FakeProcess other_{job_, Member{{0}}};
 };
+
+TEST_F(LargeArray, AnEraseStoresNoValue) {
+  put(writer_, 'a');
+  writer_.before_call = [](const Call& call) {
+    return call.op == Op::kPut || call.op == Op::kPutIf ? Fault::kUnavailable : Fault::kNone;
+  };
+  EXPECT_EQ(erase(writer_), Status::kOk);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+// The scan finds all keys at one call of the put, or all but one. They are erased at a later call.
+TEST_F(LargeArray, AnEraseOfItsPrefixLeavesAllOfItOrNone) {
+  for (int way = 0; way < 16 * 3 * 3 * 2; ++way) {
+    job_.table.clear();
+    if (way % 2 == 1) put(other_, 'o');
+    const int scan_at = way / 18;
+    const std::string_view missed = std::array{"none", "uploads", "a"}[way / 2 % 3];
+    ArrayRemains remains;
+    Version head = 0;
+    int calls = 0;
+    const auto erase_found = [&] {
+      if (head != 0) job_.apply({Op::kEraseIf, "a", {}, std::exchange(head, 0)});
+      std::exchange(remains, {}).free(other_);
+    };
+    writer_.before_call = [&](const Call&) {
+      for (const auto& [key, stored] : job_.table) {
+        if (calls != scan_at || key[0] != 'a' || key.ends_with(missed)) continue;
+        if (!remains.take(key)) head = stored.version;
+      }
+      if (calls++ == scan_at + way / 6 % 3 * 2) erase_found();
+      return Fault::kNone;
+    };
+    ASSERT_EQ(put(writer_, 'n'), Status::kOk) << way;
+    erase_found();
+    EXPECT_EQ(job_.keys_with("chunk/").size(), get() == 'n' ? 3 : 0) << way;
+  }
+}
 
 TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
   FakeProcess third(job_);
@@ -117,9 +155,33 @@ TEST_F(LargeArray, AnEraseThatCannotFreeTheChunksFailsAndItsRepeatFreesThem) {
 TEST_F(LargeArray, TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed) {
   writer_.at(is_commit, [] { return Fault::kUnknownAndNotDone; });
   EXPECT_EQ(put(writer_, 'a'), Status::kUnknown);
-  job_.change_view({.dead = {Member{{1}}}});
+  job_.change_view({.exited = {Member{{1}}}});
   collect(std::chrono::hours(1));
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+// If `is_unlisted`, its entry is gone all the same, as after a reset.
+TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
+  for (const bool is_unlisted : {false, true}) {
+    bool has_committed = false;
+    writer_.before_call = [&, turn = 0](const Call& call) mutable {
+      if (turn == 0 && is_commit(call)) {
+        ++turn;
+        job_.change_view({.dead = {Member{{1}}}});
+        collect(std::chrono::hours(1));
+        EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
+        job_.change_view({.resumed = {Member{{1}}}});
+        if (is_unlisted) job_.table.clear();
+      } else if (turn == 1 && !std::exchange(has_committed, true) && !is_unlisted) {
+        EXPECT_EQ(get(), '-');
+      }
+      return Fault::kNone;
+    };
+    EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+    EXPECT_EQ(get(), 'a');
+    erase(other_);
+    EXPECT_THAT(job_.keys_with(""), IsEmpty());
+  }
 }
 
 TEST_F(LargeArray, ASuspendedWriterThatGetsOnKeepsItsChunks) {

@@ -46,6 +46,12 @@ TEST_F(JobBarrier, AGathererWithAnOldViewWaitsForARankThatIsBack) {
   EXPECT_EQ(arrive(kLast), FakeJob::kRanks);
 }
 
+TEST_F(JobBarrier, ItOpensForASuspendedRankThatAloneStillWaits) {
+  all_but_the_last_arrive();
+  job_.change_view({.silent = {Member{{kLast}}}});
+  EXPECT_EQ(arrive(kLast, std::chrono::seconds(5)), FakeJob::kRanks);
+}
+
 TEST_F(JobBarrier, ARestoredJobCountsNoArrivalOfTheOldOne) {
   all_but_the_last_arrive();
   job_.restore();

@@ -1,0 +1,22 @@
+# Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded
+
+Rank: 1. Status: partly fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.ensemble.last_step_of_late_starter_is_dropped`.
+
+**Found by** a model fixing checkpoints, as a lead. With four runs at once on two cores, `checkpoints_under_fire` then failed in 15 of 40 runs (seeds from 81).
+
+**Cause.** Its writers poll and have no barrier. A put that would complete a life's first step waits a second for a fellow that has looked, and may have gone back. If that one was slow, it was replaced, and the put succeeded.
+The lead had blamed only what a start that saves nothing leaves behind. That is the rarer form.
+
+**Fix.** The rule of [bug 680](680-last-step-dropped-in-silence.md), and where the writers are known to poll, the put that ends that wait is refused too. The same load then gave 0 of 40 failures.
+
+| Simulated: a call in 8 stalls for up to | Failures in 600 schedules before | With bug 680's rule | Now |
+|---|---|---|---|
+| 0.4 s | 0 | 0 | 0 |
+| 0.8 s | 49 | 48 | 5 |
+| 1.5 s | 496 | 494 | 203 |
+
+**Still open.** A process that looked and never put, or a dead fellow, makes a late starter a restart. Those are the calls of a kill in a life's first step, where the put must succeed. So the scenario can still fail
+if a process stalls for about a second before its first put. A barrier or `resume` avoids it.
+
+**What failed.** Refusing that put in every model gave a `Conflict` to a true second restart (`cases.ensemble.two_restarts_mix_checkpoint`). Refusing it on any doubt about living writers that poll left 1 failure of the 49, but refused
+new lives that follow the manual.
