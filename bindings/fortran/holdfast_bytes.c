@@ -195,8 +195,9 @@ static char letter_of(CFI_type_t type) {
 /* Describes an array of numbers, whose elements are packed in `span`. */
 void holdfast_fortran_array(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
                             holdfast_array* array) {
-  static char none; /* An empty array may have no address, which would ask a get to allocate. */
-  *array = (holdfast_array){.data = span->size > 0 ? span->data : &none,
+  /* A refused or empty array has no address, which would ask a get to allocate. */
+  static char none;
+  *array = (holdfast_array){.data = span->data != NULL && span->size > 0 ? span->data : &none,
                             .order = HOLDFAST_FORTRAN_ORDER};
   array->dimensions = span->data == NULL && span->size > 0 ? -1 : object->rank;
   snprintf(array->type, sizeof array->type, "%c%u", letter_of(object->type),
