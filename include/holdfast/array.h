@@ -5,6 +5,7 @@
 #include <complex>
 #include <cstdint>
 #include <initializer_list>
+#include <limits>
 #include <memory>
 #include <span>
 #include <string>
@@ -39,6 +40,14 @@ inline constexpr bool kIsComplex = false;
 template <class T>
 inline constexpr bool kIsComplex<std::complex<T>> = true;
 
+// A type such as __float128 or bfloat16 has the size of one of NumPy's, but other bits.
+template <class T>
+inline constexpr bool kIsForeign =
+    std::is_floating_point_v<T> && !std::is_same_v<T, long double> &&
+    (sizeof(T) > sizeof(double) || (sizeof(T) == 2 && std::numeric_limits<T>::digits != 11));
+template <class T>
+inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T>;
+
 template <class T>
 holdfast_array array_of(Order order) {
   static_assert(std::is_arithmetic_v<T> || kIsComplex<T>, "an array holds numbers");
@@ -46,6 +55,7 @@ holdfast_array array_of(Order order) {
   if (std::is_floating_point_v<T>) letter = 'f';
   if (std::is_same_v<T, bool>) letter = 'b';
   if (kIsComplex<T>) letter = 'c';
+  if (kIsForeign<T>) letter = 'V';  // Raw bytes, as in Fortran.
   holdfast_array array{};
   (letter + std::to_string(sizeof(T))).copy(array.type, sizeof array.type - 1);
   array.order = static_cast<holdfast_order>(order);
