@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <tuple>
 
 #include "api/failure.h"
 #include "api/open_stores.h"
@@ -49,13 +50,24 @@ void share_verdict(const holdfast_options& options, char valid) {
   }
 }
 
+// Later steps make it absolute, and could not tell the other ranks if that failed.
+void check_resolvable(const std::string& path) {
+  std::error_code error;
+  if (!path.empty()) std::ignore = std::filesystem::absolute(path, error);
+  if (!error) return;
+  throw StartError("the path \"" + path + "\" is relative, and the working directory is gone (" +
+                   error.message() + "); give an absolute path");
+}
+
 RankOptions agreed_options(const holdfast_options& given) {
   RankOptions options;
   try {
     refuse_misspelt_settings(given, environ);
     options = rank_options(given, process_environment, open_stores());
     retry_for_of(given, process_environment);
-  } catch (const std::invalid_argument&) {
+    check_resolvable(options.config.dir);
+    check_resolvable(options.restore);
+  } catch (const std::exception&) {
     share_verdict(given, 0);
     throw;
   }
