@@ -19,10 +19,10 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxJobs = 64;
 
 ViewImage image_in(const Outcome& outcome) {
-  if (outcome.status == Status::kClosed) throw Failure(HOLDFAST_CLOSED);
+  if (outcome.status == Status::kClosed) throw CallFailed({Status::kClosed});
   auto image = decode_value<ViewImage>(outcome.value);
   if (outcome.status != Status::kOk || !image) {
-    throw Failure(HOLDFAST_UNAVAILABLE, "no rank of the job answered in time; try again");
+    throw CallFailed({Status::kUnavailable}, "no rank of the job answered in time; try again");
   }
   return std::move(*image);
 }
@@ -34,7 +34,7 @@ Session::Work::Work(Session& session) : session_(session) {
   ++session.work_;
   if (session.closing_) {
     --session.work_;
-    throw Failure(HOLDFAST_CLOSED);
+    throw CallFailed({Status::kClosed});
   }
 }
 

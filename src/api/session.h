@@ -43,7 +43,7 @@ class Session {
  public:
   static constexpr Duration kSlice = std::chrono::milliseconds(100);  // Of a long wait.
 
-  // Counts work that close must let finish. Throws Failure once closing has begun.
+  // Counts work that close must let finish. Throws CallFailed once closing has begun.
   // No scope may have one while it asks is_interrupted, as the user's callback may call close.
   class Work {
    public:

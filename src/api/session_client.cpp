@@ -61,7 +61,7 @@ class SessionFlight final : public Client::Flight {
       uncollected_ -= taken.size();
       return taken;
     }
-    if (has_waits_ && session_.closing()) throw Failure(HOLDFAST_CLOSED);
+    if (has_waits_ && session_.closing()) throw CallFailed({Status::kClosed});
     if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
     if (Clock::now() >= hurries_from_) session_.endpoint().stop_retrying(arrived_.get());
     if (caller_ != Caller::kUser || !session_.is_interrupted()) return {};
@@ -122,7 +122,7 @@ Duration SessionClient::retry_for() const {
 }
 
 CrewPtr SessionClient::held_crew(Epoch wanted) {
-  if (session_.closing()) throw Failure(HOLDFAST_CLOSED);
+  if (session_.closing()) throw CallFailed({Status::kClosed});
   const std::scoped_lock lock(mutex_);
   if (LocalRank* rank = session_.local()) {
     const Session::Work work(session_);
@@ -134,7 +134,7 @@ CrewPtr SessionClient::held_crew(Epoch wanted) {
     crew_ = std::make_shared<const Crew>(*session_.fetch_view());
     fetched_ = now();
   }
-  if (!crew_) throw Failure(HOLDFAST_CLOSED);
+  if (!crew_) throw CallFailed({Status::kClosed});
   return crew_;
 }
 
