@@ -27,20 +27,35 @@ bool within_limits(const GuestCall& request) {
 
 }  // namespace
 
-// A guest whose host has lost power never closes, so the one silent for longest makes room.
+// A guest whose host has lost power never closes, so one that is silent makes room. One that is at
+// work is asked to move, as dropping it would leave its writes unknown. Meanwhile it has a spare
+// place, and is dropped only if it stays while those run out.
 bool Gateway::free_a_place() {
-  if (guests_.size() <= std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1)) {
-    return true;
-  }
+  const size_t places = std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1);
+  if (guests_.size() <= places) return true;
+  const bool has_spare = guests_.size() <= std::min<size_t>(2 * places, GuestWriteIds::kSlots - 1);
   const auto is_joining = [&](const ClientPtr& guest) {
     return reactor_.now() < guest->joining_until;
   };
-  const ClientPtr& idlest = *std::ranges::min_element(guests_, {}, [&](const ClientPtr& guest) {
-    return std::pair(is_joining(guest), guest->connection->last_heard());
+  const auto kept_until = [&](const ClientPtr& guest) {
+    const Time heard = guest->connection->last_heard();
+    const Time since = has_spare ? heard : std::min(heard, guest->asked_to_move);
+    return std::max(since + kPromisedBound, guest->joining_until);
+  };
+  if (const ClientPtr& first = *std::ranges::min_element(guests_, {}, kept_until);
+      kept_until(first) <= reactor_.now()) {
+    dismiss(first);
+    return true;
+  }
+  const auto stays = [](const ClientPtr& guest) { return guest->asked_to_move == kNever; };
+  const ClientPtr idlest = *std::ranges::min_element(guests_, {}, [&](const ClientPtr& guest) {
+    return std::tuple(!stays(guest), is_joining(guest), guest->connection->last_heard());
   });
+  if (std::cmp_less_equal(std::ranges::count_if(guests_, stays), places)) return has_spare;
   if (is_joining(idlest)) return false;
-  dismiss(idlest);
-  return true;
+  idlest->asked_to_move = reactor_.now();
+  answer(idlest, GuestMove{});
+  return has_spare;
 }
 
 void Gateway::adopt(ConnectionPtr connection) {
@@ -56,6 +71,10 @@ void Gateway::adopt(ConnectionPtr connection) {
 
 bool Gateway::has_guest(uint64_t name) const {
   return std::ranges::any_of(guests_, [&](const ClientPtr& guest) { return guest->name == name; });
+}
+
+void Gateway::announce_end() {
+  for (const ClientPtr& guest : std::list(guests_)) answer(guest, EndNotice{});
 }
 
 void Gateway::close() {

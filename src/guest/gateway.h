@@ -36,6 +36,7 @@ class Gateway {
   // When to advance again at the latest.
   [[nodiscard]] Time due() const { return due_; }
   [[nodiscard]] bool has_guest(uint64_t name) const;
+  void announce_end();  // Of the job.
   void close();
 
  private:
@@ -55,6 +56,7 @@ class Gateway {
     uint64_t name = 0;  // See Op::kGuest.
     bool has_transfers = false;
     Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
+    Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
     // These three are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;

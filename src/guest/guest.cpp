@@ -137,15 +137,16 @@ void Guest::review_search() {
   if (!search_) return;
   bool starts_again = attached_ && search_->all_refused();
   if (const std::shared_ptr<RecordNews> news = take_news()) {
-    if (attached_ && has_job_ended(*news)) {
-      job_ended_ = true;
-      search_.reset();
-      for (const CallId id : pending_ids()) give_up(id);
-      return;
-    }
+    if (attached_ && has_job_ended(*news)) return end_all_calls();
     if (take_contacts(*news)) starts_again = true;
   }
   if (starts_again) search();
+}
+
+void Guest::end_all_calls() {
+  job_ended_ = true;
+  search_.reset();
+  for (const CallId id : pending_ids()) give_up(id);
 }
 
 // Returns what the last read has shown, if it has ended, and then begins the next.
@@ -226,6 +227,10 @@ void Guest::on_packet(Packet&& packet) {
   } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
     writes_.take(*grant);
     grant_asked_ = false;
+  } else if (std::holds_alternative<GuestMove>(packet)) {
+    is_asked_to_move_ = true;
+  } else if (std::holds_alternative<EndNotice>(packet)) {
+    has_end_notice_ = true;
   }
 }
 
@@ -240,7 +245,16 @@ void Guest::lose_gateway() {
   recall_calls();
   link_.reset();
   gateway_.reset();
+  is_asked_to_move_ = false;
+  if (has_end_notice_) return end_all_calls();
   if (!pending_.empty()) search();
+}
+
+// Other calls are sent again through the next gateway, so the move costs no outcome.
+void Guest::move_if_asked() {
+  if (!gateway_ || !is_asked_to_move_) return;
+  const auto is_under_way = [&](const auto& entry) { return may_have_happened(entry.first); };
+  if (std::ranges::none_of(pending_, is_under_way)) lose_gateway();
 }
 
 // A paused gateway keeps its connection, so only an echo shows that it is gone.

@@ -65,6 +65,7 @@ class Guest final : public Machine {
   void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();
+  void end_all_calls();
   std::shared_ptr<RecordNews> take_news();
   bool take_contacts(const RecordNews& news);
   void read_record();
@@ -72,6 +73,7 @@ class Guest final : public Machine {
   void use(ConnectionPtr gateway);
   void on_packet(Packet&& packet);
   void lose_gateway();
+  void move_if_asked();
   void watch_gateway();
   void seek_better_gateway();
 
@@ -110,6 +112,8 @@ class Guest final : public Machine {
   std::optional<JobSearch> better_search_;  // While the gateway is cut off.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
+  bool is_asked_to_move_ = false;
+  bool has_end_notice_ = false;  // It counts once the gateway, which may yet answer, has gone.
   std::optional<Time> echo_sent_;
   Lateness lateness_;
   // Paces what is sent or answered whole. An echo confirms it, so a slow range does not close it.

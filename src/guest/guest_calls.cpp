@@ -62,6 +62,7 @@ Time Guest::flush() {
     give_up(deadlines_.begin()->second);
   }
   room_at_ = kNever;
+  move_if_asked();
   if (gateway_) {
     const Time pull_at = link_->tick();
     window_->review(reactor_.now());

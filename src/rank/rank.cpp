@@ -155,6 +155,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       end_notices_.announce();
     }
     if (failure.empty()) {
+      if (peer_->job_ended()) gateway_.announce_end();
       reactor().poll_all();
       reactor().run_until([&] { return links_->wind_down() && !reactor().has_work(); },
                           reactor().tick() + kShutdownWait);

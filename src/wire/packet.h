@@ -54,6 +54,11 @@ struct GuestDone {
   HOLDFAST_FIELDS(number)
 };
 
+// The gateway is short of places, so the guest is to move to another when it can.
+struct GuestMove {
+  HOLDFAST_FIELDS()
+};
+
 // A gateway sends it back. That shows that it runs, and has had all that came before.
 struct Echo {
   bool is_cut_off = false;  // The gateway hears nobody outside its domain.
@@ -76,6 +81,6 @@ struct EndNotice {
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
                             Progress, EncodedRoster, Registrations, RegistrationAnswers,
-                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice>;
+                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove>;
 
 }  // namespace holdfast::core
