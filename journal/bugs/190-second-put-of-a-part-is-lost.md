@@ -7,6 +7,6 @@ code, and passes now.
 
 **Cause.** The fix of bug 89 sent a writer's n-th put of a step to the n-th save, and the other parts completed the first.
 
-**Fix.** The earlier part is dropped first, so the later takes its place.
+**Fix.** The later part takes the place of the earlier.
 
-**Cost, limits and options.** Until the second put is stored, the step lacks that part.
+**Cost, limits and options.** At first the earlier part was dropped before the later was stored, which was [bug 687](687-failed-put-drops-saved-part.md).

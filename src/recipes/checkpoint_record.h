@@ -90,14 +90,15 @@ struct CheckpointRecord {
   void drop(StepId id);
   void end_life();
   void begin(NamedLife next);  // Fills in its base and padding.
-  // These two rename the saves that keep other parts, by adding `random` to their names.
+  // It renames the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
-  bool drop_unfinished_part(int64_t number, uint32_t part, uint64_t random);
   // For the doubt that arose when `handle` put the last part of that step.
   void replace_doubted(PartWriters::Handles doubted, uint64_t handle, int64_t number,
                        uint64_t random);
   // Returns whether that changed anything.
   bool mark_stale(uint64_t handle, uint64_t mark);
+  // For a part that has been stored for `id`. Returns the save that has it now.
+  SavedStep& add_part(StepId id, uint32_t part);
   void make_whole(StepId id, uint32_t keep);
 
   HOLDFAST_FIELDS(format, parts, life, named_writers, writers, steps, dropped, given_up)

@@ -103,10 +103,6 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
   if (!losses_) losses_ = client_.crew()->losses();
   if (life_ == 0 && (parts_ > 1 || idle_.ticket != 0)) client_.idle_looks().hold(name_, 0);
   if (!writes(*record, part)) erase_strays(*record, part);
-  // A part that is put again before its step is whole takes the place of the first.
-  record.update([&](CheckpointRecord& state) {
-    return writes(state, part) && state.drop_unfinished_part(step, part, client_.random());
-  });
   while (!writes(*record, part) || record->lacking(step, part) == nullptr) {
     check_life(*record, part);
     if (is_replaced(*record)) refuse(kReplaced);
@@ -186,7 +182,7 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
         !state.has_writer(handle)) {
       return false;
     }
-    step->parts.push_back({part});
+    step = &state.add_part(id, part);
     if (follows_look) step->put_after_poll = state.writers.after(read_tickets());
     if (!state.life) state.writers.note_put(handle, seat, follows_look);
     is_stored = true;

@@ -259,22 +259,24 @@ PartWriter Checkpoints::as_newcomer(const Record& record) {
 // refused if that may have been a part of its own life.
 bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, int64_t step,
                             uint32_t part) {
-  bool is_refused = false;
+  // The handle keeps the verdict, as the repeat of a write that ended Unknown finds nothing in its
+  // way.
   const bool has_removed = record.update([&](CheckpointRecord& state) {
+    is_refused_ = false;
     check_life(state, part);
     if (state.life) {  // Of the job that saved a snapshot.
       state.end_life();
       return true;
     }
     const std::optional<PartWriters::Handles> earlier = state.in_the_way(newcomer, part);
-    is_refused = !earlier;
-    if (is_refused || earlier->empty()) return false;
-    is_refused =
+    is_refused_ = !earlier;
+    if (is_refused_ || earlier->empty()) return false;
+    is_refused_ =
         state.may_be_fellows(*earlier, newcomer.look.at, step, state.writers.writer_of(part));
     state.replace(*earlier, client_.random());
     return true;
   });
-  if (is_refused) refuse(kReplaced);
+  if (is_refused_) refuse(kReplaced);
   erase_dropped(record);
   return !has_removed;
 }

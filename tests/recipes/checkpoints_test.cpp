@@ -356,6 +356,44 @@ TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
   EXPECT_EQ(job_.keys_with("part/").size(), 2);
 }
 
+TEST_F(SavedModel, TheRepeatOfAPutThatDiscardedAFellowsPartIsRefusedToo) {
+  auto model = start();
+  save(model, 1, 1);
+  ModelProcess successor(job_, 2);
+  successor.latest();
+  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {2}), Status::kOk);
+  successor.process.at([](const Call& call) { return call.op == Op::kPutIf; },
+                       [] { return FakeProcess::Fault::kUnknownButDone; });
+  EXPECT_EQ(successor.put(2, 1, {2}), Status::kUnknown);
+  EXPECT_EQ(successor.put(2, 1, {2}), Status::kConflict);
+}
+
+TEST_F(SavedModel, APartStaysUntilTheOneThatTakesItsPlaceIsStored) {
+  for (int way = 0; way < 24; ++way) {
+    job_.table.clear();
+    ModelProcess first(job_, 2);
+    ModelProcess second(job_, 2);
+    first.resume(1);
+    second.resume(1);
+    for (const int64_t state : {1, 2}) ASSERT_EQ(first.put(1, 0, {state}), Status::kOk);
+    int calls = 0;
+    first.process.at([&](const Call&) { return calls++ == way / 2; },
+                     [] { return FakeProcess::Fault::kUnavailable; });
+    Status status = first.put(1, 0, {3});
+    if (status != Status::kOk && way % 2 == 1) status = first.put(1, 0, {3});
+    ASSERT_EQ(second.put(1, 1, {4}), Status::kOk);
+    const auto state =
+        testing::AnyOf(status == Status::kOk ? 3 : 2, status == Status::kUnavailable ? 2 : 3);
+    EXPECT_THAT(reader_.lives_in(1), ElementsAre(state, 4)) << way;
+    first.process.before_call = nullptr;
+    for (const int64_t step : {2, 3}) {
+      first.put(step, 0, {5});
+      second.put(step, 1, {5});
+    }
+    EXPECT_EQ(job_.keys_with("part/").size(), 4) << way;
+  }
+}
+
 TEST_F(SavedModel, TheRepeatOfAPutIsNoSecondSave) {
   auto model = start();
   for (int64_t step = 1; step < 12; ++step) {
