@@ -8,7 +8,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
-| Checkpoints | Without `resume`, one random order in about 100,000 ends with a step unsaved though its puts succeed, while a late survivor of an older life is refused. It is in `recipes.CheckpointLives.LivesNeverMixWhateverTheyRead` with `--gtest_shuffle --gtest_repeat=3 --gtest_random_seed=9` |
 | Barrier | It left two keys, not one, in 15 of 117 rounds |
 | Python | One test of daemon threads hung in 4 of 8 exits, perhaps in its own finalizers |
 | Snapshots | A `holdfast snapshot` that two periodic saves overtake is pruned, and blames its path. Restarts that come faster than a save takes may prevent all saves |
