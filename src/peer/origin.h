@@ -26,11 +26,11 @@ namespace holdfast::core {
 // sent, so it happens once; only one that its primary has cancelled starts again under a new one.
 class Origin : private CallGate::Caller {
  public:
-  Origin(const Context& context, const Router& router, BlockSender& blocks)
+  Origin(const Context& context, const Router& router, BlockSender& blocks, uint64_t seed)
       : context_(context),
         router_(router),
         blocks_(blocks),
-        tickets_(context),
+        tickets_(context, seed),
         gate_(context, router) {}
 
   void submit(CallId id, Call&& call, Time began);

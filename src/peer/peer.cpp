@@ -30,7 +30,7 @@ class Peer::Parts final : private RouterHost {
         receiver(transfer_host, sender, context.ranks_per_node(), context.lateness, seed),
         replier(context, sender),
         ranges(context, membership, replier, sender, context.congestion),
-        origin_(context, router, sender),
+        origin_(context, router, sender, seed),
         relay_(context, router, replier, sender, origin_) {}
 
   void submit(CallId id, Call&& call, Time began) {

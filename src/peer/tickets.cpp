@@ -4,17 +4,11 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxTickets = size_t{1} << 18;
-constexpr int kNumberBits = 40;
-constexpr int kRankBits = 18;
-constexpr uint64_t kIncarnations = 32;
 
 }  // namespace
 
-Tickets::Tickets(const Context& context)
-    : context_(context),
-      salt_(
-          ((context.self.incarnation.value % kIncarnations << kRankBits) ^ context.self.rank.value)
-          << kNumberBits) {}
+// The top bit stays clear, as it marks the tickets of LateOutcomes.
+Tickets::Tickets(const Context& context, uint64_t seed) : context_(context), salt_(seed >> 2) {}
 
 uint64_t Tickets::issue(uint64_t number) {
   if (outcomes_.size() >= kMaxTickets) outcomes_.erase(outcomes_.begin());

@@ -13,7 +13,7 @@ namespace holdfast::core {
 // so a ticket that the user never looks at ties up nothing in its range.
 class Tickets {
  public:
-  explicit Tickets(const Context& context);
+  Tickets(const Context& context, uint64_t seed);  // Each process has a random seed.
 
   uint64_t issue(uint64_t number);
   void resolve(uint64_t number, const Outcome& outcome);
@@ -31,7 +31,7 @@ class Tickets {
   };
 
   const Context& context_;
-  uint64_t salt_;  // Keeps the tickets of different processes apart.
+  uint64_t salt_;  // Keeps the tickets of different processes apart, in any job.
   absl::btree_map<uint64_t, std::optional<Outcome>> outcomes_;
   std::vector<Asker> askers_;  // By rising deadline.
 };

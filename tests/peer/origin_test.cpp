@@ -101,7 +101,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   Router router_{context_.layout(), {}, 384, *this};
   RankTransferHost transfer_host_{context_};
   BlockSender blocks_{transfer_host_};
-  Origin origin_{context_, router_, blocks_};
+  Origin origin_{context_, router_, blocks_, /*seed=*/1};
 };
 
 TEST_F(Unanswered, AFloodIntoSilenceIsMostlyNeverSentAndEndsOnTime) {
