@@ -382,6 +382,17 @@ TEST_P(BadLinks, OneEndOfALossyPathBetweenHoldersLeaves) {
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
+TEST(BadLinksOfOneNode, OneThatReachesOnlyOneOtherStaysOut) {
+  for (uint32_t reached = 0; reached < 11; ++reached) {
+    BusyJob job({.nodes = 12, .calls_per_rank = 5}, 1);
+    job.excuse(job.node(11));
+    job.pass(1s);
+    job.cut(job.node(11), job.faults.all_but({Rank{11}, Rank{reached}}), 25s);
+    job.pass(24s);
+    EXPECT_EQ(job.survey.suspensions()[11], 1U) << reached;
+  }
+}
+
 TEST(BadLinksInASmallJob, ANodeThatTheFloorNeedsIsKeptAndNamed) {
   BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
   job.put_blocks({0}, size_t{1} << 20, 200ms);

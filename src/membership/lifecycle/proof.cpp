@@ -18,6 +18,22 @@ constexpr uint32_t kMostRoundsUnwitnessed = 8;
 constexpr uint32_t kAsksOfOneExaminer = 4;
 constexpr uint32_t kRoundsWorthLogging = 6;
 
+// Among the ranks that are up on other nodes.
+std::optional<Rank> rank_heard_last(const Context& context) {
+  const View& view = *context.view;
+  const Layout& layout = view.layout();
+  std::optional<Rank> found;
+  Time last = Time::min();
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    if (!view.is_up(rank) || layout.node_of(rank) == layout.node_of(context.self.rank)) continue;
+    if (const Time heard = context.host.last_heard(view.member(rank)); heard > last) {
+      last = heard;
+      found = rank;
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 Proof::Proof(const Context& context)
@@ -132,6 +148,10 @@ void Proof::ask_a_witness(Member partner) {
   std::vector<Rank> candidates;
   for (const Partner& each : partners_) {
     if (each.reach == Reach::kAnswered) candidates.push_back(each.who.rank);
+  }
+  // A rank that reaches neither a partner nor the council may still reach some other rank.
+  if (candidates.empty() && rounds_unwitnessed_ >= kMostRoundsUnwitnessed / 2) {
+    if (const std::optional<Rank> other = rank_heard_last(context_)) candidates.push_back(*other);
   }
   if (candidates.empty() || rounds_unwitnessed_ % 2 == 1) {
     for (const Member seat : view.council()) candidates.push_back(seat.rank);

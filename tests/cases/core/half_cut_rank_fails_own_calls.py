@@ -4,7 +4,6 @@ its other links are cut.
 --control cuts it from one node only.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 357.
 
 import threading
 import time
