@@ -159,12 +159,13 @@ struct Ledger {
            0;
   }
 
-  bool finish(holdfast_claim& claim, py::handle result) const {
+  // A win is appended to `won`, as a pending signal's exception would drop a returned one.
+  void finish(holdfast_claim& claim, py::handle result, py::list won) const {
     const Argument value(HOLDFAST_PUT, py::bytes("result"), result, py::int_(0), py::none());
-    return checked(without_gil([&] {
-             return holdfast_ledger_finish(raw.get(), &claim, value.call.value,
-                                           value.call.value_size);
-           })).number != 0;
+    const holdfast_result finished = without_gil([&] {
+      return holdfast_ledger_finish(raw.get(), &claim, value.call.value, value.call.value_size);
+    });
+    if (checked(finished).number != 0) won.append(true);
   }
 
   [[nodiscard]] py::object result(int64_t index) const {

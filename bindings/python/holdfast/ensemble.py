@@ -58,6 +58,7 @@ class Claim:
         self._ledger = ledger
         self._claim = claim
         self.index = claim.index
+        self._untold: list[bool] = []
 
     def renew(self) -> bool:
         """Begins the lease afresh. False if the task has been taken over or finished."""
@@ -65,7 +66,15 @@ class Claim:
 
     def finish(self, result: Buffer = b"") -> bool:
         """True for exactly one claim of each task: the first to get here."""
-        return self._ledger.finish(self._claim, result)
+        # Python runs signal handlers as a native call returns, and one may raise.
+        won, self._untold = self._untold, []
+        try:
+            if not won:
+                self._ledger.finish(self._claim, result, won)
+        except BaseException:
+            self._untold += won
+            raise
+        return won != []
 
     def __repr__(self) -> str:
         return f"<holdfast.Claim of task {self.index}>"
