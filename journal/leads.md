@@ -9,7 +9,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
 | Barrier | It left two keys, not one, in 15 of 117 rounds |
-| Python | One test of daemon threads hung in 4 of 8 exits, perhaps in its own finalizers |
 | Snapshots | A `holdfast snapshot` that two periodic saves overtake is pruned, and blames its path. Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A suspended rank's checks of waits always take its first hop, which may deliver nothing. A writer that is a follower leaves a chain of two, so a cut between those cannot be avoided |
@@ -20,6 +19,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Lead | Why not |
 |---|---|
 | Fortran stored 0 bytes, or other bytes, of a section of an allocatable component of `character(:)` | gfortran gives a procedure of the program's own the same wrong length or elements: 12.2 for `x%names(:)(1:2)`, and 16.2 too for `x%names(2:1:-1)`. The library stores what it is given |
+| A test of daemon threads hung at its exit | By all signs in its own finalizers, though that test is lost. With finalizers that never return, the main thread hangs in Python's last collection, with or without Holdfast. No hang came in 128 exits of 4 ranks with other finalizers, or with daemon threads in 12 kinds of call |
 | A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |
 | A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |

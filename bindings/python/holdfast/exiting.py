@@ -15,6 +15,7 @@ from multiprocessing import active_children
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import Any
 
 from .errors import Error
 
@@ -70,6 +71,38 @@ def _jobs_of(process: int | None) -> set[bytes]:
         with contextlib.suppress(OSError):  # The thread has ended.
             names.add(name.read_bytes())
     return {name for name in names if name.startswith(b"holdfast:")}
+
+
+class ExitWatch:
+    """Learns the status of the sys.exit that ends the program. Python 3.12 is the first to tell."""
+
+    _TOOL = 4  # Python gives the lower numbers to debuggers, coverage and profilers.
+
+    def __init__(self) -> None:
+        self.failure: SystemExit | None = None
+
+    def start(self) -> None:
+        monitoring: Any = getattr(sys, "monitoring", None)
+        if monitoring is None:
+            return
+        with contextlib.suppress(
+            ValueError
+        ):  # It has been started, or another tool has the number.
+            monitoring.use_tool_id(self._TOOL, "holdfast")
+            monitoring.register_callback(self._TOOL, monitoring.events.PY_UNWIND, self._on_unwind)
+            monitoring.set_events(self._TOOL, monitoring.events.PY_UNWIND)
+            atexit.register(monitoring.set_events, self._TOOL, 0)
+
+    def _on_unwind(self, _code: object, _offset: int, error: BaseException) -> None:
+        if not isinstance(error, SystemExit) or sys._getframe(1).f_back is not None:
+            return
+        main = threading.main_thread()
+        # An exit function has no caller either, but its status does not count.
+        if error.code and threading.get_ident() == main.ident and main.is_alive():
+            self.failure = SystemExit(error.code)  # The original would keep its frames alive.
+
+
+exit_watch = ExitWatch()
 
 
 class _SignalIgnorer:

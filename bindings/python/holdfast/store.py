@@ -20,7 +20,7 @@ from .arrays import Array, dense, described, read_array, whole_number
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
 from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
-from .exiting import Closer, outlive_handled_signals, working_children, working_threads
+from .exiting import Closer, exit_watch, outlive_handled_signals, working_children, working_threads
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 
 Path = Union[str, bytes, "os.PathLike[str]"]
@@ -49,6 +49,8 @@ class Store:
         # Unlike atexit, these also run in a process that multiprocessing started.
         if self.rank >= 0:
             self._ending = Finalize(None, self._at_exit, exitpriority=0)
+            if "mpi4py.MPI" in sys.modules:  # See _at_exit.
+                exit_watch.start()
         else:
             self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
 
@@ -249,7 +251,7 @@ class Store:
 
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
-        error = sys.exc_info()[1] or getattr(sys, "last_value", None)
+        error = sys.exc_info()[1] or getattr(sys, "last_value", None) or exit_watch.failure
         has_ended_well = error is None or (isinstance(error, SystemExit) and not error.code)
         # Python waits for the children next. Those that are ranks wait for this one to close.
         ranks, workers = working_children() if has_ended_well and self.rank >= 0 else ([], [])
