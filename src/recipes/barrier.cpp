@@ -89,7 +89,7 @@ class Barrier {
     if (is_open() || is_marked) return;
     const auto bits =
         static_cast<uint64_t>(client_.run({Op::kAdd, own, {}, mark_of(self_)}).number);
-    has_added_ = true;
+    if (bits == mark_of(self_)) note_written(own);
     fills_counter_ = true;
     const CrewPtr crew = client_.crew();
     const uint32_t first = self_.value - self_.value % kRanksPerCounter;
@@ -146,8 +146,15 @@ class Barrier {
     }
     const std::optional<uint32_t> lacking = try_to_decide();
     if (!lacking || counters_.size() == 1) return;
-    client_.begin_flight()->start(0, {{Op::kPut, hint_key(), encode_value(*lacking)}});
-    has_hinted_ = true;
+    client_.run({Op::kPut, hint_key(), encode_value(*lacking)});
+    note_written(hint_key());
+  }
+
+  // The rank that decides erases all keys that it finds. One that was made later falls to its
+  // maker.
+  void note_written(std::string key) {
+    attendance_.read();
+    if (is_open()) made_late_ = std::move(key);
   }
 
   // Returns the first counter that still lacks a working rank, if there is one.
@@ -206,14 +213,12 @@ class Barrier {
 
   // Only the attendance stays, for ranks that come late. Nobody waits for the rest to go.
   void clean_up() {
-    const bool came_late = has_added_ && std::ranges::binary_search(attendance_->absent, self_);
     std::vector<Call> erases;
     for (uint32_t counter = 0; has_decided_ && counter < counters_.size(); ++counter) {
       erases.push_back({Op::kErase, counter_key(counter)});
     }
-    if (has_hinted_ || (has_decided_ && counters_.size() > 1))
-      erases.push_back({Op::kErase, hint_key()});
-    if (came_late) erases.push_back({Op::kErase, counter_key(self_.value / kRanksPerCounter)});
+    if (has_decided_ && counters_.size() > 1) erases.push_back({Op::kErase, hint_key()});
+    if (made_late_) erases.push_back({Op::kErase, *made_late_});
     if (!erases.empty()) client_.begin_flight()->start(0, std::move(erases));
   }
 
@@ -225,8 +230,7 @@ class Barrier {
   std::vector<Outcome> counters_;  // As this rank last read them.
   uint64_t losses_ = 0;            // When it arrived. A reset may have emptied its counter since.
   bool fills_counter_ = false;
-  bool has_hinted_ = false;
-  bool has_added_ = false;
+  std::optional<std::string> made_late_;
   bool has_decided_ = false;
 };
 

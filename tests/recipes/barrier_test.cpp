@@ -52,6 +52,26 @@ TEST_F(JobBarrier, ItOpensForASuspendedRankThatAloneStillWaits) {
   EXPECT_EQ(arrive(kLast, std::chrono::seconds(5)), FakeJob::kRanks);
 }
 
+TEST_F(JobBarrier, ItLeavesOneKeyWheneverItOpensInAnothersCall) {
+  constexpr uint32_t kRanks = 22;  // Two counters.
+  for (int nth = 0; nth < 8; ++nth) {
+    job_.table.clear();
+    job_.restore(kRanks);
+    for (uint32_t rank = 0; rank + 1 < kRanks; ++rank) arrive(rank);
+    job_.table.erase(job_.keys_with("awaited").at(0));  // So that the next look writes the hint.
+    int calls = 0;
+    const auto open = [&] {
+      EXPECT_EQ(arrive(kRanks - 1), kRanks);
+      return FakeProcess::Fault::kNone;
+    };
+    FakeProcess poller(job_, Member{{3}});
+    poller.at([&](const Call&) { return calls++ == nth; }, open);
+    barrier(poller, "b", job_.time);
+    open();
+    EXPECT_EQ(job_.keys_with("").size(), 1) << nth;
+  }
+}
+
 TEST_F(JobBarrier, ARestoredJobCountsNoArrivalOfTheOldOne) {
   all_but_the_last_arrive();
   job_.restore();
