@@ -1,43 +1,47 @@
 #include "api/open_stores.h"
 
+#include <pthread.h>
+
 #include <mutex>
 
-#include "api/process_exit.h"
 #include "api/session.h"
 
 namespace holdfast::core {
 namespace {
 
-struct AttachedSessions {
+// Not the list of ranks to hand over at exit. That has no lock, so it can never drop an entry, and
+// would grow with every attach.
+struct OpenedSessions {
   std::mutex mutex;
-  std::vector<std::weak_ptr<Session>> guests;
+  std::vector<std::weak_ptr<Session>> sessions;
 };
 
-// Never destroyed, as an exit handler may attach.
-AttachedSessions& attached_sessions() {
-  static auto* const all = new AttachedSessions;
+// Never destroyed, as an exit handler may attach. A forked child finds it whole and unlocked.
+OpenedSessions& opened_sessions() {
+  static auto* const all = new OpenedSessions;
+  constexpr auto kUnlock = [] { all->mutex.unlock(); };
+  [[maybe_unused]] static const int watches_forks =
+      pthread_atfork([] { all->mutex.lock(); }, kUnlock, kUnlock);
   return *all;
 }
 
 }  // namespace
 
-void note_attached(const std::shared_ptr<Session>& guest) {
-  auto& [mutex, guests] = attached_sessions();
+void note_opened(const std::shared_ptr<Session>& session) {
+  auto& [mutex, sessions] = opened_sessions();
   const std::scoped_lock lock(mutex);
-  std::erase_if(guests, [](const std::weak_ptr<Session>& old) { return old.expired(); });
-  guests.emplace_back(guest);
+  std::erase_if(sessions, [](const std::weak_ptr<Session>& old) { return old.expired(); });
+  sessions.emplace_back(session);
 }
 
 std::vector<OpenStore> open_stores() {
+  auto& [mutex, all] = opened_sessions();
+  std::unique_lock lock(mutex);
+  const std::vector<std::weak_ptr<Session>> sessions = all;
+  lock.unlock();  // The loop may drop a session's last owner.
   std::vector<OpenStore> stores;
-  const auto add = [&](const Session& session) {
-    if (!session.closing()) stores.push_back(session.place());
-  };
-  for_each_session(add);
-  auto& [mutex, guests] = attached_sessions();
-  const std::scoped_lock lock(mutex);
-  for (const std::weak_ptr<Session>& each : guests) {
-    if (const auto guest = each.lock(); guest && !guest->forked()) add(*guest);
+  for (const std::weak_ptr<Session>& each : sessions) {
+    if (const auto open = each.lock(); open && !open->closing()) stores.push_back(open->place());
   }
   return stores;
 }

@@ -9,9 +9,9 @@ namespace holdfast::core {
 
 class Session;
 
-void note_attached(const std::shared_ptr<Session>& guest);
+void note_opened(const std::shared_ptr<Session>& session);
 
-// The stores that this process has opened, and the job's if it is attached to it.
+// The stores that this process has open or attached, also those of the parent that forked it.
 std::vector<OpenStore> open_stores();
 
 }  // namespace holdfast::core

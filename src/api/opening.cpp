@@ -151,6 +151,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   writer->start(session->endpoint());
   session->start_tidying();
   if (plan.series.saves_itself()) session->start_saving(plan, config.log);
+  note_opened(session);
   return session;
 }
 
@@ -161,10 +162,9 @@ std::shared_ptr<Session> attach_session(const holdfast_options& given) {
   auto session = std::make_shared<Session>(
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
       interrupted);
-  if (is_jobs_directory(config.dir, process_environment)) {
-    session->set_place({std::filesystem::absolute(config.dir), session->place().series, true});
-    note_attached(session);
-  }
+  session->set_place({std::filesystem::absolute(config.dir), session->place().series,
+                      is_jobs_directory(config.dir, process_environment)});
+  note_opened(session);
   return session;
 }
 

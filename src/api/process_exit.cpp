@@ -1,5 +1,6 @@
 #include "api/process_exit.h"
 
+#include <absl/functional/function_ref.h>
 #include <cxxabi.h>
 #include <dlfcn.h>
 #include <unwind.h>
@@ -28,6 +29,13 @@ std::atomic<uint32_t> calls_since_open = UINT32_MAX;
 ThreadSlot<const InsideLibrary>& innermost_call() {
   static ThreadSlot<const InsideLibrary> slot;
   return slot;
+}
+
+void for_each_session(absl::FunctionRef<void(Session&)> visit) {
+  for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
+    const std::shared_ptr<Session> session = opened->session.lock();
+    if (session && !session->forked()) visit(*session);
+  }
 }
 
 // A signal handler that exits never returns to the call that it has interrupted.
@@ -102,13 +110,6 @@ bool exits_with_unknown_status() {
 }
 
 }  // namespace
-
-void for_each_session(absl::FunctionRef<void(Session&)> visit) {
-  for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
-    const std::shared_ptr<Session> session = opened->session.lock();
-    if (session && !session->forked()) visit(*session);
-  }
-}
 
 void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   auto* opened = new Opened{session, last_opened};

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 
 #include "api/way_out.h"
@@ -12,9 +10,6 @@ class Session;
 
 // Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
 void hand_over_at_exit(const std::shared_ptr<Session>& session);
-
-// Those that were given to hand_over_at_exit in this process, and still exist.
-void for_each_session(absl::FunctionRef<void(Session&)> visit);
 
 // Says why on stderr, and turns an exit status of 0 into 1.
 void fail_at_exit(const char* message);
