@@ -167,6 +167,18 @@ TEST_F(TopologyFile, RefusesARowThatMayBeAColumnOff) {
   EXPECT_THAT([&] { read("Node,Chassis,Chassis\nName,Slot,ID\nn1,1,c1\n"); }, fails_with("twice"));
 }
 
+TEST_F(TopologyFile, RefusesACommentThatWouldSplitADomain) {
+  for (const char* text :
+       {"host,chassis\nn1,c1\nn2,c1   #2024-05 new PSU\n",
+        "host,chassis\nn1,c1 #4711\nn2,c1 #4712\n", "host,chassis\nn1,left\nn2,left #4711\n",
+        "host,chassis\nn1,left #2nd fan\nn2,left #3rd fan\n"}) {
+    EXPECT_THAT([&] { read(text); }, testing::ThrowsMessage<std::invalid_argument>(
+                                         testing::HasSubstr("begin a comment")))
+        << text;
+  }
+  EXPECT_EQ(read("host,chassis\nn1,\"r1 #2 left\"\n").domain_of("n1"), "r1 #2 left");
+}
+
 TEST_F(TopologyFile, KeepsWholeDomainNames) {
   const Topology commas =
       read("n1,Rack 1\nn2,\"row 2, left\"\nn3,rack#3\nn4,Bob's # x\nn5,Rack #5\n");

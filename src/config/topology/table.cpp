@@ -147,12 +147,27 @@ bool is_spreadsheets_own(const TopologyLine& line) {
   return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);
 }
 
-}  // namespace
+// "Rack #5" is a name. But "c1 #2024 new fan" may end in a comment, and would then split c1.
+void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& rows) {
+  std::set<std::string> domains;
+  for (const TopologyRow& row : rows) domains.insert(lower_case(row.domain));
+  for (const TopologyRow& row : rows) {
+    const std::string_view domain = row.domain;
+    const size_t mark = std::min(domain.find(" #"), domain.find("\t#"));
+    if (mark == domain.npos) continue;
+    const std::string_view stem = trim_blanks(domain.substr(0, mark));
+    const bool is_name = !is_numbered(stem) && !domains.contains(lower_case(stem)) &&
+                         domain.find_first_not_of("0123456789", mark + 2) == domain.npos;
+    const auto line = std::ranges::lower_bound(lines, row.line, {}, &TopologyLine::number);
+    if (is_name || line->text.find('"' + row.domain + '"') != std::string::npos) continue;
+    line->refuse(
+        "has a # that may be part of its domain, or begin a comment; quote the domain, or put a "
+        "blank after the #");
+  }
+}
 
-TopologyRows table_rows(std::vector<TopologyLine> lines) {
-  std::erase_if(lines, is_spreadsheets_own);
-  if (lines.empty()) return {};
-  const auto top = std::span(lines).first(std::min(lines.size(), kMaxTitleLines + 1));
+TopologyRows rows_of_table(std::span<const TopologyLine> lines) {
+  const auto top = lines.first(std::min(lines.size(), kMaxTitleLines + 1));
   if (std::ranges::none_of(top, [](const auto& line) { return Header::of(line).has_value(); })) {
     return rows_without_header(lines);
   }
@@ -166,6 +181,16 @@ TopologyRows table_rows(std::vector<TopologyLine> lines) {
       rows.push_back(row_of(line, columns->entry_of(line)));
     }
   }
+  return rows;
+}
+
+}  // namespace
+
+TopologyRows table_rows(std::vector<TopologyLine> lines) {
+  std::erase_if(lines, is_spreadsheets_own);
+  if (lines.empty()) return {};
+  TopologyRows rows = rows_of_table(lines);
+  refuse_comments(lines, rows);
   return rows;
 }
 
