@@ -122,20 +122,27 @@ std::function<bool()> interrupted_of(const holdfast_options& options) {
   return [options] { return options.interrupted(options.context) != 0; };
 }
 
-bool is_elsewhere(const OpenStore& other, const std::string& dir) {
+// However they are spelt. Neither need exist yet.
+bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other) {
   std::error_code ignored;
-  return other.dir != dir && !std::filesystem::equivalent(other.dir, dir, ignored);
+  const auto plain = [&](const std::filesystem::path& path) {
+    return (absolute(path, ignored) / "").lexically_normal();
+  };
+  return one.empty() == other.empty() &&
+         (plain(one) == plain(other) || equivalent(one, other, ignored));
+}
+
+bool is_elsewhere(const OpenStore& other, const std::string& dir) {
+  return !is_same_place(other.dir, dir);
 }
 
 // Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
 void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
                          const std::string& jobs_series) {
   const auto is_jobs = [&](const std::string& path) {
-    std::error_code ignored;
-    const std::filesystem::path full = std::filesystem::absolute(path, ignored);
-    return !path.empty() &&
-           (path == sources.variable(kLaunchResumeVariable).text ||
-            full == sources.variable(kLaunchSeriesVariable).text || full == jobs_series);
+    return !path.empty() && (is_same_place(path, sources.variable(kLaunchResumeVariable).text) ||
+                             is_same_place(path, sources.variable(kLaunchSeriesVariable).text) ||
+                             is_same_place(path, jobs_series));
   };
   read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
   if (read.leaves_series_to_job) {
@@ -167,7 +174,8 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
   }
   read.itself = {dir, read.series.saves_itself() ? read.series.directory : "", is_jobs};
   for (const OpenStore& other : others) {
-    if (other.series.empty() || other.series != read.itself.series || !is_elsewhere(other, dir))
+    if (other.series.empty() || !is_same_place(other.series, read.itself.series) ||
+        !is_elsewhere(other, dir))
       continue;
     throw std::invalid_argument(
         fmt::format("the store in {:?} is open and saves in {:?} already; give each store its own "
