@@ -25,7 +25,8 @@ Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                 congestion,
                 repair_,
                 [this] { return memory_bytes(); },
-                [this] { return freeing_bytes(); }} {
+                [this] { return freeing_bytes(); },
+                [this] { return largest_value(); }} {
   add_listed();
 }
 
@@ -157,6 +158,12 @@ uint64_t Ranges::memory_bytes() const {
 uint64_t Ranges::freeing_bytes() const {
   uint64_t bytes = 0;
   for (const auto& range : ranges_) bytes += range->freeing_bytes();
+  return bytes;
+}
+
+uint64_t Ranges::largest_value() const {
+  uint64_t bytes = 0;
+  for (const auto& range : ranges_) bytes = std::max(bytes, range->replica().largest_value());
   return bytes;
 }
 

@@ -41,6 +41,7 @@ class Ranges {
   [[nodiscard]] Range* find(RangeId id) const;
   [[nodiscard]] Range* find_current(Term term) const;
   [[nodiscard]] uint64_t freeing_bytes() const;
+  [[nodiscard]] uint64_t largest_value() const;
   Range& add(RangeId id);
   void add_listed();
 

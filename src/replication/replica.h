@@ -67,8 +67,10 @@ class Replica {
   [[nodiscard]] size_t memory_bytes() const { return table.memory_bytes() + tail_growth_; }
   // How much of that the tail's erases and shorter values will free.
   [[nodiscard]] size_t freeing_bytes() const { return tail_shrinkage_; }
+  [[nodiscard]] size_t largest_value() const { return largest_value_; }  // That was ever appended.
 
   void append(Entry&& entry) {
+    largest_value_ = std::max(largest_value_, entry.value.size());
     tail_growth_ += growth_of(entry);
     tail_shrinkage_ += shrinkage_of(entry);
     tail_.push_back(std::move(entry));
@@ -112,6 +114,7 @@ class Replica {
 
   Sequence committed_ = 0;
   std::deque<Entry> tail_;
+  size_t largest_value_ = 0;
   size_t tail_growth_ = 0;
   size_t tail_shrinkage_ = 0;
 };

@@ -65,6 +65,7 @@ struct Services {
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
   std::function<uint64_t()> freeing_bytes = [] { return 0; };  // As in Replica.
+  std::function<uint64_t()> largest_value = [] { return 0; };  // Likewise.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
 
@@ -83,8 +84,9 @@ struct Services {
       limit = std::min(limit, capacity / context.layout().size() * ranges_kept);
     }
     // A full store has overshot the limit a little, and its keys may now fall differently. So a
-    // restore may also use the part of the budget that is kept for repair.
-    if (context.view->restoring()) limit += limit / 4;
+    // restore may also use the part of the budget that is kept for repair. With large values the
+    // overshoot is more: each range's primary may give the same room to one of them.
+    if (context.view->restoring()) limit += std::max(limit / 4, ranges_kept * largest_value());
     return {limit - std::min(limit, used),
             limit - std::min(limit, used - std::min(used, freeing_bytes()))};
   }
