@@ -37,6 +37,17 @@ bool is_gathering(const core::Directory& files) {
   return meeting && meeting->failure.empty() && (!record || record->finished);
 }
 
+// So that the next job of a script finds that snapshot. A job in which other ranks still work saves
+// later, and one of them may be the caller.
+void await_last_snapshot(core::Endpoint& job) {
+  const auto is_done = [](const core::RankState& rank) { return rank.finished || rank.is_down(); };
+  for (const auto all_close_by = Clock::now() + kTimeToAgree;; std::this_thread::sleep_for(100ms)) {
+    const auto view = core::decode_value<core::ViewImage>(job.run({.op = core::Op::kView}).value);
+    if (!view || view->closing || !view->plan.series.saves_itself()) return;
+    if (Clock::now() > all_close_by && !std::ranges::all_of(view->ranks, is_done)) return;
+  }
+}
+
 // The note reaches the ranks that share the directory, even without a council. The view reaches
 // all. Only one job is stopped, though a script may start the next at once.
 int stop_servers(const std::string& dir) {
@@ -63,7 +74,9 @@ int stop_servers(const std::string& dir) {
     if (!record || record->secret != stopped->secret) continue;  // It may have reached the next.
     job->run({.op = core::Op::kStop});
     const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
-    if (view && (view->servers_stop || view->closing)) return 0;
+    if (!view || (!view->servers_stop && !view->closing)) continue;
+    await_last_snapshot(*job);
+    return 0;
   }
   throw std::runtime_error(
       "the job did not confirm the stop, so only ranks that have opened the store and share this "
@@ -181,7 +194,7 @@ int serve(const Arguments& arguments) {
 
 void declare(CLI::App& app, Arguments& given) {
   app.add_option("--dir", given.dir, "The job's directory")->envname("HOLDFAST_DIR");
-  app.add_flag("--stop", given.stop, "Tell all such ranks of the running job to close, and return");
+  app.add_flag("--stop", given.stop, "Tell all such ranks of the running job to close");
   app.footer(
       "Rank and size come from the launcher, as for any rank. On SIGTERM or SIGINT it closes if\n"
       "all ranks do, and otherwise hands its copies over and leaves.");

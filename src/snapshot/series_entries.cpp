@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "snapshot/save.h"
 
@@ -13,6 +14,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kSeriesPrefix = "snapshot-";
+// A saver touches its partial directory every second.
+constexpr std::chrono::seconds kTimeToShowLife{3};
+
+// Whether a last snapshot has been begun since the newest whole one.
+bool has_open_last_save(const fs::path& directory) {
+  for (const SeriesEntry& entry : list_series(directory)) {
+    if (!entry.is_partial) break;
+    if (entry.origin && entry.origin->sealed_in != 0) return true;
+  }
+  return false;
+}
 
 // An earlier run may finish a save just after a later one has claimed the series. One that has
 // been given another number was put there on purpose.
@@ -75,6 +87,17 @@ std::string activity_in(const fs::path& directory) {
     }
   }
   return activity;
+}
+
+void refuse_if_being_closed(const fs::path& directory) {
+  if (!has_open_last_save(directory)) return;
+  const std::string before = activity_in(directory);
+  std::this_thread::sleep_for(kTimeToShowLife);
+  if (!has_open_last_save(directory) || activity_in(directory) == before) return;
+  throw SnapshotError(
+      fmt::format("another job is still writing its last snapshot in {}; start this one when that "
+                  "has ended",
+                  quoted_path(directory)));
 }
 
 // The numbers tell a later run from an old job that happened to have the same ID.

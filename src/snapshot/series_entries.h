@@ -26,6 +26,10 @@ std::vector<SeriesEntry> list_series(const std::filesystem::path& directory);
 // Changes whenever a saver touches the series. It reports no failure.
 std::string activity_in(const std::filesystem::path& directory);
 
+// Throws SnapshotError if a job is writing its last snapshot there, which a job that resumed now
+// would lack. It takes seconds to tell that from what a killed saver has left.
+void refuse_if_being_closed(const std::filesystem::path& directory);
+
 // Whether `other` was made by a later run of the batch job, after `lineage` was launched.
 bool supersedes(const SeriesEntry& other, const Lineage& lineage);
 
