@@ -8,7 +8,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Memory | Freeing an overwritten table returned 170 of its 420 MB |
-| Snapshots | A `holdfast snapshot` that two periodic saves overtake is pruned, and blames its path. Restarts that come faster than a save takes may prevent all saves |
+| Snapshots | Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A suspended rank's checks of waits always take its first hop, which may deliver nothing. A writer that is a follower leaves a chain of two, so a cut between those cannot be avoided |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended |

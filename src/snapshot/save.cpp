@@ -98,6 +98,8 @@ SaveHooks touching(const fs::path& staging, SaveHooks hooks) {
   return hooks;
 }
 
+}  // namespace
+
 SnapshotSummary summary_of(const fs::path& target, const SnapshotManifest& manifest) {
   SnapshotSummary summary{target};
   for (const SnapshotPart& part : manifest.parts) {
@@ -106,8 +108,6 @@ SnapshotSummary summary_of(const fs::path& target, const SnapshotManifest& manif
   }
   return summary;
 }
-
-}  // namespace
 
 ViewImage view_to_save(Endpoint& endpoint, Duration patience) {
   for (Retrier retrier(patience);; std::this_thread::sleep_for(retrier.rest())) {

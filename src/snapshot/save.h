@@ -19,6 +19,8 @@ struct SnapshotSummary {
   uint64_t bytes = 0;  // Of the files.
 };
 
+SnapshotSummary summary_of(const std::filesystem::path& target, const SnapshotManifest& manifest);
+
 // For a caller that follows a save. The functions are optional.
 struct SaveHooks {
   std::function<void()> on_step;  // Runs at least every few seconds. Throwing ends the save.

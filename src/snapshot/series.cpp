@@ -60,7 +60,14 @@ std::optional<bool> wholeness_of(const SeriesEntry& entry) {
   }
 }
 
-// A snapshot that cannot be read neither counts nor goes. A broken one does not count.
+bool is_among_paths(const fs::path& path, const std::vector<fs::path>& others) {
+  std::error_code ignored;
+  return std::ranges::any_of(
+      others, [&](const fs::path& other) { return equivalent(path, other, ignored); });
+}
+
+// A snapshot that cannot be read neither counts nor goes, nor does the target of a link that is
+// kept. A broken one does not count.
 void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
   const std::vector<SeriesEntry> entries = list_series(series.directory);
   const auto is_later = [&](const SeriesEntry& entry) { return supersedes(entry, lineage); };
@@ -69,7 +76,7 @@ void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_sav
         fmt::format("batch job {} has been requeued, and its later run has taken over {}",
                     lineage.batch_job.id, quoted_path(series.directory)));
   }
-  uint32_t kept = 0;
+  std::vector<fs::path> kept;
   uint32_t own_kept = 0;
   for (const SeriesEntry& entry : entries) {
     if (entry.is_partial) {
@@ -81,11 +88,11 @@ void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_sav
     }
     if (!is_own(entry, lineage) && !includes(lineage.ancestors, identity_of(entry))) continue;
     const std::optional<bool> is_whole = wholeness_of(entry);
-    if (!is_whole) continue;
-    if (kept >= series.keep) {
+    if (!is_whole || is_among_paths(entry.path, kept)) continue;
+    if (kept.size() >= series.keep) {
       discard_snapshot(entry.path);
     } else if (*is_whole) {
-      ++kept;
+      kept.push_back(entry.path);
       own_kept += is_own(entry, lineage) ? 1 : 0;
     }
   }
@@ -117,6 +124,16 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
       // Another saver has drawn the same number.
       if (tries < kMostNumbersTried && exists(target, error)) continue;
       throw;
+    } catch (const std::runtime_error&) {
+      // Later saves may have overtaken this one, and removed it. They have all that it would have.
+      const auto is_later = [&](const SeriesEntry& entry) {
+        return !entry.is_partial && entry.number > number && is_own(entry, lineage) &&
+               wholeness_of(entry) == true;
+      };
+      const std::vector<SeriesEntry> entries = list_series(series.directory);
+      const auto later = std::ranges::find_if(entries, is_later);
+      if (later == entries.end()) throw;
+      return summary_of(later->path, read_manifest(later->path));
     }
     try {
       prune(series, lineage, hooks.is_jobs_saver);
