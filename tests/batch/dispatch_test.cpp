@@ -254,13 +254,15 @@ TEST(FirstRoster, RefusesShapesThatCannotWork) {
 
 TEST(SlurmOutput, GivesTimesNodesAndTheReasonForAnEnd) {
   const JobStatus running =
-      parse_status("squeue: warning\n2|RUNNING|None|1-02:03:04|UNLIMITED|n[1,3]\n").value();
+      parse_status("squeue: warning\n2|RUNNING|None|1-02:03:04|UNLIMITED|n[1,3]|17\n").value();
   EXPECT_EQ(running.requeues, 2);
+  EXPECT_EQ(running.submitted, "17");
   EXPECT_EQ(running.time_left, 26h + 3min + 4s);
   EXPECT_EQ(running.time_limit, std::nullopt);
   EXPECT_THAT(running.nodes, ElementsAre("n1", "n3"));
-  EXPECT_TRUE(parse_status("0|COMPLETING|JobLaunchFailure|5:00|6:00|n1").value().has_lost_script());
-  EXPECT_FALSE(parse_status("0|COMPLETING|TimeLimit|INVALID|6:00|n1").value().has_lost_script());
+  EXPECT_TRUE(
+      parse_status("0|COMPLETING|JobLaunchFailure|5:00|6:00|n1|17").value().has_lost_script());
+  EXPECT_FALSE(parse_status("0|COMPLETING|TimeLimit|INVALID|6:00|n1|17").value().has_lost_script());
 }
 
 }  // namespace

@@ -18,11 +18,20 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStageExtension = ".stage";
 
-std::vector<Stage> read_stages(const fs::path& folder) {
+// A job's first run removes those of an earlier job with the same ID, as from another cluster.
+std::vector<Stage> read_stages(const fs::path& folder, const core::BatchJob& job,
+                               const std::string& submitted) {
   std::vector<Stage> stages;
   for (const fs::path& path : fs::directory_iterator(folder)) {
     if (path.extension() != kStageExtension) continue;
-    if (auto stage = core::decode<Stage>(read_file(path))) stages.push_back(*std::move(stage));
+    std::optional<Stage> stage = core::decode<Stage>(read_file(path));
+    if (!stage) continue;
+    const bool is_known = !submitted.empty() && !stage->submitted.empty();
+    if (job.run == 1 && is_known && stage->submitted != submitted) {
+      remove(path);
+    } else {
+      stages.push_back(*std::move(stage));
+    }
   }
   std::ranges::sort(stages, {}, &Stage::file);
   return stages;
@@ -56,6 +65,12 @@ bool began_before(const RunPlaces& run, const core::SeriesEntry& snapshot) {
          equivalent(snapshot.path.parent_path(), run.series, ignored);
 }
 
+bool precedes_first_run(const core::SeriesEntry& snapshot, const RunPlaces& run) {
+  std::error_code ignored;
+  return run.run == 1 && snapshot.number <= run.newest_before &&
+         equivalent(snapshot.path.parent_path(), run.series, ignored);
+}
+
 uint64_t newest_whole_number(const fs::path& series) {
   const std::vector<core::SeriesEntry> entries = core::list_series(series);
   const auto newest = std::ranges::find(entries, false, &core::SeriesEntry::is_partial);
@@ -64,11 +79,11 @@ uint64_t newest_whole_number(const fs::path& series) {
 
 }  // namespace
 
-EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invocation& invocation,
-                         const Places& places)
+EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::string& submitted,
+                         const Invocation& invocation, const Places& places)
     : folder_(folder),
       job_(std::move(job)),
-      stages_(read_stages(folder)),
+      stages_(read_stages(folder, job_, submitted)),
       index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
   if (index_ == stages_.size()) {
     if (job_.run > 1) rule_out_doubt(invocation, places.restore);
@@ -81,6 +96,7 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const Invoc
   }
   Stage& stage = stages_[index_];
   stage.last_run = job_.run;
+  stage.submitted = submitted;
   stage.has_ended = false;
   const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
   stage.runs.insert(stage.runs.begin(),
@@ -162,6 +178,7 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::pat
     if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
     // The list of stages may have found no room either, or may have been removed.
     return entry.origin->lineage.batch_job.id == job_.id &&
+           !precedes_first_run(entry, own().runs.back()) &&
            std::ranges::none_of(stages_, [&](const Stage& stage) {
              return std::ranges::any_of(
                  stage.runs, [&](const RunPlaces& run) { return began_before(run, entry); });

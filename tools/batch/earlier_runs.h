@@ -23,8 +23,8 @@ class EarlierRuns {
 
   // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
   // has a snapshot.
-  EarlierRuns(const std::filesystem::path& folder, core::BatchJob job, const Invocation& invocation,
-              const Places& places);
+  EarlierRuns(const std::filesystem::path& folder, core::BatchJob job, const std::string& submitted,
+              const Invocation& invocation, const Places& places);
 
   [[nodiscard]] const std::string& notes() const { return own().runs.front().notes; }
   void note_success();

@@ -131,9 +131,10 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
   const std::string restore = restore_by_user();
-  const EarlierRuns& runs = made.runs.emplace(
-      made.lasting, job, invocation_of(orders, is_default ? "" : series.directory),
-      EarlierRuns::Places{series.directory, restore, made.path});
+  const EarlierRuns& runs =
+      made.runs.emplace(made.lasting, job, orders.submitted,
+                        invocation_of(orders, is_default ? "" : series.directory),
+                        EarlierRuns::Places{series.directory, restore, made.path});
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},

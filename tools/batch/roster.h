@@ -23,6 +23,7 @@ struct Orders {
 
   std::string job;  // As squeue wants it.
   uint32_t restart_count = 0;
+  std::string submitted;  // As in JobStatus. Empty if Slurm did not answer.
   std::string batch_node;
   bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.
   std::string series;                     // Where to save a store that knows of no such place.
@@ -33,7 +34,7 @@ struct Orders {
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
-                  restart_count, batch_node, batch_node_manages_steps, series, store_job,
+                  restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period)
 };
 
@@ -75,11 +76,12 @@ struct Roster {
   bool needs_nodes = false;           // A member or a dead store cannot go on without a requeue.
   std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
-  std::vector<std::string> evicted;  // Nodes that must end their ranks, as a spare has them now.
+  std::vector<std::string> evicted;   // Nodes that must end their ranks, as a spare has them now.
+  std::vector<std::string> reserves;  // Of those, the ones that were only silent.
   std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
   bool has_stranded_ranks = false;  // See DeadStoreWatch.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
-                  evicted, awaited, has_stranded_ranks)
+                  evicted, reserves, awaited, has_stranded_ranks)
 
   [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }
   [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }

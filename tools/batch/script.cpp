@@ -30,6 +30,7 @@ constexpr size_t kFilesRelayedPerTick = 100;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
+constexpr uint32_t kMostWarnedSteps = 3;
 constexpr core::Duration kKillWait = 30s;  // Slurm's own default.
 constexpr const char* kStartsItsOwnTasks =
     "`holdfast launch` starts its own tasks; call it once from the batch script, not by srun";
@@ -70,7 +71,10 @@ class Script {
     orders_.job = id;
     if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
     const std::optional<JobStatus> status = ask_status(orders_.job);
-    if (status) correct_restart_count(*status);
+    if (status) {
+      correct_restart_count(*status);
+      orders_.submitted = status->submitted;
+    }
     read_allocation();
     prepare_directory(id);
     leave_out_lost_nodes();
@@ -265,7 +269,8 @@ class Script {
     std::vector<std::pair<std::string, uint32_t>> heard = nodes_;
     size_t count = 0;
     for (const auto deadline = Clock::now() + kStepPatience;
-         !srun_->exit_code() && Clock::now() < deadline; std::this_thread::sleep_for(kScriptTick)) {
+         !srun_->exit_code() && Clock::now() < deadline && !has_warned_task(srun_->output());
+         std::this_thread::sleep_for(kScriptTick)) {
       for (; count < heard.size(); ++count) {
         const std::optional<NodeReport> report = board_->report_of(heard[count].first);
         if (!report) break;
@@ -275,6 +280,7 @@ class Script {
       if (count == heard.size()) return first_roster(heard, orders_.spares, orders_.members);
     }
     board_->post(Roster{.exit_code = 1});
+    if (has_warned_task(srun_->output()) && ++warned_steps_ < kMostWarnedSteps) return std::nullopt;
     std::vector<std::string> unheard;
     for (const auto& node : nodes_) {
       if (!board_->report_of(node.first)) unheard.push_back(node.first);
@@ -369,6 +375,7 @@ class Script {
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;
+  uint32_t warned_steps_ = 0;
   std::string step_;  // As scancel wants it.
   std::optional<Errand> end_query_;
   std::optional<Clock::time_point> kill_at_;  // Set once it has been interrupted.

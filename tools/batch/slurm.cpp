@@ -79,18 +79,21 @@ Launch slurm_command(std::vector<std::string> words) {
 }
 
 Launch status_query(const std::string& job) {
-  return slurm_command(
+  Launch launch = slurm_command(
       {"squeue", "--noheader", "--all", "--states=all", "--jobs=" + job,
-       "--Format=RestartCnt:0|,State:0|,Reason:0|,TimeLeft:0|,TimeLimit:0|,NodeList:0"});
+       "--Format=RestartCnt:0|,State:0|,Reason:0|,TimeLeft:0|,TimeLimit:0|,NodeList:0|,"
+       "SubmitTime:0"});
+  launch.environment["SLURM_TIME_FORMAT"] = "%s";  // The same in every time zone.
+  return launch;
 }
 
 std::optional<JobStatus> parse_status(std::string_view output) {
   for (const auto line : absl::StrSplit(std::string(output), '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, '|');
     uint32_t requeues = 0;
-    if (fields.size() != 6 || !absl::SimpleAtoi(fields[0], &requeues)) continue;
-    JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4]),
-                     {},        requeues};
+    if (fields.size() != 7 || !absl::SimpleAtoi(fields[0], &requeues)) continue;
+    JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4]), {},
+                     requeues,  fields[6]};
     if (status.state == "RUNNING") status.nodes = core::expand_hosts(fields[5]);
     return status;
   }
@@ -120,6 +123,11 @@ std::string partition_topology(const std::string& partition) {
     if (word.starts_with(kField)) return show("topology", word.substr(kField.size()));
   }
   return {};
+}
+
+bool has_warned_task(std::string_view srun_output) {
+  return srun_output.find(": Terminated") != std::string_view::npos ||
+         srun_output.find(": User defined signal") != std::string_view::npos;
 }
 
 std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output) {

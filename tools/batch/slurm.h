@@ -35,6 +35,7 @@ struct JobStatus {
   std::optional<core::Duration> time_limit;
   std::vector<std::string> nodes;  // Those that Slurm has not taken out.
   uint32_t requeues = 0;
+  std::string submitted;  // The time, which a requeue renews.
 
   // Whether Slurm is ending the job because its script was killed, as it is when the batch node is
   // set down. A job that is cancelled, preempted or out of time has other reasons.
@@ -61,6 +62,8 @@ void correct_restart_count(const JobStatus& status);
 // What `scontrol show topology` prints for the partition's own topology; empty if it has none.
 std::string partition_topology(const std::string& partition);
 
+// Whether a task, by the messages of srun, died of a warning signal before it could block that.
+bool has_warned_task(std::string_view srun_output);
 // The nodes on which srun, by its messages, could not start its tasks.
 std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output);
 

@@ -36,7 +36,8 @@ struct Stage {
   Invocation invocation;
   bool has_ended = false;       // It succeeded, or the script went on to another.
   std::vector<RunPlaces> runs;  // Latest first.
-  HOLDFAST_FIELDS(file, last_run, invocation, has_ended, runs)
+  std::string submitted;        // When Slurm queued its last run, if that is known.
+  HOLDFAST_FIELDS(file, last_run, invocation, has_ended, runs, submitted)
 };
 
 // The index of the stage that a launch in `run` carries on. Nothing if it begins a new one.
