@@ -51,12 +51,11 @@ class Respawner {
   bool restarts(const tools::Exit& exit) {
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
     if (exit.ok() || !notes_.may_restart(exit.rank.value) || !budgets_[exit.rank].spend(code)) {
+      ended_.insert_or_assign(exit.rank, exit);
       return false;
     }
     tools::say("holdfast: {}; restarting it\n", to_text(exit));
-    notes_.note_restarting(exit.rank.value);
-    restarted_for_.insert_or_assign(exit.rank, exit);
-    job_.restart(exit.rank);
+    restart(exit);
     return true;
   }
 
@@ -75,11 +74,19 @@ class Respawner {
   }
 
   void end_stranded(uint32_t size) {
-    if (budgets_.empty() || !dead_store_.review(job_.directory(), size)) return;
+    if (budgets_.empty()) return;
+    tools::DeadStoreWatch::Ranks ranks{size};
+    for (const auto& [rank, exit] : ended_) ranks.ended.insert(rank.value);
+    if (!dead_store_.review(job_.directory(), ranks)) return;
     tools::say("holdfast: {}\n", tools::DeadStoreWatch::kNews);
     for (const auto& [rank, budget] : budgets_) {
       if (notes_.is_stranded(rank.value)) job_.signal(rank, SIGKILL);
     }
+    std::erase_if(ended_, [&](const auto& entry) {
+      if (!notes_.is_stranded(entry.first.value)) return false;
+      restart(entry.second);
+      return true;
+    });
   }
 
   // A latecomer has done none of its work, so the failure that it was restarted for stands.
@@ -91,12 +98,19 @@ class Respawner {
   }
 
  private:
+  void restart(const tools::Exit& exit) {
+    notes_.note_restarting(exit.rank.value);
+    restarted_for_.insert_or_assign(exit.rank, exit);
+    job_.restart(exit.rank);
+  }
+
   tools::Job& job_;
   tools::JobNotes notes_;
   tools::DeadStoreWatch dead_store_;
   std::map<core::Rank, tools::RespawnBudget> budgets_;
   std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
   std::map<core::Rank, tools::Exit> latecomers_;
+  std::map<core::Rank, tools::Exit> ended_;  // Those that were not restarted.
 };
 
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.

@@ -1,9 +1,11 @@
-# A warning SIGTERM to the job's steps fails a `launch` whose tasks are just starting
+# A warning SIGTERM to the job's steps failed a `launch` whose tasks were just starting
 
-Rank: 3. Status: open. Tests: `cases.operator.warning_to_starting_step_ends_its_tasks`.
+Rank: 3. Status: fixed. Tests: `cases.operator.warning_to_starting_step_ends_its_tasks`, `cases.operator.warning_kills_task_before_it_runs`.
 
 **Found by** a model that tried to break the fix of bug 468.
 
-**Cause.** A task takes SIGTERM for the job's end until it has read a roster, and a moment earlier has not blocked it. Its node then counts as lost, or the step fails.
+**Cause.** A task took SIGTERM for the job's end until it had read a roster, and a moment earlier had not blocked it. Its node then counted as lost, or the step failed.
 
-No fix was tried. The store has not opened yet, so no data is lost. A rank that starts a moment later dies of that signal too, until its program has a handler.
+**Fix.** A task judges the signal once it has a roster, like any other. If `srun` says that a task died of SIGTERM, SIGUSR1 or SIGUSR2 before all had reported, the script starts the step again, up to twice.
+
+**Cost.** Ranks that start after a signal do not get it. If the job is cancelled at that moment, they run until Slurm kills them.

@@ -112,6 +112,19 @@ class Dispatcher {
     }
   }
 
+  // A replaced node that has come back is a last spare for a store that cannot serve without one.
+  void recall_reserve() {
+    const StoreNews& store = evidence_.store;
+    if (has_spare_to_come() || !store.is_running || !store.is_unreachable) return;
+    const auto node = std::ranges::find_if(roster_.reserves, [&](const std::string& each) {
+      return health_of(each) == NodeHealth::kAnswering;
+    });
+    if (node == roster_.reserves.end()) return;
+    roster_.spares.push_back(*node);
+    std::erase(roster_.evicted, *node);
+    roster_.reserves.erase(node);
+  }
+
   void review_slot(size_t index) {
     Slot& slot = roster_.slots[index];
     const bool was_lost = std::exchange(slot.is_lost, has_lost_node(slot));
@@ -124,6 +137,7 @@ class Dispatcher {
       if (roster_.members.empty() && is_done(slot, rank)) done.push_back(rank);
     }
     if (done.size() == slot.ranks) return;
+    recall_reserve();
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;
     });
@@ -147,6 +161,7 @@ class Dispatcher {
     if (!evidence_.store.is_running ||
         (evidence_.store.has_all_data && count_in(evidence_.store.silent, slot) > 0)) {
       roster_.evicted.push_back(slot.node);
+      if (health_of(slot.node) != NodeHealth::kGone) roster_.reserves.push_back(slot.node);
     }
     slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);

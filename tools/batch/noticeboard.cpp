@@ -69,10 +69,17 @@ fs::file_time_type Noticeboard::roster_touched() const {
 }
 
 // The name says it all, so one listing gives every code.
+fs::path Noticeboard::exit_path(Ending ending, uint32_t exit_code) const {
+  return path_ / fmt::format("exits/{}.{}.{}.{}", ending.is_member ? "member" : "rank",
+                             ending.number, ending.run, exit_code);
+}
+
 void Noticeboard::post(Ending ending, uint32_t exit_code) const {
-  write_file(path_ / fmt::format("exits/{}.{}.{}.{}", ending.is_member ? "member" : "rank",
-                                 ending.number, ending.run, exit_code),
-             "");
+  write_file(exit_path(ending, exit_code), "");
+}
+
+void Noticeboard::withdraw(Ending ending, uint32_t exit_code) const {
+  fs::remove(exit_path(ending, exit_code));
 }
 
 std::map<Ending, uint32_t> Noticeboard::exit_codes() const {

@@ -36,6 +36,7 @@ class Noticeboard {
     replace("nodes/" + node, core::encode(report));
   }
   void post(Ending ending, uint32_t exit_code) const;
+  void withdraw(Ending ending, uint32_t exit_code) const;
 
   // True for one caller. The supervisor of an earlier term stands down when it sees that.
   [[nodiscard]] bool claim_term(uint32_t term) const { return raise(flag_of(term)); }
@@ -53,6 +54,7 @@ class Noticeboard {
   void announce(std::string_view text) const;
 
  private:
+  [[nodiscard]] std::filesystem::path exit_path(Ending ending, uint32_t exit_code) const;
   static std::string flag_of(uint32_t term) { return "term." + std::to_string(term); }
   template <class Item>
   [[nodiscard]] std::optional<Item> read(const std::string& name) const {

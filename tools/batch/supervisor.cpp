@@ -54,6 +54,21 @@ std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
   return ranks;
 }
 
+DeadStoreWatch::Ranks ranks_to_watch(const Roster& roster, const Evidence& evidence) {
+  DeadStoreWatch::Ranks ranks{roster.size()};
+  for (const Slot& slot : roster.slots) {
+    for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+      if (evidence.nodes.at(slot.node) == NodeHealth::kGone) {
+        ranks.gone.insert(rank);
+      } else if (std::ranges::count(slot.done, rank) > 0 ||
+                 evidence.exit_codes.contains({false, rank, slot.moves})) {
+        ranks.ended.insert(rank);
+      }
+    }
+  }
+  return ranks;
+}
+
 // The processes that are replaced. A dead store has no view to name them, so only their ranks
 // count.
 std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Roster& roster,
@@ -190,6 +205,7 @@ Evidence Supervisor::gather() {
   bool is_news = evidence.store.is_unreachable;
   if (evidence.store.is_running && !evidence.store.is_unreachable) confirm_silence();
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
+  for (const std::string& node : roster_.reserves) evidence.nodes[node] = examine(node);
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
@@ -264,15 +280,26 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
                             "--ntasks-per-node=1", "--nodelist=" + own_slurm_node(), "true"}));
 }
 
-void Supervisor::look_for_stranded_ranks(const StoreNews& store) {
-  const bool may_be_dead = store.is_unreachable || (store.is_running && !store.has_all_data);
-  if (may_be_dead && (orders_.respawns || orders_.members > 0) &&
-      dead_store_.review(board_.job_directory(), roster_.size())) {
-    board_.announce(DeadStoreWatch::kNews);
-    roster_.has_stranded_ranks = true;
-  } else if (store.launch != roster_.launch) {
-    roster_.has_stranded_ranks = false;
+void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
+  const bool may_resume = evidence.store.launch != 0 && (orders_.respawns || orders_.members > 0);
+  if (!may_resume ||
+      !dead_store_.review(board_.job_directory(), ranks_to_watch(roster_, evidence))) {
+    if (evidence.store.launch != roster_.launch) roster_.has_stranded_ranks = false;
+    return;
   }
+  board_.announce(DeadStoreWatch::kNews);
+  roster_.has_stranded_ranks = true;
+  // The work of those that had ended has gone with the store.
+  const JobNotes notes(board_.job_directory());
+  for (Slot& slot : roster_.slots) {
+    std::erase_if(slot.done, [&](uint32_t rank) { return notes.is_stranded(rank); });
+  }
+  std::erase_if(evidence.exit_codes, [&](const auto& entry) {
+    const auto& [ending, code] = entry;
+    if (ending.is_member || !notes.is_stranded(ending.number)) return false;
+    board_.withdraw(ending, code);
+    return true;
+  });
 }
 
 bool Supervisor::run_round() {
@@ -288,7 +315,7 @@ bool Supervisor::run_round() {
   // First, as these need nothing from the job's directory.
   follow_slurm();
   saves_.follow(is_store_sound_);
-  const Evidence evidence = gather();
+  Evidence evidence = gather();
   is_between_stores_ = evidence.store.has_finished;
   if (is_between_stores_ && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
@@ -297,7 +324,7 @@ bool Supervisor::run_round() {
     board_.post(roster_);
     return false;
   }
-  look_for_stranded_ranks(evidence.store);
+  look_for_stranded_ranks(evidence);
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   const std::vector<std::string> lines = dispatch(roster_, evidence);

@@ -41,7 +41,7 @@ class Supervisor {
   void confirm_silence();
   void on_status(const std::string& output);
   void stand_in_for_script(const Evidence& evidence);
-  void look_for_stranded_ranks(const StoreNews& store);
+  void look_for_stranded_ranks(Evidence& evidence);
 
   Noticeboard board_;
   Orders orders_;

@@ -54,7 +54,7 @@ class Task {
           next_round = Clock::now() + time_to_next_round();
           run_round();
         }
-        if (!children_.empty() && is_held(name_of(0) + kEvicted)) children_.clear();
+        if (has_slot_ && is_held(name_of(0) + kEvicted)) give_slot_up();
         reap();
         end_latecomers();
       } catch (const std::exception& error) {
@@ -112,7 +112,7 @@ class Task {
     for (uint32_t seat = 1; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
       if (is_held(name_of(seat))) {
         seen_seats_.insert(seat);
-      } else if (seen_seats_.erase(seat) > 0) {
+      } else if (seen_seats_.contains(seat)) {  // Each round, as the code may be withdrawn.
         for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
           board_.post({false, slot->first_rank + place, slot->moves}, 128 + SIGKILL);
         }
@@ -143,8 +143,12 @@ class Task {
     if (std::ranges::count(roster_->slots, orders_.batch_node, &Slot::node) == 0) {
       signals_.hold_from_handlers_too();
     }
-    if (!evicted_ && std::ranges::count(roster_->evicted, node_) > 0) {
+    const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
+    const bool has_new_slot = slot != roster_->slots.end() && slot->moves != moves_;
+    if (has_slot_ && (has_new_slot || std::ranges::count(roster_->evicted, node_) > 0)) {
+      waiting_.emplace(name_of(0) + kWaiting);
       evicted_.emplace(name_of(0) + kEvicted);
+      give_slot_up();
     }
     if (!roster_->has_stranded_ranks) stranded_.reset();
     if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStranded);
@@ -172,12 +176,24 @@ class Task {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
     if (slot == roster_->slots.end()) return;
     has_slot_ = true;
+    moves_ = slot->moves;
+    evicted_.reset();
     waiting_.reset();
     for (uint32_t seat = seat_; seat < slot->ranks; seat += tasks_) {
       const uint32_t rank = slot->first_rank + seat;
-      if (std::ranges::count(slot->done, rank) > 0) continue;
-      start(children_.emplace_back(Child{{false, rank, slot->moves}, nullptr, slot->moves}));
+      Child child{{false, rank, slot->moves}, nullptr, slot->moves};
+      if (std::ranges::count(slot->done, rank) > 0) {
+        ended_.push_back(std::move(child));
+      } else {
+        start(children_.emplace_back(std::move(child)));
+      }
     }
+  }
+
+  void give_slot_up() {
+    has_slot_ = false;
+    children_.clear();
+    ended_.clear();
   }
 
   // A member's srun runs on the first of its nodes, so that it shares their fate and no other's.
@@ -203,14 +219,16 @@ class Task {
       return {{own_program(), "launch", "--board", board_.path(), "--member", number}};
     }
     const std::string size = std::to_string(roster_->size());
-    return {.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
-                                           : orders_.command,
-            .environment = {{"HOLDFAST_RANK", number},
-                            {"HOLDFAST_SIZE", size},
-                            {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
-                            {"SLURM_PROCID", number},
-                            {"SLURM_NTASKS", size}},
-            .group = signals_.group()};
+    return {
+        .command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
+                                       : orders_.command,
+        .environment = {{"HOLDFAST_RANK", number},
+                        {"HOLDFAST_SIZE", size},
+                        {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
+                        {"SLURM_PROCID", number},
+                        {"SLURM_NTASKS", size}},
+        .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS="},  // Of a member that submitted the job.
+        .group = signals_.group()};
   }
 
   // Output goes to a file, as it would block on its way to a batch node that has gone silent.
@@ -245,22 +263,28 @@ class Task {
       } else if (deserves_respawn(*child, *code)) {
         board_.announce(
             fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
-        ++child->restarts;
-        child->restarted_for = code;
-        const bool was_stranded = notes_.is_stranded(child->ending.number);
-        notes_.note_restarting(child->ending.number);
-        if (was_stranded) {
-          child->process.reset();
-          child->held_until = Clock::now() + kRoundsToEndStranded * orders_.period;
-        } else {
-          start(*child);
-        }
-        ++child;
+        restart(*child++, *code);
       } else {
         if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
-        if (!child->ending.is_member) highest_code_ = std::max<uint32_t>(highest_code_, *code);
+        if (!child->ending.is_member) {
+          highest_code_ = std::max<uint32_t>(highest_code_, *code);
+          ended_.push_back(std::move(*child));
+        }
         child = children_.erase(child);
       }
+    }
+  }
+
+  void restart(Child& child, int code) {
+    ++child.restarts;
+    child.restarted_for = code;
+    const bool was_stranded = notes_.is_stranded(child.ending.number);
+    notes_.note_restarting(child.ending.number);
+    if (was_stranded) {
+      child.process.reset();
+      child.held_until = Clock::now() + kRoundsToEndStranded * orders_.period;
+    } else {
+      start(child);
     }
   }
 
@@ -286,14 +310,24 @@ class Task {
         child.process->signal(SIGKILL);
       }
     }
+    std::erase_if(ended_, [&](Child& child) {
+      if (is_terminated_ || !notes_.is_stranded(child.ending.number)) return false;
+      restart(children_.emplace_back(std::move(child)), 0);
+      return true;
+    });
   }
 
   bool deserves_respawn(Child& child, int code) {
     take_sigterm();
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
-           !is_terminated_ && code != 0 &&
-           !(signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin) &&
+           !is_terminated_ && code != 0 && !obeys_sigterm(code) &&
            notes_.may_restart(child.ending.number) && !has_moved() && child.budget.spend(code);
+  }
+
+  // A death by any other signal is a crash.
+  [[nodiscard]] bool obeys_sigterm(int code) const {
+    return signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin &&
+           (code <= 128 || code == 128 + SIGTERM || code > 128 + SIGRTMAX);
   }
 
   [[nodiscard]] bool has_moved() const {
@@ -304,9 +338,8 @@ class Task {
   // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
   // that one of them is there, and tell the others if the job is ending.
   void take_sigterm() {
-    if (!signals_.take_sigterm()) return;
+    if (!roster_ || !signals_.take_sigterm()) return;
     signalled_at_ = Clock::now();
-    is_terminated_ = is_terminated_ || !roster_;
     if (is_terminated_ || !is_lead()) return;
     const std::vector<Slot>& slots = roster_->slots;
     if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
@@ -377,6 +410,7 @@ class Task {
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
   std::list<Child> children_;
+  std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
   std::optional<Ending> last_member_;
   Clock::time_point next_report_;
   uint64_t beat_ = 0;
@@ -385,6 +419,7 @@ class Task {
   Clock::time_point next_look_for_latecomers_;
   std::filesystem::file_time_type roster_touched_;
   bool has_slot_ = false;
+  uint32_t moves_ = 0;                             // That the slot had made when this node took it.
   std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
   Clock::time_point next_look_for_end_;
   bool is_terminated_ = false;  // Slurm is ending the job.

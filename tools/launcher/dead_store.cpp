@@ -14,12 +14,19 @@ namespace {
 
 using core::Rank;
 
-constexpr auto kLookInterval = std::chrono::seconds(2);
+constexpr auto kNotesInterval = std::chrono::milliseconds(500);
+constexpr auto kLookInterval = std::chrono::seconds(2);  // If the view is needed too.
 
 // If the job's record lists none of the survivors, rank 0 has proved the store dead already.
 bool is_gathering(const core::Directory& directory) {
   const std::optional<core::Meeting> meeting = directory.read_meeting();
   return meeting && meeting->failure.empty();
+}
+
+// The ranks then end one after another, which must not pass for some having ended before.
+bool has_failed_to_start(const core::Directory& directory) {
+  const std::optional<core::Meeting> meeting = directory.read_meeting();
+  return meeting && !meeting->failure.empty();
 }
 
 bool can_resume(const core::SavePlan& plan) {
@@ -29,61 +36,125 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-bool has_no_copy(const core::View& view, const std::vector<Rank>& dead) {
-  const auto has_ended = [&](core::Member who) {
-    return view.is_gone(who) || std::ranges::binary_search(dead, who.rank);
-  };
+// Whether every range serves, and repair has done all that it can.
+bool is_settled(const core::View& view) {
+  const auto takes_roles = [&](Rank rank) { return view.takes_roles(rank); };
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    if (!std::ranges::all_of(view.range(range).holders, has_ended)) return false;
+    if (!view.serves(range) ||
+        view.range(range).holders.size() < view.placement(range, takes_roles).size()) {
+      return false;
+    }
   }
   return true;
 }
 
-// Whether the `running` hold nothing, or `holdfast recover` could not vouch for their copies.
-bool is_beyond_recovery(const core::View& view, const std::vector<Rank>& running,
+size_t ranges_without_copy(const core::View& view, const std::vector<Rank>& dead) {
+  const auto has_ended = [&](core::Member who) {
+    return view.is_gone(who) || std::ranges::binary_search(dead, who.rank);
+  };
+  size_t count = 0;
+  for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
+    count += std::ranges::all_of(view.range(range).holders, has_ended) ? 1 : 0;
+  }
+  return count;
+}
+
+// What has become of a job's first processes, by the launcher's notes.
+struct Census {
+  std::vector<Rank> running;  // Those that have opened the store.
+  bool has_waiters = false;
+  bool have_all_died = true;
+  bool have_all_just_died = true;  // Since the store was last settled.
+};
+
+Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
+                   const std::set<uint32_t>& unsettled) {
+  Census census;
+  const std::set<uint32_t> respawned = notes.respawned_ranks();
+  for (uint32_t rank = 0; rank < ranks.size; ++rank) {
+    if (ranks.ended.contains(rank) || ranks.gone.contains(rank)) continue;
+    const bool waits = respawned.contains(rank) && !notes.has_opened(rank);
+    if (!waits) census.running.push_back({rank});
+    census.has_waiters |= waits;
+    census.have_all_died &= respawned.contains(rank);
+    census.have_all_just_died &= unsettled.contains(rank);
+  }
+  return census;
+}
+
+// Whether the running ranks hold nothing, lack a range that went in the same wave of deaths as all
+// their earlier processes, or have copies for which `holdfast recover` could not vouch.
+bool is_beyond_recovery(const core::View& view, const Census& census,
                         const std::filesystem::path& directory, const core::Secret& secret) {
   std::vector<Rank> all;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) all.push_back(rank);
   std::vector<Rank> dead;
-  std::ranges::set_difference(all, running, std::back_inserter(dead));
+  std::ranges::set_difference(all, census.running, std::back_inserter(dead));
+  const bool has_lost_data =
+      ranges_without_copy(view, dead) >= (census.have_all_just_died ? 1 : all.size());
   // A restart may have joined, and failed to note that. So the ranks are asked too.
-  return (has_no_copy(view, dead) ||
-          core::dead_could_have_written(core::recovery_on_record(directory, secret, dead), view)) &&
-         core::answering_ranks(secret, view, all) == running;
+  return (has_lost_data ||
+          (census.has_waiters && core::dead_could_have_written(
+                                     core::recovery_on_record(directory, secret, dead), view))) &&
+         core::answering_ranks(secret, view, all) == census.running;
+}
+
+// `view` is null if no rank has answered.
+bool is_dead_store(const core::ViewPtr& view, const Census& census, const JobNotes& notes,
+                   const std::filesystem::path& directory, const core::Secret& secret) {
+  if (!census.have_all_died) return false;
+  if (view) return is_beyond_recovery(*view, census, directory, secret) && can_resume(view->plan());
+  return census.running.empty() ||
+         (!notes.has_opened(0) && is_gathering(core::Directory(directory)));
+}
+
+void forget_restarts(const JobNotes& notes, const std::set<uint32_t>& unsettled) {
+  for (const uint32_t rank : unsettled) {
+    if (notes.has_opened(rank)) notes.note_settled(rank);
+  }
 }
 
 }  // namespace
 
-bool DeadStoreWatch::review(const std::filesystem::path& directory, uint32_t size) {
+bool DeadStoreWatch::review(const std::filesystem::path& directory, const Ranks& ranks) {
   if (std::chrono::steady_clock::now() < next_look_) return false;
-  next_look_ = std::chrono::steady_clock::now() + kLookInterval;
-  const auto before = std::exchange(stuck_in_, std::nullopt);
+  next_look_ = std::chrono::steady_clock::now() + kNotesInterval;
   try {
-    const JobNotes notes(directory);
-    if (notes.respawned_ranks().size() < size) return false;
-    const std::set<uint32_t> waiting = notes.waiting_ranks();
-    std::vector<Rank> running;
-    for (Rank rank; rank.value < size; rank = rank.next()) {
-      if (!waiting.contains(rank.value)) running.push_back(rank);
-    }
-    const core::Directory files(directory);
-    const std::optional<core::JobRecord> job = files.read_job();
-    if (running.empty() || !job || job->finished) return false;
-    const core::ViewPtr view = view_of_job(directory);
-    if (view ? !is_beyond_recovery(*view, running, directory, job->secret) ||
-                   !can_resume(view->plan())
-             : !waiting.contains(0) || !is_gathering(files)) {
-      return false;
-    }
-    // A view that is only behind has moved on by the next look.
-    stuck_in_ = {job->launch().value, view ? view->epoch() : core::Epoch{}};
-    if (stuck_in_ != before || files.read_job() != job) return false;
-    for (const Rank rank : running) notes.note_stranded(rank.value);
-    stuck_in_.reset();
-    return true;
+    return look(directory, ranks);
   } catch (const std::runtime_error&) {
     return false;  // A file cannot be read. The next look tries again.
   }
+}
+
+bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& ranks) {
+  const auto was_stuck_in = std::exchange(stuck_in_, std::nullopt);
+  const JobNotes notes(directory);
+  const std::set<uint32_t> unsettled = notes.unsettled_ranks();
+  const core::Directory files(directory);
+  const std::optional<core::JobRecord> job = files.read_job();
+  if (unsettled.empty() || !job || job->finished) return false;
+  const Census census = take_census(notes, ranks, unsettled);
+  const bool revives =
+      !ranks.ended.empty() && revived_in_ != job->launch().value && !has_failed_to_start(files);
+  if (census.running.empty() && !(revives && census.has_waiters)) return false;
+  if (census.has_waiters && !census.have_all_died) return false;
+
+  next_look_ = std::chrono::steady_clock::now() + kLookInterval;
+  const core::ViewPtr view = view_of_job(directory);
+  if (view && is_settled(*view)) forget_restarts(notes, unsettled);
+  if (!is_dead_store(view, census, notes, directory, job->secret)) return false;
+  // A view that is only behind has moved on by the next look.
+  stuck_in_ = {job->launch().value, view ? view->epoch() : core::Epoch{}};
+  const bool is_sure = stuck_in_ == was_stuck_in || (census.running.empty() && !view);
+  if (!is_sure || files.read_job() != job) return false;
+
+  for (const Rank rank : census.running) notes.note_stranded(rank.value);
+  if (revives) {
+    revived_in_ = job->launch().value;
+    for (const uint32_t rank : ranks.ended) notes.note_stranded(rank);
+  }
+  stuck_in_.reset();
+  return true;
 }
 
 }  // namespace holdfast::tools

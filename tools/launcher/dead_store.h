@@ -3,28 +3,38 @@
 #include <chrono>
 #include <filesystem>
 #include <optional>
-#include <vector>
+#include <set>
 
 #include "base/types.h"
 
 namespace holdfast::tools {
 
-// When all ranks die, but not at once, a restart may rejoin before the last has gone. It then keeps
-// alive a store that has lost its data, or that the other restarts can neither join nor replace.
-// This tells the launcher to end such ranks (JobNotes::is_stranded), so that the job resumes from
-// its snapshot.
+// A store resumes from its snapshot only once every rank is a restart that waits. But a restart may
+// have rejoined before the last rank died, and keep alive a store that has lost its data. And a
+// rank may have ended for good before the others died. This tells the launcher to start such ranks
+// again (JobNotes::is_stranded).
 class DeadStoreWatch {
  public:
-  // It may take seconds once all `size` ranks have been restarted. True if it has given a store up.
-  bool review(const std::filesystem::path& directory, uint32_t size);
+  struct Ranks {
+    uint32_t size = 0;
+    std::set<uint32_t> ended;  // They have exited, and were not restarted.
+    std::set<uint32_t> gone;   // They have no node, so cannot be.
+  };
+
+  // It may take seconds while ranks are being restarted. True if it has given a store up.
+  bool review(const std::filesystem::path& directory, const Ranks& ranks);
 
   static constexpr const char* kNews =
       "all ranks have died, and those that rejoined meanwhile cannot carry the store; restarting "
-      "them too";
+      "them too, and any that had ended";
 
  private:
+  bool look(const std::filesystem::path& directory, const Ranks& ranks);
+
   std::chrono::steady_clock::time_point next_look_;
   std::optional<std::pair<uint64_t, core::Epoch>> stuck_in_;  // The launch and its view.
+  uint64_t revived_in_ =
+      0;  // Ended ranks get one more start in a launch, or they might never stop.
 };
 
 }  // namespace holdfast::tools

@@ -17,6 +17,7 @@ constexpr std::string_view kDraining = "draining";
 constexpr std::string_view kDrained = "drained";
 constexpr std::string_view kMoved = "moved";
 constexpr std::string_view kRespawned = "respawned";
+constexpr std::string_view kUnsettled = "unsettled";
 constexpr std::string_view kStranded = "stranded";
 
 struct DrainNote {
@@ -117,17 +118,29 @@ void JobNotes::mark_rank(std::string_view kind, uint32_t rank) const {
   std::ofstream{folder / std::to_string(rank)};
 }
 
-void JobNotes::note_restarting(uint32_t rank) const {
-  marks_.forget_opened({rank});
+void JobNotes::unmark_rank(std::string_view kind, uint32_t rank) const {
+  const fs::path folder = note(kind);
   std::error_code ignored;
-  if (is_stranded(rank)) fs::remove(note(kStranded) / std::to_string(rank), ignored);
-  mark_rank(kRespawned, rank);
+  if (!folder.empty()) fs::remove(folder / std::to_string(rank), ignored);
 }
 
-std::set<uint32_t> JobNotes::respawned_ranks() const {
+void JobNotes::note_restarting(uint32_t rank) const {
+  marks_.forget_opened({rank});
+  unmark_rank(kStranded, rank);
+  mark_rank(kRespawned, rank);
+  mark_rank(kUnsettled, rank);
+}
+
+void JobNotes::note_settled(uint32_t rank) const { unmark_rank(kUnsettled, rank); }
+
+std::set<uint32_t> JobNotes::unsettled_ranks() const { return marked_ranks(kUnsettled); }
+
+std::set<uint32_t> JobNotes::respawned_ranks() const { return marked_ranks(kRespawned); }
+
+std::set<uint32_t> JobNotes::marked_ranks(std::string_view kind) const {
   std::set<uint32_t> ranks;
   std::error_code missing;
-  for (const fs::path& path : fs::directory_iterator(note(kRespawned), missing)) {
+  for (const fs::path& path : fs::directory_iterator(note(kind), missing)) {
     if (uint32_t rank = 0; absl::SimpleAtoi(path.filename().native(), &rank)) ranks.insert(rank);
   }
   return ranks;

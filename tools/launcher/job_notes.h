@@ -33,7 +33,10 @@ class JobNotes {
   void note_restarting(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> respawned_ranks() const;
   [[nodiscard]] std::set<uint32_t> waiting_ranks() const;  // Those that have yet to open again.
-  // The rank's launcher is to kill it and start it again; see DeadStoreWatch.
+  // Those that have been restarted since the store last had no more copies to make.
+  [[nodiscard]] std::set<uint32_t> unsettled_ranks() const;
+  void note_settled(uint32_t rank) const;
+  // The rank's launcher is to kill it if it runs, and start it again; see DeadStoreWatch.
   void note_stranded(uint32_t rank) const;
   [[nodiscard]] bool is_stranded(uint32_t rank) const;
   [[nodiscard]] bool has_stranded_ranks() const;
@@ -50,6 +53,8 @@ class JobNotes {
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
   [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
   void mark_rank(std::string_view kind, uint32_t rank) const;
+  void unmark_rank(std::string_view kind, uint32_t rank) const;
+  [[nodiscard]] std::set<uint32_t> marked_ranks(std::string_view kind) const;
   [[nodiscard]] std::set<uint32_t> ranks_at(std::string_view stage) const;
 
   std::filesystem::path directory_;

@@ -5,28 +5,15 @@
 
 import os
 import time
-from pathlib import Path
 
-from saving import CONTROL, HOLDFAST, main, until
+from rolling import start_saved_job
+from saving import CONTROL, main, until
 
 NODES = 3
 
 
 def scenario(place):
-    import holdfast
-
-    job = place.start(
-        [HOLDFAST, "run", "--respawn", "--nodes", str(NODES), "--nodes-per-domain", "2", "--"]
-        + ["sh", "-c", f"echo $$ >$ROOT/pid.$HOLDFAST_RANK; exec {HOLDFAST} serve"],
-        **place.saving(timeout=5),
-    )
-    store = holdfast.attach(dir=place.dir, retry_for=20, timeout=20)
-    for index in range(300):  # So that filling a restart takes a moment.
-        store.put(f"block/{index}", bytes(1 << 20))
-    store.put("k", b"saved")
-    store.close()
-    assert place.tool("snapshot")[0] == 0
-    pids = [int(Path(f"{place.root}/pid.{rank}").read_text()) for rank in range(NODES)]
+    job, pids = start_saved_job(place, NODES, blocks=300)
     os.kill(pids[0], 9)
     if not CONTROL:
         until(lambda: "restarted empty" in job.output(), "the rejoin")
@@ -38,9 +25,9 @@ def scenario(place):
     print(job.output(), place.tool("status")[1])
     if place.tool("get", "k") == (0, "saved"):
         return None
-    # If the restart was filled in time after all, the choice is the operator's.
+    # If the restart was filled in time after all, `recover` saves more than the snapshot has.
     print(recovered := place.tool("recover", "--dead", "node1,node2")[1])
-    has_copies = any(f" {count} of {NODES} ranges" in recovered for count in range(1, NODES + 1))
+    has_copies = f" {NODES} of {NODES} ranges" in recovered
     return not has_copies and "35 s after all ranks died, it has not resumed"
 
 

@@ -1,6 +1,5 @@
 """In a job of three nodes, a lost one that returns is ended though its spare has died, so nothing serves again."""
 
-# Expected to fail in some runs: bug 478.
 # Needs: slurm.
 # The spare loses power while its program loads. Two nodes can neither serve nor save, and the third
 # is back with all its copies. The control has no spare, so that node just returns.

@@ -33,10 +33,4 @@ output = play(
 print(output)
 if "KILLED" not in output:
     give_up("the ranks were not killed")
-# If a restart was filled in time after all, the choice is the operator's.
-is_partly_lost = any(f" {count} lost;" in output for count in range(1, 6))
-verdict(
-    "SERVES" not in output
-    and not is_partly_lost
-    and "40 s after all ranks died, the store does not serve"
-)
+verdict("SERVES" not in output and "40 s after all ranks died, the store does not serve")

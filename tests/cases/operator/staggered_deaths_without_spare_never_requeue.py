@@ -1,6 +1,5 @@
 """Once a node is gone with no spare, a job whose ranks all die, one a moment early, is never requeued."""
 
-# Expected to fail in some runs: bug 477.
 # Needs: slurm.
 # Rank 1 reaches the bad step first, and its restart rejoins before the others die. It is not a restart
 # that waits, and it is not ended as stranded either, as the missing rank was never restarted.

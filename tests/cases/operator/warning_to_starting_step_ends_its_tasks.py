@@ -1,6 +1,5 @@
 """A warning SIGTERM to the job's steps, as from `--signal=TERM@600`, ends `launch`'s tasks if they are starting."""
 
-# Expected to fail in some runs: bug 479.
 # Needs: slurm.
 # The program ignores it. A task takes it for the end until it has read a roster, so its healthy node
 # counts as lost. A moment earlier it dies of it, and the step fails. In the control the warning comes once the ranks run.
