@@ -16,8 +16,11 @@ constexpr size_t kMaxTitleLines = 9;
 
 // Without ASCII punctuation. The last are dashes, quotation marks and a ditto mark.
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
-    {"", "na", "nan", "inf", "infinity", "null", "none", "unknown", "tbd", "blank", "ditto", "same",
-     "sameasabove", "\u2013", "\u2014", "\u201c", "\u201d", "\u3003"});
+    {"",           "na",     "nan",    "inf",          "infinity", "null",        "none",
+     "unknown",    "tbd",    "blank",  "ditto",        "same",     "sameasabove", "asabove",
+     "seeabove",   "above",  "do",     "idem",         "tba",      "tbc",         "empty",
+     "unassigned", "\u2013", "\u2014", "\u2019\u2019", "\u201c",   "\u201d",      "\u201e",
+     "\u2033",     "\u3003"});
 constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "subtotal", "sum"});
 
 // Taken for a name, it would make one domain of hosts from all the others.
