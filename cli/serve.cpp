@@ -30,11 +30,20 @@ struct Arguments {
   bool stop = false;
 };
 
-// While a job gathers, any record is an earlier job's. Its meeting goes once it has its own.
+// Its meeting goes once the job has a record.
 bool is_gathering(const core::Directory& files) {
   const std::optional<core::Meeting> meeting = files.read_meeting();
-  const std::optional<core::JobRecord> record = files.read_job();
-  return meeting && meeting->failure.empty() && (!record || record->finished);
+  return meeting && meeting->failure.empty();
+}
+
+// Leaves the note for the job on record, and gives that. Nothing if its record is yet to come.
+std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gathering) {
+  std::optional<core::JobRecord> record = core::Directory(dir).read_job();
+  if (is_job_gathering && (!record || record->finished)) return std::nullopt;
+  if (!record || !tools::JobNotes(dir).ask_servers_to_stop()) {
+    throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
+  }
+  return record;
 }
 
 // So that the next job of a script finds that snapshot. A job in which other ranks still work saves
@@ -53,18 +62,22 @@ void await_last_snapshot(core::Endpoint& job) {
 int stop_servers(const std::string& dir) {
   const core::Directory files(dir);
   std::optional<core::JobRecord> stopped;
+  bool was_gathering = false;  // When `stopped` was chosen. It may then be a job that was killed.
   std::unique_ptr<core::Endpoint> job;
   for (const auto deadline = Clock::now() + kTimeToConfirm; Clock::now() < deadline;
        std::this_thread::sleep_for(50ms)) {
     if (!stopped) {
-      if (is_gathering(files)) continue;
-      stopped = files.read_job();
-      if (!stopped || !tools::JobNotes(dir).ask_servers_to_stop()) {
-        throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
-      }
+      was_gathering = is_gathering(files);
+      stopped = note_stop(dir, was_gathering);
+      if (!stopped) continue;
     }
     std::optional<core::JobRecord> record = files.read_job();
     if (record && record->has_finished(stopped->secret)) return 0;
+    if (was_gathering && record && record->secret != stopped->secret) {
+      stopped.reset();
+      job.reset();
+      continue;
+    }
     try {
       if (!job) job = core::attach({.dir = dir, .timeout = 1s});
     } catch (const core::StartError&) {
