@@ -36,12 +36,17 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-// Whether every range serves, and repair has done all that it can.
+// Whether every range serves, and has as many copies, in as many domains, as it can.
 bool is_settled(const core::View& view) {
   const auto takes_roles = [&](Rank rank) { return view.takes_roles(rank); };
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    if (!view.serves(range) ||
-        view.range(range).holders.size() < view.placement(range, takes_roles).size()) {
+    const core::Members& holders = view.range(range).holders;
+    const core::Placement due = view.placement(range, takes_roles);
+    std::set<core::DomainId> held_in;
+    std::set<core::DomainId> due_in;
+    for (const core::Member who : holders) held_in.insert(view.layout().domain_of(who.rank));
+    for (const Rank rank : due) due_in.insert(view.layout().domain_of(rank));
+    if (!view.serves(range) || holders.size() < due.size() || held_in.size() < due_in.size()) {
       return false;
     }
   }
