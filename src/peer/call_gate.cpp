@@ -101,6 +101,21 @@ bool CallGate::is_held(const Demand& demand) {
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 
+Time CallGate::end_of(bool is_patient, Time deadline) const {
+  return is_patient || deadline == kNever ? deadline : deadline - margin_;
+}
+
+// When, and which call. One must be waiting.
+std::pair<Time, uint64_t> CallGate::first_to_end() const {
+  const auto end_at = [&](auto place) {
+    const auto& [is_patient, deadline, number] = *place;
+    return std::pair(end_of(is_patient, deadline), number);
+  };
+  const auto patient = deadlines_.lower_bound({true, Time::min(), 0});
+  const auto first = end_at(deadlines_.begin());
+  return patient == deadlines_.end() ? first : std::min(first, end_at(patient));
+}
+
 // A block can be cancelled for certain however little time it has.
 bool CallGate::has_time(const Demand& demand) const {
   Duration needs = kMostQueueDelay;
@@ -108,7 +123,7 @@ bool CallGate::has_time(const Demand& demand) const {
     const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
     needs = std::clamp(kSlowestPerMean * window_.delay() - grace, needs, 2 * kWayBack);
   }
-  const Time deadline = demand.deadline == kNever ? kNever : demand.deadline - margin_;
+  const Time deadline = end_of(demand.is_patient, demand.deadline);
   return demand.must_try ||
          triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
 }
@@ -134,17 +149,17 @@ void CallGate::enqueue(const Demand& demand) {
     heads.emplace(place, id);
   }
   line.emplace_hint(line.end(), place, demand);
-  deadlines_.emplace_hint(deadlines_.end(), demand.deadline, demand.number);
+  deadlines_.emplace_hint(deadlines_.end(), demand.is_patient, demand.deadline, demand.number);
 }
 
 void CallGate::withdraw(const Demand& demand) {
   const LineId id = line_of(demand);
   const Place place(demand.seniority, demand.number);
+  deadlines_.erase({demand.is_patient, demand.deadline, demand.number});
+  held_calls_ = std::min(held_calls_, deadlines_.size());
   const auto found = lines_.find(id);
   if (found == lines_.end() || found->second.erase(place) == 0) return;
   Line& line = found->second;
-  deadlines_.erase({demand.deadline, demand.number});
-  held_calls_ = std::min(held_calls_, deadlines_.size());
   if (!line.empty() && line.begin()->first < place) return;
   auto& heads = heads_[class_of(demand)];
   heads.erase({place, id});
@@ -241,12 +256,12 @@ Intake CallGate::intake() const {
 Time CallGate::tick(Duration margin, Caller& caller) {
   const Time now = context_.now;
   grace_ = std::max(-margin, Duration{});
-  margin_ = margin += grace_;
+  margin_ = margin + grace_;
   due_at_ = kNever;
   held_calls_ = 0;
   was_full_ = {};
-  while (!deadlines_.empty() && (deadlines_.begin()->first <= now + margin || context_.closed())) {
-    caller.on_waited_out(deadlines_.begin()->second);
+  while (!deadlines_.empty() && (first_to_end().first <= now || context_.closed())) {
+    caller.on_waited_out(first_to_end().second);
   }
   if (deadlines_.empty()) return kNever;
 
@@ -264,9 +279,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;
   }
-  if (!deadlines_.empty() && deadlines_.begin()->first != kNever) {
-    due_at_ = std::min(due_at_, deadlines_.begin()->first - margin);
-  }
+  if (!deadlines_.empty()) due_at_ = std::min(due_at_, first_to_end().first);
   return std::min(due_at_, window_.review(now));
 }
 
@@ -307,7 +320,11 @@ const CallGate::Demand* CallGate::next_of_run(const Pass& pass) {
 void CallGate::serve(Demand demand, Pass& pass, Caller& caller) {
   if (!has_time(demand)) {
     triage_.on_late(context_.now);
-    return caller.on_too_late(demand.number);
+    if (!demand.is_patient) return caller.on_too_late(demand.number);
+    // It leaves its line, and ends only when its time is up.
+    withdraw(demand);
+    deadlines_.emplace(true, demand.deadline, demand.number);
+    return;
   }
   std::optional<Permit> given = permit(demand);
   owed_to_[limit_of(demand)] = given ? std::nullopt : std::optional(class_of(demand));

@@ -36,6 +36,7 @@ class CallGate {
     bool goes_ahead = false;         // Such calls take turns with all the others together.
     bool must_try = false;           // However little time is left.
     bool was_refused = false;        // Its first attempt was, and this is its second.
+    bool is_patient = false;         // It has retry_for, so it never ends before its deadline.
   };
 
   // An attempt's share of the network, from when it is sent until it is given back.
@@ -104,6 +105,7 @@ class CallGate {
   using LineId = uint64_t;                  // A range and a class.
   using Line = absl::btree_map<Place, Demand>;
   using Head = std::pair<Place, LineId>;
+  using Deadline = std::tuple<bool, Time, uint64_t>;  // With is_patient first, and the number.
 
   // One look through the lines.
   struct Pass {
@@ -130,6 +132,8 @@ class CallGate {
   [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] Duration ample_time() const { return (kCallDeadline - margin_) / 2; }
   [[nodiscard]] bool has_time(const Demand& demand) const;
+  [[nodiscard]] Time end_of(bool is_patient, Time deadline) const;
+  [[nodiscard]] std::pair<Time, uint64_t> first_to_end() const;
   bool is_scout(const Demand& demand);
   bool is_ready(Time ready_at);
   bool has_room(Track track, uint64_t bytes);
@@ -151,9 +155,9 @@ class CallGate {
   Duration grace_ = kWriteGrace;
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
-  absl::btree_set<std::pair<Time, uint64_t>> deadlines_;  // Of all that wait, with their numbers.
-  size_t held_calls_ = 0;                                 // Those whose range is down.
-  std::array<bool, kLimits> was_full_{};                  // In the last pass.
+  absl::btree_set<Deadline> deadlines_;   // Of all that wait.
+  size_t held_calls_ = 0;                 // Those whose range is down.
+  std::array<bool, kLimits> was_full_{};  // In the last pass.
   bool is_turn_ahead_ = true;
   Run run_;
   // The class whose call last found no room. It keeps the turn if that call is turned away, or

@@ -42,7 +42,8 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   const Op op = call.op;
   call.retry_for = std::min(call.retry_for, kLongestTimeout);
   if (op == Op::kSettle && !call.author) {
-    return tickets_.settle(id, call.argument, began + time_allowed(call));
+    return tickets_.settle(id, call.argument, began + time_allowed(call),
+                           is_patient(call.retry_for));
   }
   if (is_too_late(call, context_)) return context_.host.complete(id, {Status::kClosed});
   if (!names_key(op) && call.target >= context_.layout().size()) {
@@ -179,7 +180,8 @@ CallGate::Demand Origin::demand_of(uint64_t number, const Pending& pending) {
           .key_kind = pending.key_kind,
           .is_light_read = pending.is_light_read,
           .goes_ahead = pending.goes_ahead,
-          .must_try = call.op == Op::kWait || call.op == Op::kSettle};
+          .must_try = call.op == Op::kWait || call.op == Op::kSettle,
+          .is_patient = is_patient(call.retry_for)};
 }
 
 Origin::Pending& Origin::find(uint64_t number) {

@@ -30,7 +30,11 @@ Duration Origin::backstop(const Pending& pending) const {
 
 Time Origin::give_up_at(const Pending& pending) const {
   const Op op = pending.call.op;
-  if (pending.deadline == kNever || op == Op::kWait || goes_to_rank(op)) return pending.deadline;
+  // The margin is there to keep the promised bound, which a call with retry_for does not have.
+  if (pending.deadline == kNever || op == Op::kWait || goes_to_rank(op) ||
+      is_patient(pending.call.retry_for)) {
+    return pending.deadline;
+  }
   return pending.deadline - (pending.has_grace() ? margin_ : std::max(margin_, Duration{}));
 }
 

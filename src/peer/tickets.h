@@ -19,9 +19,9 @@ class Tickets {
   void resolve(uint64_t number, const Outcome& outcome);
   // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
   // kUnknown would have the caller ask again for ever.
-  void settle(CallId id, uint64_t ticket, Time deadline);
-  void give_up(CallId id);  // On that settle, if it is one.
-  Time tick(Duration margin);
+  void settle(CallId id, uint64_t ticket, Time deadline, bool is_patient);
+  void give_up(CallId id);     // On that settle, if it is one.
+  Time tick(Duration margin);  // As in CallGate.
 
  private:
   struct Asker {
@@ -30,10 +30,14 @@ class Tickets {
     Time deadline;
   };
 
+  Time end_overdue(std::vector<Asker>& askers, Duration margin);
+
   const Context& context_;
   uint64_t salt_;  // Keeps the tickets of different processes apart, in any job.
   absl::btree_map<uint64_t, std::optional<Outcome>> outcomes_;
-  std::vector<Asker> askers_;  // By rising deadline.
+  // By rising deadline. Those with retry_for are apart, as no margin shortens their time.
+  std::vector<Asker> askers_;
+  std::vector<Asker> patient_askers_;
 };
 
 }  // namespace holdfast::core

@@ -79,11 +79,16 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
+  uint64_t last_ticket = 0;
+
  private:
   void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
     sent_.push_back(std::get<Request>(envelope.message));
   }
-  void complete(CallId /*call*/, Outcome&& outcome) override { ends_.push_back(outcome.status); }
+  void complete(CallId /*call*/, Outcome&& outcome) override {
+    ends_.push_back(outcome.status);
+    last_ticket = outcome.ticket;
+  }
   void log(std::string_view /*line*/) override {}
   Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
   [[nodiscard]] Time now() const override { return context_.now; }
@@ -392,6 +397,25 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
   run_late(350ms);
   pass(1ms);
   EXPECT_EQ(ended(Status::kUnavailable), 1);
+}
+
+TEST_F(Unanswered, CallsWithRetryForGetAllTheirTimeOnALateAndOverloadedRank) {
+  submit({.op = Op::kGet, .key = remote_key(), .retry_for = 4s});
+  start(Op::kPut, 1);
+  pass(2s);
+  ASSERT_EQ(ended(Status::kUnknown), 1);
+  submit({.op = Op::kSettle, .argument = last_ticket, .retry_for = 2s});
+  for (int call = 0; call < 5000; ++call) {
+    submit({.op = Op::kGet, .key = remote_key(), .retry_for = 2s});
+  }
+  pass(1300ms);
+  run_late(800ms);
+  pass(699ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 0);
+  EXPECT_EQ(ended(Status::kUnknown), 1);
+  pass(1ms);
+  EXPECT_EQ(ended(Status::kUnavailable), 5001);
+  EXPECT_EQ(ended(Status::kUnknown), 2);
 }
 
 TEST_F(Unanswered, OneTickEndsAnOverdueWriteEvenAmidAFlood) {
