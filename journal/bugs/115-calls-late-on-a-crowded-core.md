@@ -25,5 +25,17 @@ So by the kernel's count this too is time in which the process had no processor.
 **Wrong guesses.** By reading, the lock was not fair, and its holder ended up to 120,000 overdue calls in one step. The lock is fair, and the steps behind the longest sleeps took a few milliseconds.
 The probed run of this case had only 2.23 s in all and 1.85 s in the library, so it does not rule out long steps as the cause of the 3.15 s above.
 
-**Why it stays open.** A caller could leave at its deadline without the lock, with a ticket that is made up for it. It would still need the queue's lock and the allocator's, whose holders can be starved in the
-same way. And the case would still fail: callers with no flood beside them already take up to 2.02 s. That design was not built.
+**Tried: leaving without the lock.** In a prototype a single small call took the rank's lock only with a deadline: on entry, after epoll, and as a follower. Its state was on the heap.
+A caller whose time was up left that on a lock-free list for the next holder to clean up, and returned `Unavailable`, or `Unknown` with a ticket that was made up for it.
+
+| The longest put of each run | Runs | In all | In the library, less its wait for a processor |
+|---|---|---|---|
+| As it is | 6 | 2.20 to 2.70 s | 1.93 to 2.23 s |
+| Leaving at 1.95 s | 3 | 2.02 to 2.26 s | 1.85 to 1.95 s |
+| Leaving at 1.85 s | 3 | 2.08 to 2.24 s | 1.85 s |
+
+So it does bound the library's share, and confirms the cause. But the case failed in all six runs with it, as the caller's own wait for a processor is up to 0.4 s.
+
+**Why it was not kept.** It would put two allocations and timed locks on every plain call, and a second way to hand over the driving of the rank. It had not been joined with the two other ways in which a caller leaves,
+for want of memory and from a signal handler. Large values, batches, queues and `retry_for` would still need the queue's lock, whose holder can be starved in the same way.
+Lending the holder the caller's priority was not tried: these threads have the same priority, and the holder waits for other processes.
