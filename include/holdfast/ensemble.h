@@ -66,7 +66,7 @@ HOLDFAST_API holdfast_result holdfast_describe_array(holdfast_store* store, cons
                                                      size_t key_size, holdfast_array* array);
 HOLDFAST_API void holdfast_free_array(holdfast_array* array);
 /* Like holdfast_erase, but also frees the chunks of an array above 8 MiB. After a plain erase or
- * put they stay until the key is next put or erased as an array. */
+ * put the job frees them some seconds later. */
 HOLDFAST_API holdfast_result holdfast_erase_array(holdfast_store* store, const char* key,
                                                   size_t key_size);
 

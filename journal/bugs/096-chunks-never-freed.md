@@ -1,6 +1,6 @@
 # The chunks of large arrays were left for good in five ways
 
-Rank: 3. Status: partly fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`.
+Rank: 3. Status: partly fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
 
 **Found by** a model testing the ensemble calls.
 
@@ -14,9 +14,11 @@ key kept its version.
 sealed upload on an absent key is made void. After a restore, one rank looks at the notes of ranks that the job lacks. The unit tests fail on the old
 code.
 
-**Cost, limits and options.** **Still open:** chunks stay until the key's next write as an array after a plain `put` or `erase`, and after a death
-just before a commit that replaces a value. The first needs the core to report what a write replaced, or a scan of the job. The second needs a fence
-for a commit that may still be on its way; raising the key's version would do it, but would fail users' conditional writes.
+For a plain `put` or `erase`, each rank's caretaker goes round the keys of the ranges that it leads, and frees what the lists of uploads among them no longer need. It gives up no writer.
+It goes by the tables alone, so no failover or restore makes it forget. Having the primary report what a write replaced would slow every plain write, and the report would die with the primary.
 
-**Tried and left out.** Each rank walked the keys that it leads every 6 s, and freed the chunks of arrays that a plain write had replaced. Its unit tests passed, and reading found no race with readers, writers or
-copied heads, as it frees only what any next writer would. It was never run on real processes. It also costs every job that walk, and two gets for each large array, every 6 s.
+**Cost.** Every 6 s a rank walks up to 131,072 of its keys, 1,024 at a time, and makes two gets for each large array among them. Plain calls make no further round trip. An idle rank of four that held a million keys used 62 ms of
+processor time in 18 s, against 47 ms (one run). Under pauses and a restart, 924 mixed plain and array writes lost nothing, and left exactly the live arrays' bytes.
+
+**Still open:** if a writer dies in the one round trip before a commit that replaces a value, its chunks stay until the key's next write of any kind. Freeing them sooner needs a fence for a commit that may
+still be on its way. Raising the key's version would do it, but would fail users' conditional writes.

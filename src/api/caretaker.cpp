@@ -2,7 +2,9 @@
 
 #include <system_error>
 
+#include "api/session.h"
 #include "recipes/upload_notes.h"
+#include "recipes/uploads.h"
 
 namespace holdfast::core {
 namespace {
@@ -14,7 +16,8 @@ constexpr std::chrono::seconds kPatienceWithWriters{60};
 
 }  // namespace
 
-Caretaker::Caretaker(Session& session) : client_(session, SessionClient::Caller::kLibrary) {
+Caretaker::Caretaker(Session& session)
+    : client_(session, SessionClient::Caller::kLibrary), finder_(*session.local()) {
   try {
     thread_ = Thread("holdfast-tidy", [this] { work(); });
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
@@ -34,7 +37,18 @@ void Caretaker::work() {
        rest(is_soon ? UploadCollector::kPatienceWithSilent : kCaretakerRest);) {
     try {
       is_soon = collector.look();
+      free_replaced_arrays();
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
+    }
+  }
+}
+
+void Caretaker::free_replaced_arrays() {
+  for (std::string& array : finder_.find_more()) {
+    try {
+      Uploads(client_, std::move(array)).free_replaced();
+    } catch (const CallFailed& failed) {
+      if (!failed.outcome.is_lost) throw;  // Each further call might take its whole time.
     }
   }
 }

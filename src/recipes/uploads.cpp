@@ -15,6 +15,14 @@ constexpr std::string_view kUploadList = "uploads";
 Uploads::Uploads(Client& client, std::string array)
     : client_(client), array_(std::move(array)), record_(client, hidden_key(array_, kUploadList)) {}
 
+std::optional<std::string_view> Uploads::array_of(std::string_view key) {
+  for (const std::string_view suffix : {kUploadList, kHiddenMark}) {
+    if (!key.ends_with(suffix)) return std::nullopt;
+    key.remove_suffix(suffix.size());
+  }
+  return key;
+}
+
 void Uploads::begin(uint64_t upload, uint64_t chunks) {
   record_.update([&](List& list) {
     // No version is longer than this one, so sealing needs no room.
@@ -63,7 +71,7 @@ void Uploads::abandon(uint64_t upload, uint64_t chunks) {
   sweep(upload);
 }
 
-void Uploads::sweep(uint64_t abandoned) {
+void Uploads::sweep(std::optional<uint64_t> abandoned) {
   record_.read();
   List judged;
   record_.update([&](List& list) {
@@ -80,7 +88,7 @@ void Uploads::sweep(uint64_t abandoned) {
 }
 
 // The array is read after the list, so no listed upload was sealed at a later version than this.
-bool Uploads::judge(List& list, uint64_t abandoned) {
+bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
   if (list.empty()) return false;
   const Outcome current = client_.get(array_);
   const uint64_t in_use = ArrayHead::of(current.value).value_or(ArrayHead{}).upload;
@@ -90,9 +98,14 @@ bool Uploads::judge(List& list, uint64_t abandoned) {
       client_.run({Op::kEraseIf, array_, {}, current.version});
     }
     if (upload.stage >= Stage::kGivenUp) continue;
-    const Stage stage = upload.id == in_use ? Stage::kCommitted
-                                            : stage_of(upload, current.version,
-                                                       upload.id == abandoned || abandoned == kAll);
+    const auto has_stopped = [&] {
+      return abandoned && (*abandoned == upload.id || *abandoned == kAll ||
+                           client_.crew()->has_stopped(upload.owner));
+    };
+    const Stage stage =
+        upload.id == in_use
+            ? Stage::kCommitted
+            : stage_of(upload, current.version, upload.stage != Stage::kCommitted && has_stopped());
     // No head can name a committed upload again, so it goes unmarked. A range that stores no values
     // would refuse the mark.
     has_changed |= upload.stage != stage && upload.stage != Stage::kCommitted;
@@ -102,9 +115,8 @@ bool Uploads::judge(List& list, uint64_t abandoned) {
 }
 
 // For an upload that the key does not name.
-Uploads::Stage Uploads::stage_of(const Upload& upload, Version current, bool is_abandoned) {
+Uploads::Stage Uploads::stage_of(const Upload& upload, Version current, bool has_stopped) {
   if (upload.stage == Stage::kCommitted) return Stage::kGivenUp;
-  const bool has_stopped = is_abandoned || client_.crew()->has_stopped(upload.owner);
   if (upload.stage == Stage::kWriting) return has_stopped ? Stage::kGivenUp : upload.stage;
   if (upload.replaces == 0) return has_stopped || current != 0 ? Stage::kVoid : upload.stage;
   return upload.replaces != current ? Stage::kGivenUp : upload.stage;

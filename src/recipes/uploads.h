@@ -21,6 +21,7 @@ class Uploads {
   Uploads(Client& client, std::string array);
 
   [[nodiscard]] const std::string& key() const { return record_.key(); }
+  static std::optional<std::string_view> array_of(std::string_view key);  // If it is such a key.
 
   void begin(uint64_t upload, uint64_t chunks);
   // Says that all chunks are stored, and that the commit will be at version `replaces`. False if
@@ -38,6 +39,8 @@ class Uploads {
   // Frees all chunks that are not the array's, and never will be. It needs no room.
   void sweep() { sweep(0); }
   void abandon_all() { sweep(kAll); }
+  // The same, but it gives up no writer. A plain put or erase of the key leaves this to be done.
+  void free_replaced() { sweep(std::nullopt); }
   // These two are as of the last call.
   [[nodiscard]] bool keeps(uint64_t upload) const;
   [[nodiscard]] bool is_open(uint64_t upload) const;  // Whether it may still be sealed.
@@ -54,9 +57,10 @@ class Uploads {
   using List = std::vector<Upload>;
   static constexpr uint64_t kAll = UINT64_MAX;  // In place of an upload's ID.
 
-  void sweep(uint64_t abandoned);
-  bool judge(List& list, uint64_t abandoned);
-  Stage stage_of(const Upload& upload, Version current, bool is_abandoned);
+  // Gives up the writer of `abandoned` and those that have stopped, or without it nobody.
+  void sweep(std::optional<uint64_t> abandoned);
+  bool judge(List& list, std::optional<uint64_t> abandoned);
+  static Stage stage_of(const Upload& upload, Version current, bool has_stopped);
   void erase_chunks(uint64_t upload, uint64_t chunks);
   void remove(uint64_t upload);
 

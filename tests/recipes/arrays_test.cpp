@@ -78,6 +78,24 @@ TEST_F(LargeArray, AnEraseOfItsPrefixLeavesAllOfItOrNone) {
   }
 }
 
+TEST_F(LargeArray, FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing) {
+  job_.change_view({.silent = {writer_.member().value()}});
+  size_t chunks_put = 0;
+  writer_.before_call = [&](const Call& call) {
+    chunks_put += call.op == Op::kPut && is_chunk(call) ? 1 : 0;
+    Uploads(other_, "a").free_replaced();
+    return chunks_put > 6 ? Fault::kUnavailable : Fault::kNone;
+  };
+  for (const char element : {'x', 'y'}) {
+    EXPECT_EQ(put(writer_, element), Status::kOk);
+    Uploads(other_, "a").free_replaced();
+    EXPECT_EQ(get(), element);
+  }
+  job_.apply({Op::kPut, "a", Value::copy_of("plain")});
+  Uploads(other_, "a").free_replaced();
+  EXPECT_THAT(job_.keys_with(""), testing::ElementsAre("a"));
+}
+
 TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
   FakeProcess third(job_);
   bool has_committed = false;

@@ -1,7 +1,5 @@
 """A plain erase of an array above 8 MiB leaves its chunks until the key is written as an array."""
 
-# Expected to fail: bug 96.
-
 import time
 
 from procs import CONTROL, run
