@@ -10,3 +10,4 @@ Rank: 2. Status: partly fixed. Tests: `recipes.TaskLedger.PagesOfTheFirstRelease
 With snapshots of the real e3f1ec6, 9 of 30 half-done ledgers were `Lost`, against the finder's 19.
 
 **Still open** if several sizes fit, as when no page is full, or the marks are lost too. To assume the present job's size would give other tasks' results after a restore at another, which is worse.
+Nothing else that is left names a task's number, unless its result has over 64 bytes. Beginning such a ledger anew would end the error, but would discard the results that are left.
