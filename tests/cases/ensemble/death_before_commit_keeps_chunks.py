@@ -1,0 +1,54 @@
+"""A rank that dies just before it replaces a large array leaves its chunks until the key's next
+write. With --control it dies a moment earlier.
+"""
+
+# Expected to fail in some runs: bug 96.
+
+import time
+
+from procs import CONTROL, run
+
+BYTES = 9 << 20
+STAGE = 0 if CONTROL else 1  # Writing or sealed: the last byte of the key's list of uploads.
+STATE = "store.get(key).version, store[key + '\\0holdfast1/uploads'][-1]"
+
+
+def is_caught(writer, watcher):
+    """Stops the writer again and again during one put, and leaves it so at that stage."""
+    version, _ = watcher(STATE)
+    writer.start("store.put_array(key, field); None")
+    for _ in range(200):
+        writer.pause()
+        time.sleep(0.005)
+        state = watcher(STATE)
+        if state == (version, STAGE):
+            return True
+        writer.resume()
+        if state[0] != version:
+            break
+        time.sleep(0.0001)
+    writer.answer()
+    return False
+
+
+def scenario(job):
+    writer, watcher, *_ = job.ranks(8, copies=3)
+    writer.must(f"field = numpy.ones({BYTES}, 'u1')")
+    for attempt in range(20):
+        for rank in writer, watcher:
+            rank.must(f"key = 'field{attempt}'")
+        writer.must("store.put_array(key, field); None")
+        if is_caught(writer, watcher):
+            break
+        writer.must("del store[key]")
+    else:
+        return print("the writer was never caught")
+    writer.kill()
+    for _ in range(12):
+        time.sleep(1)
+        if (stored := watcher("store.status()['data']['bytes']")) < BYTES + 100_000:
+            return None
+    return f"one array of {BYTES} bytes is left, and the store holds {stored}"
+
+
+run(scenario)
