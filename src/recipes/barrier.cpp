@@ -146,7 +146,10 @@ class Barrier {
     }
     const std::optional<uint32_t> lacking = try_to_decide();
     if (!lacking || counters_.size() == 1) return;
-    client_.run({Op::kPut, hint_key(), encode_value(*lacking)});
+    try {
+      client_.run({Op::kPut, hint_key(), encode_value(*lacking)});
+    } catch (const CallFailed&) {  // NOLINT(bugprone-empty-catch): it only saves reads.
+    }
     note_written(hint_key());
   }
 

@@ -162,7 +162,7 @@ bool CheckpointRecord::may_be_fellows(const PartWriters::Handles& handles, Momen
       const bool is_older =
           writers.are_established() || (rival != nullptr && writer->look.at <= rival->look.at);
       if (!is_older && writer->joined >= look) return true;
-      return step.put_after_poll > look || (step.put_after_poll == look && part.stale_mark == 0);
+      return step.put_after_poll > look;
     });
   });
 }

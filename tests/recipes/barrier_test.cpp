@@ -72,6 +72,14 @@ TEST_F(JobBarrier, ItLeavesOneKeyWheneverItOpensInAnothersCall) {
   }
 }
 
+TEST_F(JobBarrier, ARankThatHasArrivedNeedsNoRoomToWait) {
+  job_.restore(22);
+  for (uint32_t rank = 0; rank < 21; ++rank) arrive(rank);
+  job_.table.erase(job_.keys_with("awaited").at(0));
+  job_.room = 0;
+  EXPECT_EQ(status_of([&] { arrive(3); }), Status::kOk);
+}
+
 TEST_F(JobBarrier, ARestoredJobCountsNoArrivalOfTheOldOne) {
   all_but_the_last_arrive();
   job_.restore();
