@@ -5,6 +5,8 @@
 #include <mutex>
 
 #include "api/session.h"
+#include "config/launcher.h"
+#include "directory/directory.h"
 
 namespace holdfast::core {
 namespace {
@@ -25,6 +27,20 @@ OpenedSessions& opened_sessions() {
   return *all;
 }
 
+// A guest may outlast its job, and a forked child hears of no close.
+bool is_in_use(const Session& session) {
+  if (session.closing()) return false;
+  if (!session.forked() && session.local() != nullptr) return true;
+  const std::string& dir = session.place().dir;
+  if (session.forked() && !is_jobs_directory(dir, process_environment)) return false;
+  try {
+    const std::optional<JobRecord> job = Directory(dir).read_job();
+    return job && !job->finished;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 void note_opened(const std::shared_ptr<Session>& session) {
@@ -41,7 +57,7 @@ std::vector<OpenStore> open_stores() {
   lock.unlock();  // The loop may drop a session's last owner.
   std::vector<OpenStore> stores;
   for (const std::weak_ptr<Session>& each : sessions) {
-    if (const auto open = each.lock(); open && !open->closing()) stores.push_back(open->place());
+    if (const auto open = each.lock(); open && is_in_use(*open)) stores.push_back(open->place());
   }
   return stores;
 }

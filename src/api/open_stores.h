@@ -11,7 +11,8 @@ class Session;
 
 void note_opened(const std::shared_ptr<Session>& session);
 
-// The stores that this process has open or attached, also those of the parent that forked it.
+// The stores that this process has open, and the running jobs that it is attached to. In a forked
+// child, also its parent's store in HOLDFAST_DIR.
 std::vector<OpenStore> open_stores();
 
 }  // namespace holdfast::core
