@@ -1,6 +1,6 @@
 # A node that died during `open` failed the whole start
 
-Rank: 3. Status: partly fixed. Tests: `cases.membership.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.membership.death_of_rank_0_during_open_fails_start`.
+Rank: 3. Status: partly fixed. Tests: `cases.membership.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.membership.paused_rank_fails_start`, `cases.membership.launcher_fails_start_for_arrived_rank`, `cases.membership.death_of_rank_0_during_open_fails_start`.
 
 It was a known limit. No write has been acknowledged yet, so only the start is lost.
 
@@ -18,7 +18,13 @@ in 13 s where it was timed, or 24 s with the restore, and all keys took writes a
 
 **What the first fix got wrong.** It was thought unable to start an empty store, and could: [bug 494](494-absent-rank-makes-restarts-start-empty.md). See also [bug 495](495-second-fault-in-open.md).
 
-**Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more.
+**A paused rank** failed both tries, as its kernel answers for it and so it is not absent. Now a try counts against the network only if every rank that is not absent has registered again.
+Otherwise rank 0 goes on trying, until `HOLDFAST_TIMEOUT`. Starting without it was rejected: a healthy rank that is busy with the last roster looks the same.
 
-**Left.** A rank that is paused through both tries, as its kernel answers for it (`cases.membership.paused_rank_fails_start`). A rank that a launcher sees exit, as that calls the start off
-without knowing who has registered (`cases.membership.launcher_fails_start_for_arrived_rank`). The death of rank 0, or of a rank that has not registered: see [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).
+**Under `run` and `launch`** any exit called the start off, as the launcher does not know who has registered. While rank 0 gathers, the launcher now lists the exits in `holdfast.marks`, and rank 0
+fails the start only for a rank that had not arrived. With no rank 0 to ask, the launcher calls it off as before.
+
+**Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more. By reading, one of over 64 ranks whose network is only partly broken may say so only at `HOLDFAST_TIMEOUT`,
+as the ranks behind a collector that is ready do not register again.
+
+**Left.** The death of rank 0, or of a rank that has not registered. Not tried: it needs another way to launch, with an election and a view that lacks a site. See [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).

@@ -5,6 +5,7 @@
 #include "bootstrap/absent_ranks.h"
 #include "bootstrap/collector.h"
 #include "bootstrap/node_names.h"
+#include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
 #include "membership/view/announcements.h"
 #include "runtime/address.h"
@@ -53,6 +54,7 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
   identity.meeting = meeting_.secret;
   identity.self = start_.launch_self;
   start_.answer_callers = [this] { answer_callers(); };
+  LauncherMarks(config_.dir).forget_exits();
   start_.directory.write(meeting_);
   for (bool complete = false; !complete;) {
     start_.obstacle = describe_missing();
@@ -64,6 +66,7 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
       if (!start_.rendezvous) identity.meeting.reset();
       return nullptr;
     }
+    if (!complete && meeting_.failure.empty()) meeting_.failure = exit_before_arrival();
     if (!complete && start_.expired()) meeting_.failure = start_.timeout_text();
     if (!meeting_.failure.empty()) fail(meeting_.failure);
   }
@@ -169,6 +172,13 @@ std::string BootstrapRoot::describe_missing() const {
       "HOLDFAST_DIR, on a node that can reach {}",
       missing == 1 ? "rank" : "ranks", runs, missing, config_.size,
       address_text(meeting_.addresses.front()));
+}
+
+std::string BootstrapRoot::exit_before_arrival() const {
+  for (const auto& [rank, text] : LauncherMarks(config_.dir).exits()) {
+    if (rank.value < config_.size && ranks_[rank.value].process == 0) return text;
+  }
+  return {};
 }
 
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
@@ -333,8 +343,9 @@ void BootstrapRoot::prepare(const Outset& outset) {
           fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
                       describe_ranks(tree_->view()->layout(), absent)));
     }
-    // One more try with the same ranks, as a cut may have ended just now.
-    const bool is_same = absent == before && !has_newcomer_;
+    // One more try with the same ranks, as a cut may have ended just now. A try says nothing of the
+    // network while a rank is neither absent nor heard from, as that one may be paused.
+    const bool is_same = absent == before && !has_newcomer_ && unheard_.size() == absent.size();
     if (std::exchange(is_repeat, is_same) && is_same) fail(*fault);
   }
   if (absent.empty() || !config_.log) return;

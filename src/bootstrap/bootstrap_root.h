@@ -29,6 +29,8 @@ class BootstrapRoot {
   Progress admit(Registration registration, const Channel& channel);
   [[nodiscard]] std::string disagreement(const Registration& theirs) const;
   [[nodiscard]] std::string describe_missing() const;
+  // The launcher's word on a rank that will never arrive, or nothing.
+  [[nodiscard]] std::string exit_before_arrival() const;
   void check_meeting_is_ours();
   [[nodiscard]] bool meeting_is_ours() const;
   [[nodiscard]] std::vector<Network> networks() const;

@@ -8,6 +8,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr const char* kMarksFolder = "holdfast.marks";
+constexpr const char* kExitsMark = "exits";
 constexpr const char* kOpenStoreSuffix = ".opened";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
@@ -48,6 +49,28 @@ bool LauncherMarks::has_lived(uint64_t launch, uint32_t restarts) const {
 
 void LauncherMarks::mark_lost(uint64_t launch) const { mark(lost_mark(launch)); }
 bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(launch)); }
+
+void LauncherMarks::note_exits(const Exits& exits) const {
+  mark(kExitsMark);
+  std::ofstream file(directory_ / kMarksFolder / kExitsMark);
+  for (const auto& [rank, text] : exits) file << fmt::format("{} {}\n", rank.value, text);
+}
+
+void LauncherMarks::forget_exits() const {
+  std::error_code ignored;
+  if (!directory_.empty()) remove(directory_ / kMarksFolder / kExitsMark, ignored);
+}
+
+LauncherMarks::Exits LauncherMarks::exits() const {
+  Exits exits;
+  if (directory_.empty() || !is_marked(kExitsMark)) return exits;
+  std::ifstream file(directory_ / kMarksFolder / kExitsMark);
+  Rank rank;
+  for (std::string text; file >> rank.value && std::getline(file.ignore(), text) && !file.eof();) {
+    exits.emplace_back(rank, text);
+  }
+  return exits;
+}
 
 void note_series(const std::filesystem::path& file, uint64_t launch, const std::string& series) {
   std::ofstream(file, std::ios::app) << fmt::format("{} {}", launch, series) << '\0';

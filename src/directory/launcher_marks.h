@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-// Files in HOLDFAST_DIR by which ranks tell their launcher how they fared.
+// Files in HOLDFAST_DIR by which ranks tell their launcher how they fared, and it tells rank 0.
 // A failure to write or remove one is ignored.
 namespace holdfast::core {
 
@@ -26,6 +26,13 @@ class LauncherMarks {
   // All ranks of that launch have died, and it cannot be resumed. So restarts are of no use.
   void mark_lost(uint64_t launch) const;
   [[nodiscard]] bool is_lost(uint64_t launch) const;
+
+  // The ranks that have exited before the launch, each with what to say if it had not arrived.
+  // Earliest first, as that one may have caused the others.
+  using Exits = std::vector<std::pair<Rank, std::string>>;
+  void note_exits(const Exits& exits) const;
+  void forget_exits() const;
+  [[nodiscard]] Exits exits() const;
 
  private:
   void mark(const std::string& name) const;

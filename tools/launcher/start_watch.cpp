@@ -14,22 +14,29 @@ StartWatch::StartWatch(const std::filesystem::path& directory)
     : earlier_(core::Directory(directory).read_job()) {}
 
 void StartWatch::note(const Exit& exit) {
-  if (!failure_.empty()) return;
-  failure_ =
-      to_text(exit) + " before it opened the store, and a job starts only with all its ranks";
-  tell_at_ = Clock::now() + kGrace;
+  if (has_started_ || !exited_.insert(exit.rank).second) return;
+  if (exits_.empty()) tell_at_ = Clock::now() + kGrace;
+  exits_.emplace_back(
+      exit.rank,
+      to_text(exit) + " before it opened the store, and a job starts only with all its ranks");
 }
 
 void StartWatch::review(const std::filesystem::path& directory) {
   if (Clock::now() < tell_at_) return;
   const core::Directory files(directory);
+  const auto meeting = files.read_meeting();  // First, as it goes only after the record has come.
   const auto job = files.read_job();
   if (job && (!earlier_ || job->secret != earlier_->secret)) {
     tell_at_ = Clock::time_point::max();
     has_started_ = true;
     return;
   }
-  files.write(core::Meeting{.secret = core::random_secret(), .failure = failure_});
+  // Only rank 0 knows who has arrived, and the job may start without those.
+  if (meeting && meeting->failure.empty() && !exited_.contains({0})) {
+    core::LauncherMarks(directory).note_exits(exits_);
+  } else {
+    files.write(core::Meeting{.secret = core::random_secret(), .failure = exits_.front().second});
+  }
   tell_at_ = Clock::now() + kTellAgain;
 }
 

@@ -1,14 +1,16 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 
 #include "directory/directory.h"
+#include "directory/launcher_marks.h"
 #include "tools/launcher/job.h"
 
 namespace holdfast::tools {
 
-// A job starts only with all its ranks. Once one has ended, this tells those that wait in `open`,
-// which cannot tell it from a slow one. Programs that open no store in the directory see nothing.
+// A job starts only once all its ranks have arrived. If one has ended, this tells those that wait
+// in `open`, which cannot tell it from a slow one. Programs that open no store there see nothing.
 class StartWatch {
  public:
   // Make it before the ranks start. With no directory yet, no earlier job is on record.
@@ -23,7 +25,8 @@ class StartWatch {
   using Clock = std::chrono::steady_clock;
 
   std::optional<core::JobRecord> earlier_;
-  std::string failure_;
+  std::set<core::Rank> exited_;
+  core::LauncherMarks::Exits exits_;
   bool has_started_ = false;
   Clock::time_point tell_at_ = Clock::time_point::max();
 };

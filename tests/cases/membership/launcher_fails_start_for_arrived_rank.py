@@ -1,6 +1,5 @@
-"""Under `run` and `launch`, a rank that dies while it waits in `open` still fails the whole start."""
+"""Under `run` and `launch`, a rank that dies while it waits in `open` fails the whole start."""
 
-# Expected to fail in some runs: bug 425.
 # In the control rank 3 does die just after it.
 
 from saving import CONTROL, main

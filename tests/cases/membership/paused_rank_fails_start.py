@@ -1,6 +1,5 @@
 """A rank that is paused for 30 s during `open` fails the whole start, and the network is blamed."""
 
-# Expected to fail in some runs: bug 425.
 # HOLDFAST_TIMEOUT is far from over. In the control that rank is killed.
 
 import time
