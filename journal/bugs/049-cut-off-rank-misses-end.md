@@ -11,7 +11,7 @@ the job runs, and its `close` never returns.
 so refusals must not let it go. It needs word from the job, and no process of the job is left. This was long taken as proof that no fix is possible. But the kernels are left.
 
 **Fix.** `rank/end_notices`. With a rendezvous or MPI, each rank keeps an idle connection to those of the next two ranks on the ring that are on other hosts. Nothing is sent on it, so no cut breaks it.
-A rank that stops because the job has ended writes a notice there. `TCP_USER_TIMEOUT` has its kernel resend that for a day, though the process has exited. The receiver treats it just like a shared record that says
+A rank that stops with the view that closed the job writes a notice there. `TCP_USER_TIMEOUT` has its kernel resend that for a day, though the process has exited. The receiver treats it just like a shared record that says
 "finished": it looks only while it is out of touch, and believes it only if no majority of its council denies it. So neither silence nor a refusal ends anything.
 
 | The cut, on real processes, once each | It lasted after the end | The ranks returned after its end |
@@ -24,12 +24,13 @@ A rank that stops because the job has ended writes a notice there. `TCP_USER_TIM
 | The same | 300 s | **Not in 140 s** |
 
 **What went wrong first.** The case cuts the cable within milliseconds of `open`, and failed in most runs. The receiver had delayed its acknowledgement of the handshake, so the sender's connection timed out, or, with the long timeout, had
-backed off to 25 s before the notice was written. It now acknowledges at once. And at a launch `open` waits up to 1 s for its first sender, so that no cut can come first. The case then passed 20 of 20 runs, side by side on four cores.
+backed off to 25 s before the notice was written. It now acknowledges at once. And `open` waits up to 2 s for its first sender, so that no cut can come first. The case then passed 20 of 20 runs, side by side on four cores.
+The first fix could end a live job: [bug 640](640-stale-notice-ends-recovered-job.md). See also [bug 641](641-restart-gets-no-notice.md).
 
 **Cost.** In a job on several hosts with a rendezvous or MPI: about four more sockets for each rank, and that wait in `open`. A notice to a host that stays off costs its sender's kernel a socket, and a packet every 2 minutes, for a day.
 
 **Left.** The rank waits as before if both notices are lost: to a firewall that resets their connections or has forgotten them, with senders that die or leave during the cut, or with their hosts. By the last row, Linux also gives up early on data
-that it has no route for. Nothing of the job is then left anywhere, and the argument above holds. No data is at stake, as the job has ended.
+that it has no route for. None is sent if the job closes without a council, or to a rank that `recover` has declared dead. Nothing of the job is then left anywhere, and the argument above holds. No data is at stake, as the job has ended.
 
 | Other options | Why not |
 |---|---|

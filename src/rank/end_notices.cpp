@@ -43,7 +43,8 @@ void EndNotices::maintain(const View& view) {
     };
     to_.emplace(who, std::make_unique<Channel>(std::move(connection)));
   }
-  if (!has_heard()) std::erase_if(from_, [](const ChannelPtr& each) { return each->ended(); });
+  if (has_heard(view)) return;
+  std::erase_if(from_, [](const ChannelPtr& each) { return each->ended(); });
 }
 
 void EndNotices::adopt(ConnectionPtr connection) {
@@ -54,22 +55,27 @@ void EndNotices::adopt(ConnectionPtr connection) {
   from_.push_back(std::make_unique<Channel>(std::move(connection)));
 }
 
-void EndNotices::announce() {
-  for (const auto& [who, channel] : to_) channel->send(EndNotice{});
+void EndNotices::announce(const View& view) {
+  if (!view.closing()) return;
+  for (const auto& [who, channel] : to_) channel->send(EndNotice{view.epoch()});
 }
 
 bool EndNotices::awaits_sender(const View& view) const {
+  if (!from_.empty()) return false;
   const Rank self = net_.identity.self.rank;
-  return from_.empty() && view.epoch() == Epoch{} &&
-         view.state(view.ring().before(self, 1)).address.ip != view.state(self).address.ip;
+  for (uint32_t steps = 1; steps < view.layout().size(); ++steps) {
+    const Rank rank = view.ring().before(self, steps);
+    if (view.is_up(rank)) return view.state(rank).address.ip != view.state(self).address.ip;
+  }
+  return false;
 }
 
-bool EndNotices::has_heard() {
-  const auto has_notice = [](const ChannelPtr& each) {
-    return each->take<EndNotice>().has_value();
-  };
-  has_heard_ = has_heard_ || std::ranges::any_of(from_, has_notice);
-  return has_heard_;
+bool EndNotices::has_heard(const View& view) {
+  for (const ChannelPtr& channel : from_) {
+    const std::optional<EndNotice> notice = channel->take<EndNotice>();
+    if (notice && notice->closed_in.era == view.epoch().era) closed_in_ = notice->closed_in;
+  }
+  return closed_in_ && closed_in_->era == view.epoch().era;
 }
 
 }  // namespace holdfast::core

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "membership/view/view.h"
 #include "runtime/channel.h"
@@ -20,18 +21,20 @@ class EndNotices {
   // Call about once a second while the job runs.
   void maintain(const View& view);
   void adopt(ConnectionPtr connection);
-  // Call if the job has ended, and let the reactor send before this is destroyed.
-  void announce();
+  // Call on stopping, and let the reactor send before this is destroyed.
+  void announce(const View& view);
 
-  bool has_heard();
-  // Whether the job has just been launched, and the rank before this one has yet to connect.
+  // Whether a view of this one's era has closed the job. An era has one line of views, so that is
+  // final. It says nothing of ranks that a recovery has taken into another era.
+  bool has_heard(const View& view);
+  // Whether the rank before this one should connect, and none has yet.
   [[nodiscard]] bool awaits_sender(const View& view) const;
 
  private:
   Networking& net_;
   std::map<Member, ChannelPtr> to_;
   std::deque<ChannelPtr> from_;  // Oldest first.
-  bool has_heard_ = false;
+  std::optional<Epoch> closed_in_;
 };
 
 }  // namespace holdfast::core

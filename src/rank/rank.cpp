@@ -31,7 +31,7 @@ namespace {
 constexpr Duration kShutdownWait = 500ms;
 constexpr std::chrono::seconds kLastRecordWait = 20s;
 constexpr Duration kTidyInterval = 1s;
-constexpr Duration kNoticeSenderWait = 1s;
+constexpr Duration kNoticeSenderWait = 2 * kTidyInterval;
 constexpr Duration kNoticeSenderPoll = 1ms;
 // Each step of giving freed memory back is followed by a rest of so many times its length.
 constexpr int kDrainRests = 4;
@@ -152,7 +152,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     stopping_ = true;
     if (peer_->job_ended()) {
       keeper_.confirm_end(peer_->view());
-      end_notices_.announce();
+      end_notices_.announce(peer_->view());
     }
     if (failure.empty()) {
       if (peer_->job_ended()) gateway_.announce_end();
@@ -202,7 +202,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
           const std::lock_guard lock(record->mutex);
           if (job && job->secret == secret) record->contacts = std::move(job->contacts);
         });
-    return record_->ended || end_notices_.has_heard();
+    return record_->ended || end_notices_.has_heard(peer_->view());
   }
   std::vector<Contact> contacts_on_record() override {
     const std::lock_guard lock(record_->mutex);

@@ -74,9 +74,10 @@ struct WriteIdGrant {
   HOLDFAST_FIELDS(first, granted_in)
 };
 
-// The sender takes the job for ended.
+// The council has closed the job, and the sender holds that view.
 struct EndNotice {
-  HOLDFAST_FIELDS()
+  Epoch closed_in;
+  HOLDFAST_FIELDS(closed_in)
 };
 
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
