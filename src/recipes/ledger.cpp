@@ -278,6 +278,8 @@ bool Ledger::finish(TaskClaim claim, std::string_view result) {
   if (result.size() > kMaxValueBytes) {
     throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
   }
+  // Refuses a signal handler whose thread holds this, before it waits for a thread that needs it.
+  { const std::scoped_lock lock(mutex_); }
   // Threads may share a claim. The later one is then a repeat of the earlier, or comes too late.
   const std::scoped_lock one_at_a_time(finishing_[claim.id / 2 % finishing_.size()]);
   Finish finish;

@@ -1,0 +1,11 @@
+# A signal handler's `finish` hung its process for good, if another thread was finishing a task
+
+Rank: 2. Status: fixed. Tests: `cases.ensemble.handler_finish_deadlocks_with_thread`.
+
+**Found by** a model that tried to break the fix of [bug 702](702-finish-true-twice.md), which caused it. It needs a stall of over 2 s.
+
+**Cause.** `finish` takes its claim's lock, and then the ledger's. A handler that had interrupted `renew` held the ledger's already, and waited for the claim's, whose holder waited for the ledger's.
+
+**Fix.** `finish` first passes through the ledger's lock, which refuses such a handler with `Unavailable`, as the manual says.
+
+**Cost.** One more lock and unlock in each `finish`.
