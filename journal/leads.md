@@ -12,6 +12,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A suspended rank's checks of waits always take its first hop, which may deliver nothing. A writer that is a follower leaves a chain of two, so a cut between those cannot be avoided |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended |
+| Topology | Domains that differ only in the case of a letter beyond Latin-1, as in Greek or Cyrillic, count as two. Only read in the code |
 
 ## Not bugs
 

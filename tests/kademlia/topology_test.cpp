@@ -32,6 +32,13 @@ class TopologyFile : public testing::Test {
   std::filesystem::path path = folder.path() / "topology";
 };
 
+TEST_F(TopologyFile, RefusesADomainThatIsAlsoWrittenAsADecimalOrInAccentedCapitals) {
+  EXPECT_THAT([&] { read("host,rack\nn1,1\nn2,1.0\n"); }, fails_with("too like"));
+  EXPECT_THAT([&] { read("host,rack\nn1,S\u00FCd\nn2,S\u00DCD\n"); }, fails_with("too like"));
+  EXPECT_EQ(read("host,rack\nn1,1.0\nn2,1.1\nn3,10\nn4,1.10\n").domain_of("n1"), "1.0");
+  EXPECT_EQ(read("host,rack\nn1,\u00C4\nn2,\u00D6\n").domain_of("n2"), "\u00D6");
+}
+
 TEST_F(TopologyFile, ReadsTheSameJobHoweverItIsWritten) {
   for (const std::string_view text : {
            "n08 a\nn09 a\nn10 b\n",

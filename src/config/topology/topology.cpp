@@ -22,8 +22,17 @@ std::string spelling_of(std::string_view domain) {
   return lower_case(fmt::format("{}", fmt::join(filled_fields_of(domain, " \t"), " ")));
 }
 
-// The letters and numbers of a name, the same for "Rack-07", "rack 7" and "rack7".
-std::string skeleton_of(std::string_view spelling) {
+// The letters and numbers of a name, the same for "Rack-07", "rack 7" and "rack7". So it is for
+// "7" and a spreadsheet's "7.0", and for both cases of an accented letter of Latin-1.
+std::string skeleton_of(std::string spelling) {
+  const size_t point = spelling.find_first_not_of("0123456789");
+  if (point > 0 && point < spelling.size() && spelling[point] == '.' &&
+      spelling.find_first_not_of('0', point + 1) == spelling.npos) {
+    spelling.resize(point);
+  }
+  for (size_t i = 1; i < spelling.size(); ++i) {
+    if (spelling[i - 1] == '\xC3') spelling[i] |= 0x20;
+  }
   std::string skeleton;
   bool in_number = false;
   for (const char c : spelling) {
