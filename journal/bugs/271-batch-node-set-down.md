@@ -1,6 +1,6 @@
 # Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost
 
-Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.operator.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.operator.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.operator.forwarding_wrapper_beats_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`.
 
 **Found by** a model testing the operator's tools, before the last release. A model that tried to break the first fix found the small job and the ensemble.
 
@@ -14,6 +14,7 @@ Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses
 |---|---|
 | Ranks die of SIGTERM, or are `serve`, which closes | They get Slurm's signals through their task ([bug 620](620-ranks-miss-signals-under-cgroups.md)), which holds SIGTERM back until the save has ended |
 | Ranks have a handler, and close | They get it at once, so that what the handler stores is saved too. `close` waits for the batch node's dead ranks. If those have moved to a spare, each node's first task holds the signal back from handlers too |
+| A wrapper traps SIGTERM, and passes it on | It is held back too from the ancestors of a process that has a store open and no handler. The library's thread shows which that is. A model that tried to break the fix found this form |
 | Too few nodes are left to serve | While the save waits, the saver runs `recover` for the ranks that are down. None will return to a job that is ending, and `recover` refuses ranks that answer and copies that may be old |
 
 **Cost.** A process with no handler dies of a warning SIGTERM 2 s later. What is written after the save's instant is lost, as after any requeue.

@@ -1,6 +1,6 @@
 # Where Slurm tracks processes by cgroups, the ranks of `launch` got none of its signals
 
-Rank: 2. Status: fixed. Tests: `cases.operator.signal_to_task_misses_its_rank`.
+Rank: 2. Status: fixed. Tests: `cases.operator.signal_to_task_misses_its_rank`, `cases.operator.rank_under_timeout_gets_no_signal`.
 
 **Found by** reading Slurm's `proctrack/cgroup` plugin, for [bug 271](271-batch-node-set-down.md).
 
@@ -10,6 +10,8 @@ Rank: 2. Status: fixed. Tests: `cases.operator.signal_to_task_misses_its_rank`.
 
 **Fix.** Each task passes signals on to a process group that holds its ranks (`tools/batch/signal_relay`). The group's leader is a small process of the task's. If a signal has reached it from outside,
 the ranks have that too, and get no second one. It kills the group when the task dies, as Slurm did.
+
+**What failed.** At first a rank that made a group of its own, as `timeout` does, still got nothing. A model that tried to break the fix found that. Such a rank is now signalled itself, as by `srun`.
 
 **What was considered.** Slurm's settings could tell whom it signals, but that takes one more request, and knowledge of each plugin and release.
 

@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: fixed. Tests: `cases.operator.reused_job_id_resumes_old_job`, also with `--unnamed`.
+Rank: 1. Status: fixed. Tests: `cases.operator.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.operator.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 
@@ -8,6 +8,8 @@ Rank: 1. Status: fixed. Tests: `cases.operator.reused_job_id_resumes_old_job`, a
 
 **Cause.** The first run kept the stages that were listed in `holdfast-JOBID`. And a snapshot that no stage claimed counted as the job's own if it had its ID.
 
-**Fix.** A stage records when Slurm queued the job, and a first run removes those with another time. A snapshot that was there before a stage's first run is not that stage's.
+**Fix.** A stage records when Slurm queued the job, and a first run removes those with another time. A snapshot that no stage claims, and that was there when a launch of the first run began, is not the job's.
+
+**What failed.** At first only a stage's own first run counted, so one that first ran after a requeue took the old snapshot. A model that tried to break the fix found that.
 
 **Limit.** A job that is requeued before its first `launch` has begun cannot tell, as a requeue renews that time.

@@ -177,11 +177,12 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::pat
     if (!entry.origin) return before && entry.number > *before;
     if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
     // The list of stages may have found no room either, or may have been removed.
+    const auto rules_out = [&](const RunPlaces& run) {
+      return began_before(run, entry) || precedes_first_run(entry, run);
+    };
     return entry.origin->lineage.batch_job.id == job_.id &&
-           !precedes_first_run(entry, own().runs.back()) &&
            std::ranges::none_of(stages_, [&](const Stage& stage) {
-             return std::ranges::any_of(
-                 stage.runs, [&](const RunPlaces& run) { return began_before(run, entry); });
+             return std::ranges::any_of(stage.runs, rules_out);
            });
   };
   return newest_of(own(), {is_its_own, [&](std::string_view line) { news.emplace_back(line); }});

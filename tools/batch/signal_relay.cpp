@@ -4,8 +4,11 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "tools/system/files.h"
-#include "tools/system/process_tree.h"
 
 namespace holdfast::tools {
 namespace {
@@ -36,6 +39,26 @@ Item* shared_with_forks() {
   return new (memory) Item{};
 }
 
+// The processes between `task` and those below it that have a store open, and no handler for
+// SIGTERM.
+std::set<pid_t> wrappers_of_unguarded_ranks(const std::vector<Kin>& all, pid_t task) {
+  std::multimap<pid_t, pid_t> children;
+  for (const Kin& kin : all) children.emplace(kin.parent, kin.id);
+  std::set<pid_t> wrappers;
+  for (std::vector<std::vector<pid_t>> lines{{task}}; !lines.empty();) {
+    const std::vector<pid_t> line = std::move(lines.back());
+    lines.pop_back();
+    for (auto [child, end] = children.equal_range(line.back()); child != end; ++child) {
+      const pid_t id = child->second;
+      if (has_thread(id, "holdfast") && !has_handler(id, SIGTERM)) {
+        wrappers.insert(line.begin(), line.end());
+      }
+      lines.emplace_back(line).push_back(id);
+    }
+  }
+  return wrappers;
+}
+
 }  // namespace
 
 SignalRelay::SignalRelay()
@@ -62,6 +85,26 @@ void SignalRelay::lead_group() const {
   kill(0, SIGKILL);
 }
 
+void SignalRelay::follow(std::vector<pid_t> ranks) {
+  const std::scoped_lock lock(mutex_);
+  ranks_ = std::move(ranks);
+}
+
+std::vector<pid_t> SignalRelay::strays() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<pid_t> found;
+  for (const pid_t id : ranks_) {
+    if (getpgid(id) == id) found.push_back(id);
+  }
+  return found;
+}
+
+// A stray passes signals on to its own group, but for those that suspend and resume it.
+void SignalRelay::signal_groups(int number) {
+  kill(-group(), number);
+  for (const pid_t id : strays()) kill(number == SIGSTOP || number == SIGCONT ? -id : id, number);
+}
+
 void SignalRelay::prolong_hold() {
   Hold brief = Hold::kBrief;
   hold_.compare_exchange_strong(brief, Hold::kProlonged);
@@ -76,8 +119,8 @@ void SignalRelay::work() {
       hold_.compare_exchange_strong(brief, Hold::kNone);
     }
     if (is_holding()) continue;
-    for (const pid_t id : std::exchange(spared_, {})) {
-      if (getpgid(id) == group()) kill(id, SIGTERM);
+    for (const Kin& kin : std::exchange(spared_, {})) {
+      if (getpgid(kin.id) == kin.group) kill(kin.id, SIGTERM);
     }
   }
 }
@@ -85,31 +128,34 @@ void SignalRelay::work() {
 void SignalRelay::pass_on(int number) {
   // Slurm suspends a job with this and then SIGSTOP, which could not be passed on.
   if (number == SIGTSTP) {
-    kill(-group(), SIGSTOP);
+    signal_groups(SIGSTOP);
     kill(task_, SIGSTOP);
     return;
   }
   // A stopped leader can tell nothing, and a second SIGCONT does no harm.
   if (number == SIGCONT) {
-    kill(-group(), SIGCONT);
+    signal_groups(SIGCONT);
     return;
   }
   std::this_thread::sleep_for(kSignalSpread);
   if (Clock::now() > (*at_leader_)[number].load() + kSameSignalWithin) {
-    number == SIGTERM ? hold_sigterm() : static_cast<void>(kill(-group(), number));
+    number == SIGTERM ? hold_sigterm() : signal_groups(number);
   }
   if (number == SIGTERM) has_sigterm_ = true;
 }
 
 void SignalRelay::hold_sigterm() {
-  const std::vector<pid_t> members = members_of_group(group());
-  if (members.empty()) kill(-group(), SIGTERM);  // They cannot be listed.
+  const std::vector<Kin> all = all_processes();
+  if (all.empty()) signal_groups(SIGTERM);  // They cannot be listed.
+  const std::vector<pid_t> others = strays();
+  const std::set<pid_t> wrappers = wrappers_of_unguarded_ranks(all, task_);
   spared_.clear();
-  for (const pid_t id : members) {
-    if (!holds_from_all_ && has_handler(id, SIGTERM)) {
-      kill(id, SIGTERM);
+  for (const Kin& kin : all) {
+    if (kin.group != group() && std::ranges::count(others, kin.id) == 0) continue;
+    if (!holds_from_all_ && !wrappers.contains(kin.id) && has_handler(kin.id, SIGTERM)) {
+      kill(kin.id, SIGTERM);
     } else {
-      spared_.push_back(id);
+      spared_.push_back(kin);
     }
   }
   if (is_holding()) return;

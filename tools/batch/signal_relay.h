@@ -4,9 +4,12 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "tools/system/process.h"
+#include "tools/system/process_tree.h"
 
 namespace holdfast::tools {
 
@@ -14,7 +17,8 @@ namespace holdfast::tools {
 // process group or to all its descendants, as the site has chosen. So the ranks have a group of
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
-// SIGTERM is held back from processes that have no handler for it, so that the job can be saved.
+// SIGTERM is held back from processes that have no handler for it, so that the job can be saved,
+// and from the wrappers of such ranks, which would pass it on.
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.
@@ -23,6 +27,8 @@ class SignalRelay {
   ~SignalRelay();
 
   [[nodiscard]] pid_t group() const { return leader_.id(); }
+  // A rank that has left the group, as `timeout` does, gets the signals too.
+  void follow(std::vector<pid_t> ranks);
   // True once for each SIGTERM, by which time it has been passed on or is held.
   bool take_sigterm() { return has_sigterm_.exchange(false); }
 
@@ -41,12 +47,16 @@ class SignalRelay {
   void work();
   void pass_on(int number);
   void hold_sigterm();
+  std::vector<pid_t> strays();
+  void signal_groups(int number);
 
   const sigset_t signals_;
   const pid_t task_;
   Arrivals* const at_leader_;  // When each signal last came there from outside. Shared with it.
   const Process leader_;
-  std::vector<pid_t> spared_;
+  std::mutex mutex_;
+  std::vector<pid_t> ranks_;  // Under mutex_.
+  std::vector<Kin> spared_;
   Clock::time_point brief_hold_ends_;
   std::atomic<Hold> hold_ = Hold::kNone;
   std::atomic<bool> holds_from_all_ = false;

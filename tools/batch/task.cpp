@@ -56,6 +56,7 @@ class Task {
         }
         if (has_slot_ && is_held(name_of(0) + kEvicted)) give_slot_up();
         reap();
+        signals_.follow(running_ranks());
         end_latecomers();
       } catch (const std::exception& error) {
         // The file system may recover, and the ranks must not die of it.
@@ -83,6 +84,14 @@ class Task {
     if (roster_ && roster_->exit_code) return true;
     return children_.empty() &&
            (is_terminated_ || (has_slot_ && !is_lead() && !is_held(name_of(0))));
+  }
+
+  [[nodiscard]] std::vector<pid_t> running_ranks() const {
+    std::vector<pid_t> ids;
+    for (const Child& child : children_) {
+      if (child.process && !child.ending.is_member) ids.push_back(child.process->id());
+    }
+    return ids;
   }
 
   [[nodiscard]] std::string name_of(uint32_t seat) const {

@@ -14,13 +14,8 @@
 namespace holdfast::tools {
 namespace {
 
-struct Kin {
-  pid_t id = 0;
-  pid_t parent = 0;  // 0 if the process is gone.
-  pid_t group = 0;
-};
-
-// A process's name, which may hold anything, ends at the last bracket.
+// The parent is 0 if the process is gone. Its name, which may hold anything, ends at the last
+// bracket.
 Kin kin_in(const std::filesystem::path& folder) {
   Kin kin{static_cast<pid_t>(std::strtol(folder.filename().c_str(), nullptr, 10))};
   if (kin.id <= 0) return kin;
@@ -30,18 +25,6 @@ Kin kin_in(const std::filesystem::path& folder) {
   char state = 0;
   fields >> state >> kin.parent >> kin.group;
   return kin;
-}
-
-std::vector<Kin> all_processes() {
-  std::vector<Kin> all;
-  std::error_code error;
-  // The numbers of another namespace would name other processes.
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return all;
-  for (std::filesystem::directory_iterator entry("/proc", error); !error && entry != end(entry);
-       entry.increment(error)) {
-    if (const Kin kin = kin_in(entry->path()); kin.parent != 0) all.push_back(kin);
-  }
-  return all;
 }
 
 // Stops the children of `tree`, and adds them to it. Returns whether any was new.
@@ -63,12 +46,28 @@ void kill_tree(pid_t child) {
   for (const pid_t id : tree) kill(id, SIGKILL);
 }
 
-std::vector<pid_t> members_of_group(pid_t group) {
-  std::vector<pid_t> members;
-  for (const Kin& kin : all_processes()) {
-    if (kin.group == group) members.push_back(kin.id);
+std::vector<Kin> all_processes() {
+  std::vector<Kin> all;
+  std::error_code error;
+  // The numbers of another namespace would name other processes.
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return all;
+  for (std::filesystem::directory_iterator entry("/proc", error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (const Kin kin = kin_in(entry->path()); kin.parent != 0) all.push_back(kin);
   }
-  return members;
+  return all;
+}
+
+bool has_thread(pid_t id, std::string_view name_prefix) {
+  std::error_code error;
+  const std::string first = std::to_string(id);
+  for (std::filesystem::directory_iterator entry("/proc/" + first + "/task", error);
+       !error && entry != end(entry); entry.increment(error)) {
+    std::string name;
+    std::getline(std::ifstream(entry->path() / "comm"), name);
+    if (entry->path().filename() != first && name.starts_with(name_prefix)) return true;
+  }
+  return false;
 }
 
 bool has_handler(pid_t id, int signal) {

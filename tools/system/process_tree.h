@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <string_view>
 #include <vector>
 
 namespace holdfast::tools {
@@ -10,7 +11,14 @@ namespace holdfast::tools {
 // leads no process group.
 void kill_tree(pid_t child);
 
-std::vector<pid_t> members_of_group(pid_t group);  // None if /proc cannot tell.
+struct Kin {
+  pid_t id = 0;
+  pid_t parent = 0;
+  pid_t group = 0;
+};
+
+std::vector<Kin> all_processes();  // None if /proc cannot tell.
 bool has_handler(pid_t id, int signal);
+bool has_thread(pid_t id, std::string_view name_prefix);  // Other than its first.
 
 }  // namespace holdfast::tools
