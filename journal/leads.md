@@ -7,11 +7,10 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
-| Memory | Freeing an overwritten table returned 170 of its 420 MB |
 | Snapshots | Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
-| Links | A suspended rank's checks of waits always take its first hop, which may deliver nothing. A writer that is a follower leaves a chain of two, so a cut between those cannot be avoided |
-| Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended |
+| Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
+| Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Topology | Domains that differ only in the case of a letter beyond Latin-1, as in Greek or Cyrillic, count as two. Only read in the code |
 
 ## Not bugs
@@ -27,3 +26,5 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | A hung file system may block the note of a thin list | By reading: the rank does not block, and the range waits, as with a full directory ([bug 170](bugs/170-full-directory-keeps-range-down.md)). Going on without the note would be bug 41 |
 | Events and snapshots can be read by other users | They get the modes that the umask gives, like the job's other output. Files with the secret have mode 0600 |
 | Seed 340002510 ended with a council that was seated worse than at launch | Two of its five nodes had just been drained, which the check had missed. See [seeds-that-failed](seeds-that-failed.md#a-drain-after-the-storm) |
+| Freeing an overwritten table returned 170 of its 420 MB | It did not repeat, in one run. With three million small values, all overwritten, a rank had 413 MiB, and 59 once they were erased; with values of 8 KB, 487 and 59. It had begun with 22 |
+| A suspended rank's checks of waits always take its first hop | An unanswered check takes another, like any call. In 22 simulated jobs, 10 s after a rank was cut from all but one other, its wait woke within 50 ms of the put |

@@ -18,4 +18,6 @@ In the script 1 of 116 or 117 puts then failed in each of five runs, against 6 o
 | Learn from calls that fail | Those fail under overload too, where a hop only adds traffic |
 | Send only reads round whose answers were large | Tried. A read that fails counts as a small answer, so gets of blocks still all failed |
 
+Values under 32 KiB travel on the small connection, and are not covered: each goes round after a backstop, as before. Puts of 4,000 bytes took about 0.7 s each, and none of 20 failed. Such repeats have a budget, so a flood of them can fail.
+
 **Cost.** Calls still fail in the first 4 s, and one or two each time that the link is tried again. After the link is mended, or after two resets of only the bulk connection, calls take a needless hop until that time is over.
