@@ -266,11 +266,8 @@ void Origin::send(uint64_t number, Pending& pending) {
   hand_on(std::move(request), pending);
 }
 
-// Whether the call may move a large value, which its target's link has lately not carried.
 bool Origin::goes_round(const Pending& pending) const {
-  const Call& call = pending.call;
-  return large_detours_.has(pending.target, context_.now) && !goes_to_rank(call.op) &&
-         (!is_write(call.op) || call.value.large());
+  return link_detours_.has(pending.target, context_.now) && !goes_to_rank(pending.call.op);
 }
 
 bool Origin::doubts_link_to_target(const Pending& pending) const {
@@ -281,7 +278,8 @@ bool Origin::doubts_link_to_target(const Pending& pending) const {
 
 void Origin::hand_on(Request&& request, Pending& pending) {
   const bool is_own = pending.target == context_.self.rank;
-  const bool needs_hop = request.path.by_hops || goes_round(pending);
+  pending.went_round = goes_round(pending);
+  const bool needs_hop = request.path.by_hops || pending.went_round;
   pending.first_hop = is_own || (pending.is_block() && pending.detours == 0 && !needs_hop)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
@@ -363,7 +361,7 @@ void Origin::on(Reply&& reply) {
 
   repeats_.on_answer();
   if (pending.moved_large_value_directly(outcome)) {
-    large_detours_.on_passed_directly(pending.target);
+    link_detours_.forget(pending.target);
   }
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);

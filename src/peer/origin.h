@@ -7,7 +7,7 @@
 
 #include "membership/membership.h"
 #include "peer/call_gate.h"
-#include "peer/large_detours.h"
+#include "peer/link_detours.h"
 #include "peer/refusals.h"
 #include "peer/repeat_budget.h"
 #include "peer/rest_checks.h"
@@ -44,7 +44,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] bool is_lasting_wait(uint64_t number) const;  // It has heard "not yet".
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
-  void on_bulk_link_lost(Rank peer) { large_detours_.on_broken(peer, context_.now); }
+  void on_link_broken(Rank peer);  // As well, unless it was refused or only full.
   Time tick();
 
   void add_to(Stats& stats) const;
@@ -90,6 +90,7 @@ class Origin : private CallGate::Caller {
     bool awaits_range = false;  // That was down when the call was made.
     bool had_setback = false;   // In its last attempt.
     bool is_direct = false;     // A large value of that attempt takes no hop.
+    bool went_round = false;    // In that attempt, as LinkDetours asked.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
     uint32_t attempts = 0;      // Of a write, under its present number.
@@ -176,7 +177,7 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   RepeatBudget repeats_;
-  LargeDetours large_detours_;
+  LinkDetours link_detours_;
   WaitChecks checks_;
   WaitLinks wait_links_{context_};
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.

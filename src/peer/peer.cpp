@@ -79,9 +79,8 @@ class Peer::Parts final : private RouterHost {
     relay_.on_link_lost(peer);
     replier.on_link_lost(peer);
     origin_.on_link_lost(peer);
-    if (loss == LinkLoss::kBroken && context.view->is_current(peer) &&
-        context.is_linked(peer.rank)) {
-      origin_.on_bulk_link_lost(peer.rank);
+    if (loss == LinkLoss::kBroken && context.view->is_current(peer)) {
+      origin_.on_link_broken(peer.rank);
     }
   }
 

@@ -7,12 +7,12 @@
 
 namespace holdfast::core {
 
-// The ranks that this rank's large values reach only by a hop, as when their link has a wrong MTU.
+// The ranks that this rank's calls reach only by a hop, as their link is cut or has a wrong MTU.
 // Path tests do not find that between ranks that share no range, and a call cannot tell it from a
 // slow link in the time that it has. See journal/bugs/522-large-cut-to-caller.md.
-class LargeDetours {
+class LinkDetours {
  public:
-  // The rank's bulk connection has broken, and its small one has not. Once may be an accident.
+  // Once may be an accident.
   void on_broken(Rank rank, Time now) {
     absl::erase_if(ranks_, [&](const auto& each) { return now >= each.second.until + kMemory; });
     const auto [found, is_first] = ranks_.try_emplace(rank, Detour{now});
@@ -20,7 +20,8 @@ class LargeDetours {
     if (is_first || now < detour.until) return;
     detour.until = now + doubled(kFirst, detour.count++, kLongest);
   }
-  void on_passed_directly(Rank rank) { ranks_.erase(rank); }
+  // The link has carried a large value, or the way round it is no better.
+  void forget(Rank rank) { ranks_.erase(rank); }
   // The rank's own failure explains the breaks.
   void on_view(const ViewNews& news) {
     for (const Rank rank : news.down) ranks_.erase(rank);
