@@ -19,3 +19,5 @@ The one seed with `Unknown` writes that was traced (502287) is alike: links slow
 
 **Tried.** Sending such a value as a block once it has waited 0.3 s, so that it can be cancelled, took the seeds with too many `Unknown` writes from 27 to 20 in 10,000. That is within chance, and it was not kept.
 In the same 10,000, six suspend a rank and one is not calm within 2 s.
+
+Seeds 660012782, 660030857, 660031382 and 660033407 fail alike at e01a858, and were not traced. In the third, 751 of 4,129 writes end `Unknown`.
