@@ -12,6 +12,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Topology | Domains that differ only in the case of a letter beyond Latin-1, as in Greek or Cyrillic, count as two. Only read in the code |
+| Arrays | By reading, [bug 693](bugs/693-caretaker-voids-committed-upload.md) can also come from another process's `put_array`, `erase_array` or `erase_prefix` in the same round trip, as those make the upload void too |
 
 ## Not bugs
 

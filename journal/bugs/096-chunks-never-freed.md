@@ -20,5 +20,5 @@ It goes by the tables alone, so no failover or restore makes it forget. Having t
 **Cost.** Every 6 s a rank walks up to 131,072 of its keys, 1,024 at a time, and makes two gets for each large array among them. Plain calls make no further round trip. An idle rank of four that held a million keys used 62 ms of
 processor time in 18 s, against 47 ms (one run). Under pauses and a restart, 924 mixed plain and array writes lost nothing, and left exactly the live arrays' bytes.
 
-**Still open:** if a writer dies in the one round trip before a commit that replaces a value, its chunks stay until the key's next write of any kind. Freeing them sooner needs a fence for a commit that may
+**Still open:** if a writer dies in the one round trip before a commit that replaces a value, its chunks stay until the key's next write as an array. Freeing them sooner needs a fence for a commit that may
 still be on its way. Raising the key's version would do it, but would fail users' conditional writes.

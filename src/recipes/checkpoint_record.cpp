@@ -45,7 +45,7 @@ void drop_steps(CheckpointRecord& record, absl::FunctionRef<bool(const SavedStep
 // A put that is under way may still write any key of a save. So a save that loses a part, or a
 // part's writer, is dropped, and the parts that stay move to a new one.
 void drop_parts(CheckpointRecord& record, uint64_t random,
-                absl::FunctionRef<bool(const SavedStep::Part&)> goes) {
+                absl::FunctionRef<bool(int64_t number, const SavedStep::Part&)> goes) {
   std::vector<SavedStep> steps;
   for (SavedStep& old : std::exchange(record.steps, {})) {
     if (old.is_whole) {
@@ -56,7 +56,7 @@ void drop_parts(CheckpointRecord& record, uint64_t random,
                    .losses = old.losses,
                    .put_after_poll = old.put_after_poll};
     for (SavedStep::Part& part : old.parts) {
-      if (goes(part)) continue;
+      if (goes(old.id.number, part)) continue;
       kept.parts.push_back({part.index, old.save_of(part.index), part.stale_mark});
       part.save = CheckpointRecord::kMoved;
     }
@@ -210,7 +210,7 @@ void CheckpointRecord::begin(NamedLife next) {
 void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t random) {
   const std::vector<uint32_t> theirs = writers.parts_of(handles);
   writers.remove(handles, parts);
-  drop_parts(*this, random, [&](const SavedStep::Part& part) {
+  drop_parts(*this, random, [&](int64_t, const SavedStep::Part& part) {
     return std::ranges::binary_search(theirs, part.index);
   });
 }
@@ -226,6 +226,19 @@ void CheckpointRecord::replace_doubted(PartWriters::Handles doubted, uint64_t ha
     writers.note_refused_pollers();
   replace(doubted, random);
   writers.note_doubted(std::move(doubted));
+}
+
+bool CheckpointRecord::drop_stale_part(int64_t number, uint32_t part, uint64_t random) {
+  const bool is_stale = std::ranges::any_of(steps, [&](const SavedStep& step) {
+    const SavedStep::Part* stored = step.find(part);
+    return !step.is_whole && step.id.number == number && stored != nullptr &&
+           stored->stale_mark != 0;
+  });
+  if (!is_stale) return false;
+  drop_parts(*this, random, [&](int64_t of_step, const SavedStep::Part& each) {
+    return of_step == number && each.index == part;
+  });
+  return true;
 }
 
 // A part that is put again before its step is whole takes the place of the first, but only once it

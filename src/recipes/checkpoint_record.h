@@ -90,8 +90,9 @@ struct CheckpointRecord {
   void drop(StepId id);
   void end_life();
   void begin(NamedLife next);  // Fills in its base and padding.
-  // It renames the saves that keep other parts, by adding `random` to their names.
+  // These two rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
+  bool drop_stale_part(int64_t number, uint32_t part, uint64_t random);
   // For the doubt that arose when `handle` put the last part of that step.
   void replace_doubted(PartWriters::Handles doubted, uint64_t handle, int64_t number,
                        uint64_t random);

@@ -103,6 +103,11 @@ StepId Checkpoints::announce(Record& record, int64_t step, uint32_t part) {
   if (!losses_) losses_ = client_.crew()->losses();
   if (life_ == 0 && (parts_ > 1 || idle_.ticket != 0)) client_.idle_looks().hold(name_, 0);
   if (!writes(*record, part)) erase_strays(*record, part);
+  // If the writer has gone back, its old part must not complete the step while the new one is
+  // stored.
+  record.update([&](CheckpointRecord& state) {
+    return writes(state, part) && state.drop_stale_part(step, part, client_.random());
+  });
   while (!writes(*record, part) || record->lacking(step, part) == nullptr) {
     check_life(*record, part);
     if (is_replaced(*record)) refuse(kReplaced);

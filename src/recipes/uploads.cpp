@@ -98,6 +98,7 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
       client_.run({Op::kEraseIf, array_, {}, current.version});
     }
     if (upload.stage >= Stage::kGivenUp) continue;
+    if (!abandoned && upload.stage != Stage::kCommitted) continue;  // Its writer may be at work.
     const auto has_stopped = [&] {
       return abandoned && (*abandoned == upload.id || *abandoned == kAll ||
                            client_.crew()->has_stopped(upload.owner));

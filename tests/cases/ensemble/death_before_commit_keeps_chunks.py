@@ -1,5 +1,5 @@
 """A rank that dies just before it replaces a large array leaves its chunks until the key's next
-write. With --control it dies a moment earlier.
+write as an array. With --control it dies a moment earlier.
 """
 
 # Expected to fail in some runs: bug 96.

@@ -11,6 +11,7 @@ def again(call):
     while True:
         try: return call()
         except (holdfast.Unknown, holdfast.Unavailable): time.sleep(0.1)
+for task in claimed: again(task.finish)  # A claim can get through before the pause takes hold.
 while task := again(lambda: next(ledger, None)): again(task.finish)
 """
 
@@ -24,13 +25,13 @@ def scenario(job):
             ranks[attempt % 3],
             [rank for rank in ranks if rank is not ranks[attempt % 3]],
         )
-        together(ranks, f"ledger = store.ledger('cycle-{attempt}', 100, lease=None)")
+        together(ranks, f"ledger = store.ledger('cycle-{attempt}', 100, lease=None); claimed = []")
         assert worker("next(ledger).finish()") is True
         for rank in others:
             rank.pause()
         began = time.time()
         if not CONTROL:
-            print("the claim during the pause:", worker("next(ledger).index"))
+            print("the claim during the pause:", worker("claimed.append(next(ledger))"))
         time.sleep(3 - (time.time() - began))
         for rank in others:
             rank.resume()
