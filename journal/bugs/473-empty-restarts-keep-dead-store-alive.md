@@ -1,6 +1,6 @@
 # Restarts that had rejoined but had no copies yet kept a job from resuming
 
-Rank: 2. Status: fixed. Tests: `cases.operator.partly_filled_restarts_stay_lost`, `cases.operator.empty_restart_strands_small_job`, `cases.operator.rolling_deaths_stay_lost`, `cases.operator.rolling_deaths_stay_lost_under_launch`, `cases.operator.one_lost_range_rolls_back_live_store`.
+Rank: 2. Status: fixed. Tests: `cases.operator.partly_filled_restarts_stay_lost`, `cases.operator.empty_restart_strands_small_job`, `cases.operator.rolling_deaths_stay_lost`, `cases.operator.rolling_deaths_stay_lost_under_launch`, `cases.operator.one_lost_range_rolls_back_live_store`, `cases.operator.single_death_rolls_back_store_with_old_lost_range`.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,5 +13,8 @@ It fetches the view only while there are such notes. Under `launch`, whose nodes
 
 **What failed.** The first fix gave up a store with any lost range, once every rank had ever been restarted. A model that tried to break it restarted each rank in turn, and much later lost one range: all the others went back to the snapshot too.
 The second gave up only a store with no range left, so a partly lost one waited for an operator.
+The third never saw repair as done in a store with a lost range, so single deaths at any later times added up to a rollback. A model that tried to break it found that. Lost ranges are now left out once the deaths have spared a rank.
+
+**Left to the operator,** as in bug 142: restarts that hold every range, but lack a council. That was 1 of about 50 runs. `recover` then loses nothing, where a resume would, so the cases accept it.
 
 **Cost.** The ranges that such restarts had saved go back to the snapshot too. The launcher looks every 2 s, so it may miss a shorter calm between two deaths.

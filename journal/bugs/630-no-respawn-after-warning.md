@@ -1,9 +1,13 @@
 # For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank
 
-Rank: 3. Status: fixed. Tests: `cases.operator.no_respawn_after_warning`.
+Rank: 3. Status: fixed. Tests: `cases.operator.no_respawn_after_warning`, `cases.operator.one_abort_undoes_sigterm_to_the_job`.
 
 **Found by** a model testing the operator's tools.
 
 **Cause.** Any end in that time was taken for obedience to the signal.
 
-**Fix.** Only an exit, or a death by SIGTERM, is. The manual now says so.
+**Fix.** A death by SIGKILL is not. The manual now has the rule.
+
+**What failed.** The first fix took a death by any other signal for a crash. A model that tried to break it had one rank's handler abort: that rank was restarted, and so the whole job ran again.
+
+**Limit.** A rank that crashes by itself in those five minutes cannot be told from such a one, and stays down.

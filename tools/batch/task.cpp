@@ -333,10 +333,10 @@ class Task {
            notes_.may_restart(child.ending.number) && !has_moved() && child.budget.spend(code);
   }
 
-  // A death by any other signal is a crash.
+  // A handler may end its process in any way, but for SIGKILL.
   [[nodiscard]] bool obeys_sigterm(int code) const {
     return signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin &&
-           (code <= 128 || code == 128 + SIGTERM || code > 128 + SIGRTMAX);
+           code != 128 + SIGKILL;
   }
 
   [[nodiscard]] bool has_moved() const {

@@ -36,10 +36,12 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-// Whether every range serves, and has as many copies, in as many domains, as it can.
+// Whether every range that is not lost serves, and has as many copies, in as many domains, as it
+// can.
 bool is_settled(const core::View& view) {
   const auto takes_roles = [&](Rank rank) { return view.takes_roles(rank); };
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
+    if (view.is_lost(range)) continue;
     const core::Members& holders = view.range(range).holders;
     const core::Placement due = view.placement(range, takes_roles);
     std::set<core::DomainId> held_in;
@@ -113,6 +115,15 @@ bool is_dead_store(const core::ViewPtr& view, const Census& census, const JobNot
          (!notes.has_opened(0) && is_gathering(core::Directory(directory)));
 }
 
+// A store that has outlived the loss of a range settles too, once the wave of deaths is seen to
+// have spared some ranks. Later deaths must not add to it.
+bool has_wave_ended(const core::View& view, const Census& census) {
+  const auto is_gone = [&](Rank rank) { return view.is_gone(view.member(rank)); };
+  const bool may_take_all =
+      census.have_all_just_died || std::ranges::any_of(census.running, is_gone);
+  return (!may_take_all || ranges_without_copy(view, {}) == 0) && is_settled(view);
+}
+
 void forget_restarts(const JobNotes& notes, const std::set<uint32_t>& unsettled) {
   for (const uint32_t rank : unsettled) {
     if (notes.has_opened(rank)) notes.note_settled(rank);
@@ -146,7 +157,7 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
 
   next_look_ = std::chrono::steady_clock::now() + kLookInterval;
   const core::ViewPtr view = view_of_job(directory);
-  if (view && is_settled(*view)) forget_restarts(notes, unsettled);
+  if (view && has_wave_ended(*view, census)) forget_restarts(notes, unsettled);
   if (!is_dead_store(view, census, notes, directory, job->secret)) return false;
   // A view that is only behind has moved on by the next look.
   stuck_in_ = {job->launch().value, view ? view->epoch() : core::Epoch{}};

@@ -33,4 +33,10 @@ output = play(
 print(output)
 if "KILLED" not in output:
     give_up("the ranks were not killed")
-verdict("SERVES" not in output and "40 s after all ranks died, the store does not serve")
+# If restarts hold every range and only the council is lost, `recover` saves more than the snapshot has.
+needs_only_recover = " 0 lost;" in output and "The council has no majority" in output
+verdict(
+    "SERVES" not in output
+    and not needs_only_recover
+    and "40 s after all ranks died, the store does not serve"
+)
