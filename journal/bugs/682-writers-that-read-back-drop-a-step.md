@@ -1,10 +1,12 @@
 # Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished
 
-Rank: 1. Status: open. Tests: `cases.ensemble.last_step_of_writers_that_read_back_is_dropped`.
+Rank: 1. Status: open. Tests: `cases.ensemble.last_step_of_writers_that_read_back_is_dropped`, `cases.ensemble.drain_and_one_read_back_drop_a_step`.
 
 **Found by** the check of lives, once it demanded that a step is saved if all its puts succeed ([bug 680](680-last-step-dropped-in-silence.md)). It needs no fault.
 
 **Cause.** `a` puts its part. `a` and `b` each call `latest` and read their own parts. `b` puts. These are the calls of a model that goes back to its checkpoint, so `a`'s part is discarded. Only `a`'s next put is told.
+
+A model that tried to break that fix found that one reader is enough if a writer has been drained, which counts as a sign of a restart. No fix of that form was tried.
 
 **No fix keeps both promises.** If the model went back, `b`'s put must succeed and the step must not be whole, as `a` will put again. If it did not, the put must fail or the step be whole. Refusing `b` would give a `Conflict` to
 every rollback with an unfinished step, which is the recipe of the last release. The code was left as it is. Such a model gets `Conflict` if this happens in any step but its last. `resume`, or reading with `keep=0`, avoids it.
