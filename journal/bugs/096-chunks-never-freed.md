@@ -1,6 +1,6 @@
 # The chunks of large arrays were left for good in five ways
 
-Rank: 3. Status: partly fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `cases.ensemble.death_before_commit_keeps_chunks`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
+Rank: 3. Status: partly fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `cases.ensemble.death_before_commit_keeps_chunks`, `cases.ensemble.closing_ranks_free_no_replaced_arrays`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
 
 **Found by** a model testing the ensemble calls.
 
@@ -22,3 +22,4 @@ processor time in 18 s, against 47 ms (one run). Under pauses and a restart, 924
 
 **Still open:** if a writer dies in the one round trip before a commit that replaces a value, its chunks stay until the key's next write as an array. Freeing them sooner needs a fence for a commit that may
 still be on its way. Raising the key's version would do it, but would fail users' conditional writes.
+A rank that waits in `close` frees nothing in the ranges that it leads, as its caretaker's calls are refused. No fix of that was tried.
