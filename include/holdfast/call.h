@@ -25,12 +25,30 @@ concept PlainRange = std::ranges::contiguous_range<Range> && std::ranges::sized_
 
 // NOLINTBEGIN(google-explicit-constructor): containers are meant to convert.
 
+namespace detail {
+
+// From an object that converts to a C string.
+struct ConvertedText {
+  template <class Text>
+  requires std::is_class_v<std::remove_reference_t<Text>> &&
+      std::is_convertible_v<Text, const char*>
+      ConvertedText(Text&& object)  // NOLINT(bugprone-forwarding-reference-overload)
+      : text(std::forward<Text>(object)) {}
+
+  const char* text;
+};
+
+}  // namespace detail
+
 // A value to store. A container gives all of its bytes. A string literal, or a C string that is
 // given as a pointer, ends before its NUL.
 struct Bytes {
   constexpr Bytes(const void* data, std::size_t size) : data(data), size(size) {}
-  // The `volatile` makes this a worse match for an array than the constructors below.
-  Bytes(const volatile char* text) : Bytes(std::string_view(const_cast<const char*>(text))) {}
+  // A plain `const char*` would also take arrays whose size is not part of their type.
+  template <class Char>
+  requires std::is_same_v<const Char, const char> Bytes(Char* const& text)
+      : Bytes(std::string_view(text)) {}
+  Bytes(detail::ConvertedText converted) : Bytes(converted.text) {}
   // Any other array of const char could be text or data, and a guess would lose bytes. If the
   // compiler stops here, write std::span(array) for all of it, or std::string_view(array) for text.
   template <std::size_t Size>
