@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.membership.stale_notice_ends_recovered_job
 
 **Cause.** The five's notices arrived, and were kept for good. They did not say which views had ended, so they were believed as soon as the new council could not deny them.
 
-**Fix.** A notice is sent only by a rank that holds the closing view, and names that view. It counts only while the receiver's view is of the same era. An era has one line of views, and a recovery that gives up
+**Fix.** A notice is sent only by a rank that holds the closing view, or a notice of it, and names that view. It counts only while the receiver's view is of the same era. An era has one line of views, and a recovery that gives up
 the dead's decisions begins another. So a notice is now the council's own decision, never hearsay that was passed on.
 
 **Cost.** A job that closes without a council sends no notices.

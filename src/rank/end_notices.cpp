@@ -56,8 +56,9 @@ void EndNotices::adopt(ConnectionPtr connection) {
 }
 
 void EndNotices::announce(const View& view) {
-  if (!view.closing()) return;
-  for (const auto& [who, channel] : to_) channel->send(EndNotice{view.epoch()});
+  if (!view.closing() && !has_heard(view)) return;
+  const EndNotice notice{view.closing() ? view.epoch() : *closed_in_};
+  for (const auto& [who, channel] : to_) channel->send(notice);
 }
 
 bool EndNotices::awaits_sender(const View& view) const {

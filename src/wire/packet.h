@@ -74,7 +74,7 @@ struct WriteIdGrant {
   HOLDFAST_FIELDS(first, granted_in)
 };
 
-// The council has closed the job, and the sender holds that view.
+// The council has closed the job. The sender holds that view, or a notice of it.
 struct EndNotice {
   Epoch closed_in;
   HOLDFAST_FIELDS(closed_in)
