@@ -249,6 +249,8 @@ void Loop::turn(bool block) {
   if (events.count == 0) reactor_.wait(events, block);
   mutex_.lock();
   if (caller != nullptr) leader_ = nullptr;
+  // The background thread may be in epoll too, and a stop's wake-up reaches only one of the two.
+  if (caller != nullptr && stopped_) reactor_.wake();
   if (caller != nullptr ? is_starved() : stalled_) {
     missed_events_ = true;
     reactor_.tick();

@@ -4,8 +4,6 @@ timeout does not end it.
 With --control that thread only asks for the ledger's progress, and has ended by then.
 """
 
-# Expected to fail in some runs: bug 712.
-
 from procs import CONTROL, run, together
 
 TRY = f"""
