@@ -18,13 +18,12 @@ in 13 s where it was timed, or 24 s with the restore, and all keys took writes a
 
 **What the first fix got wrong.** It was thought unable to start an empty store, and could: [bug 494](494-absent-rank-makes-restarts-start-empty.md). See also [bug 495](495-second-fault-in-open.md).
 
-**A paused rank** failed both tries, as its kernel answers for it and so it is not absent. Now a try counts against the network only if every rank that is not absent has registered again.
+**A paused rank** failed both tries, as its kernel answers for it and so it is not absent. Now a try counts against the network only if every rank that is not absent, nor behind a collector, has registered again.
 Otherwise rank 0 goes on trying, until `HOLDFAST_TIMEOUT`. Starting without it was rejected: a healthy rank that is busy with the last roster looks the same.
 
 **Under `run` and `launch`** any exit called the start off, as the launcher does not know who has registered. While rank 0 gathers, the launcher now lists the exits in `holdfast.marks`, and rank 0
 fails the start only for a rank that had not arrived. With no rank 0 to ask, the launcher calls it off as before.
 
-**Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more. By reading, one of over 64 ranks whose network is only partly broken may say so only at `HOLDFAST_TIMEOUT`,
-as the ranks behind a collector that is ready do not register again.
+**Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more.
 
-**Left.** The death of rank 0, or of a rank that has not registered. Not tried: it needs another way to launch, with an election and a view that lacks a site. See [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).
+**Left.** A pause of over 20 s of a rank behind a collector ([bug 645](645-broken-link-blames-healthy-rank.md)). The death of rank 0, or of a rank that has not registered. Not tried: it needs another way to launch, with an election and a view that lacks a site. See [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).

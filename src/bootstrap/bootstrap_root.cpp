@@ -344,8 +344,14 @@ void BootstrapRoot::prepare(const Outset& outset) {
                       describe_ranks(tree_->view()->layout(), absent)));
     }
     // One more try with the same ranks, as a cut may have ended just now. A try says nothing of the
-    // network while a rank is neither absent nor heard from, as that one may be paused.
-    const bool is_same = absent == before && !has_newcomer_ && unheard_.size() == absent.size();
+    // network while a rank may be paused. One behind a collector that is ready is silent anyway.
+    const auto may_be_paused = [&](Rank rank) {
+      const Rank collector = collector_of(rank, config_.size);
+      return (collector == Rank{0} || collector == rank) &&
+             !std::ranges::binary_search(absent, rank);
+    };
+    const bool is_same =
+        absent == before && !has_newcomer_ && std::ranges::none_of(unheard_, may_be_paused);
     if (std::exchange(is_repeat, is_same) && is_same) fail(*fault);
   }
   if (absent.empty() || !config_.log) return;

@@ -25,6 +25,7 @@ constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "su
 
 // Taken for a name, it would make one domain of hosts from all the others.
 bool is_placeholder(std::string_view domain) {
+  if (domain == "DO") return false;  // Racks are lettered so, and "ditto" is not shortened so.
   std::string word = lower_case(domain);
   std::erase_if(word, [](unsigned char c) { return c == ' ' || absl::ascii_ispunct(c); });
   return is_among(word, kPlaceholders);
@@ -150,10 +151,21 @@ bool is_spreadsheets_own(const TopologyLine& line) {
   return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);
 }
 
+// As in "Row 1 Rack #2A": each # follows a word with no number, and the last one ends the name.
+bool numbers_its_parts(std::string_view domain) {
+  const Cells words = filled_fields_of(domain, kBlanks);
+  const auto follows_number = [](std::string_view word, std::string_view next) {
+    return is_numbered(word) && next.starts_with('#');
+  };
+  return words.size() > 1 && words.back().starts_with('#') &&
+         std::ranges::adjacent_find(words, follows_number) == words.end();
+}
+
 // "Rack #5" is a name. But "c1 #2024 new fan" may end in a comment, and would then split c1.
 void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& rows) {
   std::set<std::string> domains;
   for (const TopologyRow& row : rows) domains.insert(lower_case(row.domain));
+  if (std::ranges::all_of(rows, numbers_its_parts, &TopologyRow::domain)) return;
   for (const TopologyRow& row : rows) {
     const std::string_view domain = row.domain;
     const size_t mark = std::min(domain.find(" #"), domain.find("\t#"));
@@ -162,10 +174,13 @@ void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& ro
     const bool is_name = !is_numbered(stem) && !domains.contains(lower_case(stem)) &&
                          domain.find_first_not_of("0123456789", mark + 2) == domain.npos;
     const auto line = std::ranges::lower_bound(lines, row.line, {}, &TopologyLine::number);
-    if (is_name || line->text.find('"' + row.domain + '"') != std::string::npos) continue;
+    const auto is_within = [&](char quote) {
+      return line->text.find(quote + row.domain + quote) != std::string::npos;
+    };
+    if (is_name || is_within('"') || is_within('\'')) continue;
     line->refuse(
-        "has a # that may be part of its domain, or begin a comment; quote the domain, or put a "
-        "blank after the #");
+        "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
+        "part of it. Only for a comment, which is then ignored, put a blank after the #");
   }
 }
 
