@@ -18,6 +18,7 @@ while task := again(lambda: next(ledger, None)): again(task.finish)
 
 def scenario(job):
     ranks = job.ranks(3, retry_for=0)
+    answers = []
     for attempt in range(
         6
     ):  # The write takes effect only if the rank that stays awake leads the page's range.
@@ -31,7 +32,8 @@ def scenario(job):
             rank.pause()
         began = time.time()
         if not CONTROL:
-            print("the claim during the pause:", worker("claimed.append(next(ledger))"))
+            answers.append(worker("claimed.append(next(ledger))"))
+            print("the claim during the pause:", answers[-1])
         time.sleep(3 - (time.time() - began))
         for rank in others:
             rank.resume()
@@ -43,6 +45,7 @@ def scenario(job):
             return f"{progress} of 100 tasks are finished; the loop has hung for 40 s, and another rank's gives: {other}"
         if CONTROL and attempt == 2:
             break
+    assert CONTROL or "Unknown" in answers, "no claim ended Unknown"
 
 
 run(scenario)

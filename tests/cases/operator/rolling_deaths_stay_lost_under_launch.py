@@ -3,6 +3,9 @@
 # Needs: slurm.
 # Each node ends its stranded rank in its own time. The control kills all at once.
 
+import inspect
+
+import seatless
 from slurm import CONTROL, give_up, play, verdict
 
 KILLER = f"""
@@ -21,22 +24,20 @@ for first in (0, 2, 4):
         while not os.path.exists(f"holdfast-1/holdfast.marks/opened.{{rank}}") and time.time() < end: time.sleep(0.002)
 print("KILLED")
 """
+MENDER = """
+from seatless import is_mended_by_recover
+if is_mended_by_recover(open("status.txt").read(), 500, "holdfast-1"): print("SERVES")
+"""
 output = play(
     """sbatch --nodes=6 job.sbatch --respawn holdfast serve; export HOLDFAST_DIR=holdfast-1
     await test -d holdfast-1; "$PYTHON" killer.py; end=$((SECONDS + 40))
     await eval '((SECONDS > end)) || holdfast status >status.txt 2>&1'; cat status.txt
-    holdfast status >/dev/null && echo SERVES; scancel 1""",
-    {"killer.py": KILLER},
+    holdfast status >/dev/null && echo SERVES || "$PYTHON" mender.py; scancel 1""",
+    {"killer.py": KILLER, "mender.py": MENDER, "seatless.py": inspect.getsource(seatless)},
     ["KillWait=1"],
     timeout=120,
 )
 print(output)
 if "KILLED" not in output:
     give_up("the ranks were not killed")
-# If restarts hold every range and only the council is lost, `recover` saves more than the snapshot has.
-needs_only_recover = " 0 lost;" in output and "The council has no majority" in output
-verdict(
-    "SERVES" not in output
-    and not needs_only_recover
-    and "40 s after all ranks died, the store does not serve"
-)
+verdict("SERVES" not in output and "40 s after all ranks died, the store does not serve")

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from saving import CONTROL, HOLDFAST, until
+from seatless import is_mended_by_recover
 
 
 def start_saved_job(place, nodes, blocks):
@@ -37,11 +38,6 @@ def kill_in_pairs(place, blocks):
     while time.time() < end and (status := place.tool("status"))[0] != 0:
         time.sleep(0.5)
     print(job.output(), status[1])
-    # If restarts hold every range and only the council is lost, `recover` saves more than the snapshot has.
-    if " 0 lost;" in status[1] and "no majority" in status[1]:
-        down = status[1].split("\nsilent")[1].splitlines()[0].split()
-        code, text = place.tool("recover", "--dead", ",".join(down))
-        print(text)
-        if code == 0 and "serving        6 of 6 ranges" in text:
-            return None
+    if is_mended_by_recover(status[1], blocks, place.dir, HOLDFAST):
+        return None
     return status[0] != 0 and f"25 s after all ranks died: {status[1]}"

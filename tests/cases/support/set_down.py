@@ -1,5 +1,7 @@
 """A job under Slurm whose ranks have each added to a counter when one of its nodes is set down."""
 
+import subprocess
+
 from slurm import give_up, play, verdict
 
 RANK = """
@@ -20,7 +22,7 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False):
         f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={nodes} job.sbatch "$PYTHON" rank.py
         await test -e ready; sleep 3; scontrol update nodename={node} state=down reason=dimm
         sleep 3; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
-        if is_requeued; then release_requeued; fi; await job_has_ended
+        if is_requeued; then echo REQUEUED; release_requeued; fi; await job_has_ended
         cat holdfast-1/launch.out holdfast-1*/rank-1.out""",
         {"rank.py": RANK.format(closes=closes_at_sigterm)},
         settings,
@@ -29,4 +31,7 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False):
     print(output)
     if "FINDS" not in output:
         give_up("the job neither went on nor ran again")
+    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
+    if node == "n0" and release < "25.11" and "REQUEUED" not in output:
+        give_up("this Slurm did not end the job with its batch node, so no save was needed")
     verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")
