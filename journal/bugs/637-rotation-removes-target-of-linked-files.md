@@ -1,9 +1,11 @@
-# Rotation removes a snapshot whose files a kept one links to, as after `cp -rs`
+# Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs`
 
-Rank: 1. Status: open. Tests: `cases.operator.rotation_removes_target_of_linked_files`.
+Rank: 1. Status: fixed. Tests: `cases.operator.rotation_removes_target_of_linked_files`.
 
 **Found by** a model that tried to break the fix of bug 631.
 
-**Cause.** `prune` compares directories, not their files.
+**Cause.** `prune` compared directories, not their files.
 
-No fix was tried, as there was no time left to test one. It could compare where the manifests lead.
+**Fix.** It compares the manifests, which covers a link to the directory too.
+
+**Cost.** The source of a copy by hard links, which would be safe to remove, also stays until that copy goes.

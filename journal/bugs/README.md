@@ -21,14 +21,21 @@ Numbers are not consecutive. All testers were models.
 | [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled (partly fixed) |
 | [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
 | [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step (partly fixed) |
-| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waits until it is killed |
+| [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submits, and that does not use `launch`, starts from the snapshot of before the requeue |
+| [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store starts with the job's keys if `HOLDFAST_RESTORE` names one snapshot of the job's series |
+| [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removes a snapshot whose files a kept one links to, as after `cp -rs` |
+| [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
+| [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded (partly fixed) |
+| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
+| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told |
+| [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
+| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (partly fixed) |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
-| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming (partly fixed) |
-| [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacks a node and a spare is not requeued if its ranks all die, one a moment early |
-| [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes does not serve again if a node is cut off and its spare is then lost |
+| [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
+| [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
@@ -37,17 +44,16 @@ Numbers are not consecutive. All testers were models.
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
 | [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
-| [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
-| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls (partly fixed) |
+| [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down (partly fixed) |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
 | [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
-| [479](479-warning-ends-starting-tasks.md) | 3 | A warning SIGTERM to the job's steps fails a `launch` whose tasks are just starting |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
-| [522](522-large-cut-to-caller.md) | 3 | If large packets are dropped between a caller and a primary that share no range, half its blocks fail |
-| [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes wake seconds late after two cuts |
-| [604](604-lookup-and-recover-too-careful.md) | 3 | In three simulated seeds, a lookup leaves out a close rank or `recover` asks for its flag |
+| [639](639-other-warning-kills-task-before-it-runs.md) | 3 | A warning signal other than SIGTERM, SIGUSR1 or SIGUSR2 that kills a task of `launch` as it starts holds the job up for five minutes |
+| [642](642-two-cuts-fail-start.md) | 3 | Two cuts of different nodes during `open` fail the start |
+| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
+| [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
 
 ## Fixed
 
@@ -206,6 +212,30 @@ Numbers are not consecutive. All testers were models.
 | [552](552-launch-kills-only-the-wrapper.md) | 1 | `launch` killed only the shell of a rank that a wrapper script had started |
 | [600](600-guests-scratch-store-saves-in-jobs-series.md) | 1 | A guest's scratch store saved in the job's series, and the next job started from it |
 | [602](602-upgrade-under-a-job.md) | 1 | Once the command's file was replaced, `launch` could neither save its job nor restart anything |
+| [621](621-submitted-job-inherits-requeues-snapshot.md) | 1 | A job that a requeued job's rank submitted started from the snapshot of before the requeue |
+| [622](622-repeated-open-after-failed-restore-is-empty.md) | 1 | After a requeue, an `open` that was repeated because its restore had failed got an empty store |
+| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
+| [625](625-next-job-overtakes-last-save.md) | 1 | A job that started while its predecessor wrote its last snapshot started without that, and buried it |
+| [626](626-private-store-loads-series-spelt-otherwise.md) | 1 | A private store started from the job's series if its path was spelt in two ways |
+| [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
+| [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
+| [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
+| [634](634-other-ditto-marks-are-domains.md) | 1 | `as above`, `do.`, `idem`, `TBA` and typeset ditto marks counted as a domain |
+| [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
+| [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
+| [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
+| [683](683-array-write-denies-itself.md) | 1 | An array's erase or put ended `Full` or `Closed`, though it had taken effect |
+| [684](684-erase-prefix-tears-array.md) | 1 | An `erase_prefix` beside a large `put_array` left an acknowledged array `Lost` for good |
+| [686](686-rejected-writer-loses-array.md) | 1 | A large `put_array` succeeded and stored nothing, if its rank was taken for dead just before the commit |
+| [687](687-failed-put-drops-saved-part.md) | 1 | A second put of a part that ended `Full` had discarded the first, so the step never became whole |
+| [693](693-caretaker-voids-committed-upload.md) | 1 | A large `put_array` took effect twice, and undid a later `put_if` |
+| [694](694-overlapped-rollback-mixes-step.md) | 1 | Without `resume`, a part from before a rollback completed a step while its writer was putting it again |
+| [702](702-finish-true-twice.md) | 1 | `finish` was true twice if two threads finished one claim |
+| [704](704-signal-loses-results.md) | 1 | A signal made Python's `Task.wait` hang, or lost results of a task, a queue, a scan or `finish` |
+| [705](705-fortran-refused-get-array-says-ok.md) | 1 | Fortran's `get_array` said OK and read nothing into an array that it should have refused |
+| [706](706-put-array-closed-but-stored.md) | 1 | A large `put_array` ended `Closed`, though it had replaced the array |
+| [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
+| [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -287,7 +317,10 @@ Numbers are not consecutive. All testers were models.
 | [468](468-warning-during-start-ends-launch.md) | 2 | A warning SIGTERM ended `launch` while it started its step |
 | [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
 | [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
+| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
 | [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
+| [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacked a node and a spare was not requeued if its ranks all died, one a moment early |
+| [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes did not serve again if a node was cut off and its spare was then lost |
 | [490](490-full-queue-repeats-pieces.md) | 2 | A full queue of small messages filled the bulk link with copies of the same pieces |
 | [493](493-store-closes-before-drained-ranks-spare.md) | 2 | After a drain, the store closed before a slow spare had opened it |
 | [495](495-second-fault-in-open.md) | 2 | A second death during `open` hung the start, and a cut that ended there failed it |
@@ -295,6 +328,17 @@ Numbers are not consecutive. All testers were models.
 | [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
 | [601](601-one-stop-ends-two-jobs.md) | 2 | One `serve --stop` also stopped the script's next job |
 | [603](603-slow-path-stalls-ranges.md) | 2 | A slow path between two holders stopped their ranges' small calls, again and again |
+| [620](620-ranks-miss-signals-under-cgroups.md) | 2 | Where Slurm tracks processes by cgroups, the ranks of `launch` got none of its signals |
+| [623](623-early-leaver-blocks-resume.md) | 2 | A job did not resume from its snapshot if one of its ranks had ended before the others died |
+| [629](629-full-store-of-blocks-does-not-restore.md) | 2 | The snapshot of a full store of large values did not restore with the same settings |
+| [641](641-restart-gets-no-notice.md) | 2 | A restart that was cut off just after its `open` never heard of the job's end |
+| [644](644-notice-is-not-passed-on.md) | 2 | A rank whose two senders were cut off too never heard of the job's end |
+| [685](685-suspended-rank-hangs-in-barrier.md) | 2 | A suspended rank never passed a barrier once all others had called `close` |
+| [690](690-survivor-of-polling-writer-is-refused.md) | 2 | A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put |
+| [692](692-handler-finish-deadlocks.md) | 2 | A signal handler's `finish` hung its process for good, if another thread was finishing a task |
+| [703](703-handler-close-hangs-in-retire.md) | 2 | A Python signal handler's `close` hung if it had interrupted `retire` |
+| [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
+| [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -335,6 +379,7 @@ Numbers are not consecutive. All testers were models.
 | [353](353-two-ranks-pull-from-each-other.md) | 3 | Two ranks pulled one block from each other for ever |
 | [355](355-rejected-link-flaps.md) | 3 | A node that was suspended for a link that rejects connections kept returning across it |
 | [356](356-freeing-a-table-silences-a-rank.md) | 3 | A rank that dropped a large range was suspended for silence |
+| [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls |
 | [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that lost the packets that it sent was not suspended for that |
 | [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
 | [403](403-earlier-record-stops-respawn.md) | 3 | `--respawn` restarted no rank that failed before `open`, if the directory had had a job |
@@ -350,7 +395,24 @@ Numbers are not consecutive. All testers were models.
 | [463](463-nohup-does-not-protect.md) | 3 | Under `nohup`, a hang-up still ended `run` and `serve` |
 | [464](464-stop-during-start.md) | 3 | `serve --stop` exited with 0 and stopped nothing while the servers gathered |
 | [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
+| [479](479-warning-ends-starting-tasks.md) | 3 | A warning SIGTERM to the job's steps failed a `launch` whose tasks were just starting |
 | [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
+| [522](522-large-cut-to-caller.md) | 3 | If large packets were dropped between a caller and a primary that share no range, half its blocks failed |
+| [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes woke seconds late |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
+| [604](604-lookup-and-recover-too-careful.md) | 3 | A lookup left out a close rank, and `recover` counted as dead a rank that it heard from |
 | [605](605-launch-by-srun-hides-the-mistake.md) | 3 | `srun holdfast launch` sometimes failed without naming the mistake |
 | [606](606-way-out-signal-in-mid-step.md) | 3 | `users.way_out` failed now and then, as its signal could come in the midst of a step |
+| [630](630-no-respawn-after-warning.md) | 3 | For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank |
+| [632](632-overtaken-snapshot-command-fails.md) | 3 | A `holdfast snapshot` that two periodic saves overtook failed, and blamed its path |
+| [633](633-stop-misses-job-after-killed-one.md) | 3 | If a directory's last job had been killed, `serve --stop` did not stop the one that was gathering |
+| [645](645-broken-link-blames-healthy-rank.md) | 3 | A large start with one blocked link failed only at its timeout, and named a healthy rank |
+| [646](646-numbered-racks-refused.md) | 3 | Tables with names like `Row 1 Rack #2`, or a rack `DO`, were refused |
+| [660](660-ticket-of-another-job.md) | 3 | `settle` took another job's ticket for one of its own |
+| [661](661-retry-for-ends-early.md) | 3 | A call with `retry_for` ended early on a rank that had been paused |
+| [662](662-cut-to-busy-caller.md) | 3 | Across a bad link to a primary that shares no range with it, a busy caller's small calls kept failing |
+| [689](689-polled-barrier-leaves-keys.md) | 3 | A barrier that was polled with short timeouts left two keys, not one |
+| [691](691-waiting-barrier-ends-full.md) | 3 | Ranks that waited at a barrier ended `Full` if the store filled meanwhile |
+| [700](700-cpp-values-no-longer-compile.md) | 3 | C++ programs that stored the right bytes no longer compiled |
+| [701](701-fortran-refuses-strided-row.md) | 3 | Fortran refused `z(::4, :)` if that was one row |
+| [709](709-guests-evict-each-other.md) | 3 | Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job |

@@ -150,7 +150,9 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     read.config.restarts.reset();  // It has nothing to resume from when the job does.
   }
   const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
-  if (is_inherited && is_jobs(read.restore)) read.restore.clear();
+  const std::filesystem::path holder =
+      (std::filesystem::path(read.restore) / "..").lexically_normal();
+  if (is_inherited && (is_jobs(read.restore) || is_jobs(holder))) read.restore.clear();
 }
 
 // A series has one store at a time, or each would resume from what the other has saved.

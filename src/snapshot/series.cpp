@@ -60,10 +60,12 @@ std::optional<bool> wholeness_of(const SeriesEntry& entry) {
   }
 }
 
-bool is_among_paths(const fs::path& path, const std::vector<fs::path>& others) {
+// By a link to its directory, or by links to its files.
+bool is_linked_from(const fs::path& snapshot, const std::vector<fs::path>& others) {
   std::error_code ignored;
-  return std::ranges::any_of(
-      others, [&](const fs::path& other) { return equivalent(path, other, ignored); });
+  return std::ranges::any_of(others, [&](const fs::path& other) {
+    return equivalent(snapshot / kManifestName, other / kManifestName, ignored);
+  });
 }
 
 // A snapshot that cannot be read neither counts nor goes, nor does the target of a link that is
@@ -88,7 +90,7 @@ void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_sav
     }
     if (!is_own(entry, lineage) && !includes(lineage.ancestors, identity_of(entry))) continue;
     const std::optional<bool> is_whole = wholeness_of(entry);
-    if (!is_whole || is_among_paths(entry.path, kept)) continue;
+    if (!is_whole || is_linked_from(entry.path, kept)) continue;
     if (kept.size() >= series.keep) {
       discard_snapshot(entry.path);
     } else if (*is_whole) {

@@ -1,6 +1,5 @@
 """A private store starts with the job's keys if HOLDFAST_RESTORE names one snapshot of the job's series."""
 
-# Expected to fail: bug 636.
 # snapshots.md: a private store neither saves there nor starts from there. The control names the series itself.
 
 from saving import CONTROL, main

@@ -1,6 +1,5 @@
 """Rotation removes the snapshot whose files a kept one links to, as after `cp -rs`."""
 
-# Expected to fail: bug 637.
 # To roll back, the operator does `cp -rs` to the next number (--control: `cp -r`). The job keeps 1, and its save fails.
 
 import subprocess
