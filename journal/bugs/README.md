@@ -22,8 +22,6 @@ Numbers are not consecutive. All testers were models.
 | [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
 | [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step (partly fixed) |
 | [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submits, and that does not use `launch`, starts from the snapshot of before the requeue |
-| [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store starts with the job's keys if `HOLDFAST_RESTORE` names one snapshot of the job's series |
-| [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removes a snapshot whose files a kept one links to, as after `cp -rs` |
 | [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
 | [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded (partly fixed) |
 | [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
@@ -221,6 +219,8 @@ Numbers are not consecutive. All testers were models.
 | [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
 | [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
 | [634](634-other-ditto-marks-are-domains.md) | 1 | `as above`, `do.`, `idem`, `TBA` and typeset ditto marks counted as a domain |
+| [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` named one snapshot of the job's series |
+| [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs` |
 | [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
 | [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
 | [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
