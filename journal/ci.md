@@ -41,3 +41,15 @@ saw calls of 2 to 3 s. Their limit stays at 2 s. Each now reserves 8 cores in ct
 and the pip build, which use every core, run alone.
 
 One test failed by chance, and was right to: a link forgot its backoff when a refusal was noticed late.
+
+## Back under 45 minutes
+
+With a case for each bug, a whole run on 32 cores took 52 minutes. Much of that was idle cores.
+
+| Idle while | Change |
+|---|---|
+| The demo ran alone, for 259 s under TSan and 135 s under ASan | There it gets 8 cores, beside other tests. So it has 16 ranks and not 64, and only the chaos tests put several ranks on a node under sanitizers. On 4 cores it passed four runs of four |
+| The longest simulations ran, which a new build starts last | They start first |
+| The ASan build, which those wait for, had shared the machine with the linters | The linters run at the lowest priority |
+
+Compiling the tests with `-O1` saved only a fifth to a third of their time, in three files. Slurm's cases mostly sleep, but two on the same cores would disturb each other's timing. Neither was done.
