@@ -416,3 +416,4 @@ Numbers are not consecutive. All testers were models.
 | [700](700-cpp-values-no-longer-compile.md) | 3 | C++ programs that stored the right bytes no longer compiled |
 | [701](701-fortran-refuses-strided-row.md) | 3 | Fortran refused `z(::4, :)` if that was one row |
 | [709](709-guests-evict-each-other.md) | 3 | Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job |
+| [720](720-caretaker-races-with-open.md) | 3 | A rank's caretaker read the store's options while `open` still wrote them |

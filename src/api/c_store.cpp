@@ -28,12 +28,7 @@ holdfast_options or_default(const holdfast_options* options, size_t size) {
   return all;
 }
 
-holdfast_store* store_of(const std::shared_ptr<Session>& session, const holdfast_options& options,
-                         size_t size) {
-  session->set_call_options({.retry_for = retry_for_of(options, process_environment),
-                             .knows_lost = size > sizeof(FirstOptions)});
-  return new holdfast_store{session};
-}
+bool knows_lost(size_t size_of_options) { return size_of_options > sizeof(FirstOptions); }
 
 }  // namespace
 
@@ -48,18 +43,16 @@ const char* holdfast_version() { return HOLDFAST_VERSION; }
 holdfast_result holdfast_open_sized(const holdfast_options* options, size_t size,
                                     holdfast_store** store) {
   return create(store, [&] {
-    const holdfast_options all = or_default(options, size);
-    const std::shared_ptr<Session> session = open_session(all);
+    const auto session = open_session(or_default(options, size), knows_lost(size));
     hand_over_at_exit(session);
-    return store_of(session, all, size);
+    return new holdfast_store{session};
   });
 }
 
 holdfast_result holdfast_attach_sized(const holdfast_options* options, size_t size,
                                       holdfast_store** store) {
   return create(store, [&] {
-    const holdfast_options all = or_default(options, size);
-    return store_of(attach_session(all), all, size);
+    return new holdfast_store{attach_session(or_default(options, size), knows_lost(size))};
   });
 }
 

@@ -105,7 +105,7 @@ std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChoo
 
 }  // namespace
 
-std::shared_ptr<Session> open_session(const holdfast_options& given) {
+std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_lost) {
   RankOptions options = agreed_options(given);
   RankConfig& config = options.config;
   const auto writer = std::make_shared<SnapshotWriter>();
@@ -147,6 +147,9 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
     }
   }
   auto session = std::make_shared<Session>(std::move(rank), writer, interrupted);
+  // Before any thread of the session's starts, as those read them.
+  session->set_call_options(
+      {.retry_for = retry_for_of(given, process_environment), .knows_lost = knows_lost});
   session->set_place(options.itself);
   writer->start(session->endpoint());
   session->start_tidying();
@@ -155,13 +158,14 @@ std::shared_ptr<Session> open_session(const holdfast_options& given) {
   return session;
 }
 
-std::shared_ptr<Session> attach_session(const holdfast_options& given) {
+std::shared_ptr<Session> attach_session(const holdfast_options& given, bool knows_lost) {
   GuestConfig config = guest_options(given, process_environment);
-  retry_for_of(given, process_environment);
+  const Duration retry_for = retry_for_of(given, process_environment);
   const std::function<bool()> interrupted = config.interrupted;
   auto session = std::make_shared<Session>(
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
       interrupted);
+  session->set_call_options({.retry_for = retry_for, .knows_lost = knows_lost});
   session->set_place({std::filesystem::absolute(config.dir), session->place().series,
                       is_jobs_directory(config.dir, process_environment)});
   note_opened(session);

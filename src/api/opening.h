@@ -7,7 +7,7 @@
 
 namespace holdfast::core {
 
-std::shared_ptr<Session> open_session(const holdfast_options& given);
-std::shared_ptr<Session> attach_session(const holdfast_options& given);
+std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_lost);
+std::shared_ptr<Session> attach_session(const holdfast_options& given, bool knows_lost);
 
 }  // namespace holdfast::core
