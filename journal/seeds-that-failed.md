@@ -137,3 +137,8 @@ Of 200,000 fresh seeds from 510600001, 32 failed the checks of overload (bug 116
 ## At bc430b0
 
 200,000 fresh seeds from 610000001 had no loss, wrong answer or hang. Twenty-nine failed the checks of overload (bug 116), and three are [bug 604](bugs/604-lookup-and-recover-too-careful.md).
+
+## At fef6285
+
+200,000 fresh seeds from 720000001 had no loss, wrong answer or hang. Twenty-three failed the checks of overload (bug 116).
+In 720091315, which fails at e01a858 too, a rank refused one of the audit's own gets. Seven seconds after an overload it still sent them one at a time, so that this one ran out of time in its queue. It is counted under bug 116.
