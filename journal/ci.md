@@ -52,4 +52,6 @@ With a case for each bug, a whole run on 32 cores took 52 minutes. Much of that 
 | The longest simulations ran, which a new build starts last | They start first |
 | The ASan build, which those wait for, had shared the machine with the linters | The linters run at the lowest priority |
 
+ctest's `PROCESSOR_AFFINITY` was tried first, and did nothing with Debian's CMake. The demo kept its 64 ranks and starved the tests beside it, so the test now calls `taskset`.
+
 Compiling the tests with `-O1` saved only a fifth to a third of their time, in three files. Slurm's cases mostly sleep, but two on the same cores would disturb each other's timing. Neither was done.

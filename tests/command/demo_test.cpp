@@ -1,6 +1,8 @@
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "examples/tidewater/ensemble.h"
+#include "harness/load/resources.h"
 #include "tests/support/shell.h"
 
 namespace holdfast::harness {
@@ -30,7 +32,11 @@ TEST(Tidewater, ForecastsWhatOneProcessWithNoStoreDoes) {
 }
 
 TEST(Demo, Passes) {
-  const Ran ran = shell("holdfast demo --json");
+  std::vector<int> cores = allowed_cores();
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  cores.resize(std::min<size_t>(cores.size(), 8));  // As many as tests/schedule.cmake.in reserves.
+#endif
+  const Ran ran = shell(fmt::format("taskset -c {} holdfast demo --json", fmt::join(cores, ",")));
   ASSERT_EQ(ran.code, 0) << ran.output;
   EXPECT_GE(ran.json()["longest_route_hops"], 2);
 }
