@@ -15,3 +15,16 @@ That covers the epoch that each answer now carries, the count of resent packets,
 The fixes were not measured one by one, and nor were waits, queues or the ensemble calls.
 
 The last column is from four runs each on another machine, which differed by up to a fifth. So it does not show that the cost came after that commit.
+
+## Again at 271f256
+
+Since 825f0b2, a plain call also looks for a detour round a bad link, and each rank walks its keys every 6 s. The same commands, five times each in turn, with no error or wrong answer:
+
+| Load | e3f1ec6 | 271f256 | Ratio of medians |
+|---|---|---|---|
+| Small calls | 878, 969, 964, 898, 867 | 899, 994, 960, 796, 827 | 1.00 |
+| One in flight | 156, 205, 190, 169, 175 | 200, 186, 191, 153, 167 | 1.06 |
+| Puts of 1 MiB | 2.60, 3.91, 3.93, 2.45, 2.44 | 3.90, 3.96, 3.54, 2.75, 2.52 | 1.36 |
+| Gets of 1 MiB | 18.9, 22.1, 22.0, 13.6, 18.1 | 22.9, 21.9, 22.6, 18.4, 17.1 | 1.16 |
+
+The host was busy in three runs of e3f1ec6 and two of 271f256, and that decides the medians. So these show no gain, and no cost beyond the one above.

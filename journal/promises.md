@@ -487,3 +487,13 @@ This harness's own changes since b5b4b07 were read too. No older scenario's load
 `interrupted`, only for the keys of ranks that take signals, and unsettled writes of keys that were reset.
 One weakness is left: `reset_lost` and `reset_under_writes` learn which keys are lost from the store's own answers. They demand that the chosen key is among them,
 but not that each of the others had lost its holders.
+
+## A recorded run at fef6285
+
+A model testing the core wrote a recorder and a checker of its own, which cover plain calls, waits, scans, arrays, checkpoints with `resume`, ledgers, barriers and snapshots. It caught 30 of 30 forged answers.
+Eighteen runs with 1.1 million calls and 408 faults showed no loss or wrong answer. Two raised an alarm, and their logs explain both:
+
+| Alarm | What happened |
+|---|---|
+| A barrier opened without a rank that was up | That rank had been suspended for a cut link, which ended just then |
+| A rank was never restarted | The recorder took a paused rank for replaced, but the replacement had died before it joined. The old process woke and served, so restarts were rightly refused |
