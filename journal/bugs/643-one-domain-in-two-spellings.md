@@ -6,4 +6,4 @@ Rank: 1. Status: fixed. Tests: `kademlia.TopologyFile.RefusesADomainThatIsAlsoWr
 
 **Cause.** The check for two spellings of one domain kept a decimal's zeros, and folded only the case of ASCII.
 
-**Fix.** Both pairs are refused, with their lines. The capitals of other scripts are in [leads.md](../leads.md): folding them takes Unicode's tables, and the C library's depend on each host's locales.
+**Fix.** Both pairs are refused, with their lines. Other scripts followed with [bug 647](647-one-domain-in-two-unicode-spellings.md).

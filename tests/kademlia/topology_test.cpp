@@ -1,5 +1,6 @@
 #include "config/topology/topology.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -26,6 +27,13 @@ class TopologyFile : public testing::Test {
 
   auto fails_with(const std::string& words) {
     return ThrowsMessage<std::invalid_argument>(AllOf(HasSubstr(path.string()), HasSubstr(words)));
+  }
+
+  // A table with a host in each of the domains, in turn: n0, n1 and so on.
+  Topology read_domains(const std::vector<std::string>& domains) {
+    std::string text = "host;chassis\n";
+    for (size_t i = 0; i < domains.size(); ++i) text += fmt::format("n{};{}\n", i, domains[i]);
+    return read(text);
   }
 
   tools::ScratchDirectory folder;
@@ -184,6 +192,74 @@ TEST_F(TopologyFile, RefusesACommentThatWouldSplitADomain) {
         << text;
   }
   EXPECT_EQ(read("host,chassis\nn1,\"r1 #2 left\"\n").domain_of("n1"), "r1 #2 left");
+}
+
+using Columns = std::vector<std::vector<std::string>>;
+
+TEST_F(TopologyFile, RefusesSuchACommentWithOrWithoutABlank) {
+  for (const auto& domains : Columns{{"c1", "c1#2024 new fan"},
+                                     {"C-01", "c1#2024"},
+                                     {"left", "left#2"},
+                                     {"c1", "n/a #2024 removed"},
+                                     {"c1#2023 batch", "c1#2024 batch"},
+                                     {"c1#4711", "c1#4712", "c2"},
+                                     {"rack#1", "rack#1#2024 new fan"},
+                                     {"Rack #1", "Rack #1#4711", "Rack #2"}}) {
+    EXPECT_THAT([&] { read_domains(domains); }, fails_with("begin a comment")) << domains[1];
+  }
+}
+
+TEST_F(TopologyFile, RefusesNamesThatReadTheSameInAnyScript) {
+  for (const auto& domains : Columns{{"rack-1", "rack\u20111"},
+                                     {"rack12", "rack1\u200E2"},
+                                     {"Bob's", "Bob\u00B4s"},
+                                     {"S\u00FCd", "Su\u0308d"},
+                                     {"Vi\u1EC7t", "Vi\u00EA\u0323t"},
+                                     {"\uB799", "\u1105\u1162\u11A8"},
+                                     {"Straße", "STRASSE"},
+                                     {"Łódź", "łódź"},
+                                     {"Шкаф 1", "шкаф 1"},
+                                     {"ΔΙΑΔΡΟΜΟΣ", "διαδρομος"},
+                                     {"c1", "\u04411"},
+                                     {"ラック1", "ﾗｯｸ①"},
+                                     {"r3", "r\u0663"},
+                                     {"1", "1,0"}}) {
+    EXPECT_THAT([&] { read_domains(domains); }, fails_with("too like")) << domains[1];
+  }
+}
+
+TEST_F(TopologyFile, RefusesAWordForNoDomainOrForTheOneAbove) {
+  for (const char* word : {"ibid.", "dito", "undefined", "Not assigned", "\u2026", "\u00BB"}) {
+    EXPECT_THAT([&] { read_domains({"c1", word}); }, fails_with("placeholder")) << word;
+  }
+  for (const char* word : {"s.o.", "同上", "то же"}) {
+    EXPECT_THAT([&] { read_domains({"c1", word, word, "c2", word}); }, fails_with("as above"));
+  }
+  EXPECT_EQ(read("n[1-4] c1\nio1 hall\nn[5-8] c2\nio2 hall\n").domain_of("io2"), "hall");
+}
+
+TEST_F(TopologyFile, KeepsApartNamesThatReadOneWay) {
+  for (const auto& domains : Columns{{"rack#3", "rack#4", "rack 1", "hall"},
+                                     {"rack#1 left", "rack#1 right", "rack#2 left"},
+                                     {"C6400#1", "C6400#2A", "hall"},
+                                     {"R1#1", "R1#2", "R2#1"},
+                                     {"Rack #1-1", "Rack #1-2"},
+                                     {"Row 1 Rack #1", "Row 1 Rack #2", "hall"},
+                                     {"c1 #2024 new fan", "c2"},
+                                     {"A", "Å", "Ä", "Á"},
+                                     {"Шкаф А", "Шкаф Б", "Шкаф В", "Шкаф И", "Шкаф Й"},
+                                     {"α", "β", "γ", "ν", "υ"},
+                                     {"机柜甲", "机柜乙", "가", "각", "か", "が", "क", "का"},
+                                     {"★", "☆", "\U0001F534", "\U0001F535"},
+                                     {"\xC4", "\xD6", "\xE4\xB8", "\xF0"},
+                                     {"1", "1-0", "1,5", "10"},
+                                     {"c1", "c1", "spare", "c2", "c2", "spare"},
+                                     {"a", "b", "c", "b"}}) {
+    const Topology topology = read_domains(domains);
+    for (size_t i = 0; i < domains.size(); ++i) {
+      EXPECT_EQ(topology.domain_of(fmt::format("n{}", i)), domains[i]);
+    }
+  }
 }
 
 TEST_F(TopologyFile, KeepsWholeDomainNames) {

@@ -1,12 +1,10 @@
-#include <absl/strings/ascii.h>
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <optional>
 #include <set>
 
 #include "config/topology/columns.h"
+#include "config/topology/domain_names.h"
 #include "config/topology/rows.h"
 
 namespace holdfast::core {
@@ -14,22 +12,7 @@ namespace {
 
 constexpr size_t kMaxTitleLines = 9;
 
-// Without ASCII punctuation. The last are dashes, quotation marks and a ditto mark.
-constexpr auto kPlaceholders = std::to_array<std::string_view>(
-    {"",           "na",     "nan",    "inf",          "infinity", "null",        "none",
-     "unknown",    "tbd",    "blank",  "ditto",        "same",     "sameasabove", "asabove",
-     "seeabove",   "above",  "do",     "idem",         "tba",      "tbc",         "empty",
-     "unassigned", "\u2013", "\u2014", "\u2019\u2019", "\u201c",   "\u201d",      "\u201e",
-     "\u2033",     "\u3003"});
 constexpr auto kTotals = std::to_array<std::string_view>({"total", "totals", "subtotal", "sum"});
-
-// Taken for a name, it would make one domain of hosts from all the others.
-bool is_placeholder(std::string_view domain) {
-  if (domain == "DO") return false;  // Racks are lettered so, and "ditto" is not shortened so.
-  std::string word = lower_case(domain);
-  std::erase_if(word, [](unsigned char c) { return c == ' ' || absl::ascii_ispunct(c); });
-  return is_among(word, kPlaceholders);
-}
 
 TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
   auto& [hosts, domain] = entry;
@@ -42,18 +25,6 @@ TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
   if (domain.find("</") != domain.npos) line.refuse("has HTML in its domain; remove the tags");
   if (is_placeholder(domain)) domain = "";
   return {line.number, std::string(hosts), std::string(domain)};
-}
-
-bool is_numbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
-
-// Whether two names are the same but for their numbers.
-bool are_alike(std::string_view one, std::string_view other) {
-  const auto letters = [](std::string_view name) {
-    std::string text = lower_case(name);
-    std::erase_if(text, [](char c) { return c < 'a' || c > 'z'; });
-    return text;
-  };
-  return letters(one) == letters(other) && is_numbered(one) == is_numbered(other);
 }
 
 // Whether the comma joins hosts, as in "n1,n2 c1", and so does not separate columns.
@@ -151,39 +122,6 @@ bool is_spreadsheets_own(const TopologyLine& line) {
   return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);
 }
 
-// As in "Row 1 Rack #2A": each # follows a word with no number, and the last one ends the name.
-bool numbers_its_parts(std::string_view domain) {
-  const Cells words = filled_fields_of(domain, kBlanks);
-  const auto follows_number = [](std::string_view word, std::string_view next) {
-    return is_numbered(word) && next.starts_with('#');
-  };
-  return words.size() > 1 && words.back().starts_with('#') &&
-         std::ranges::adjacent_find(words, follows_number) == words.end();
-}
-
-// "Rack #5" is a name. But "c1 #2024 new fan" may end in a comment, and would then split c1.
-void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& rows) {
-  std::set<std::string> domains;
-  for (const TopologyRow& row : rows) domains.insert(lower_case(row.domain));
-  if (std::ranges::all_of(rows, numbers_its_parts, &TopologyRow::domain)) return;
-  for (const TopologyRow& row : rows) {
-    const std::string_view domain = row.domain;
-    const size_t mark = std::min(domain.find(" #"), domain.find("\t#"));
-    if (mark == domain.npos) continue;
-    const std::string_view stem = trim_blanks(domain.substr(0, mark));
-    const bool is_name = !is_numbered(stem) && !domains.contains(lower_case(stem)) &&
-                         domain.find_first_not_of("0123456789", mark + 2) == domain.npos;
-    const auto line = std::ranges::lower_bound(lines, row.line, {}, &TopologyLine::number);
-    const auto is_within = [&](char quote) {
-      return line->text.find(quote + row.domain + quote) != std::string::npos;
-    };
-    if (is_name || is_within('"') || is_within('\'')) continue;
-    line->refuse(
-        "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
-        "part of it. Only for a comment, which is then ignored, put a blank after the #");
-  }
-}
-
 TopologyRows rows_of_table(std::span<const TopologyLine> lines) {
   const auto top = lines.first(std::min(lines.size(), kMaxTitleLines + 1));
   if (std::ranges::none_of(top, [](const auto& line) { return Header::of(line).has_value(); })) {
@@ -208,7 +146,7 @@ TopologyRows table_rows(std::vector<TopologyLine> lines) {
   std::erase_if(lines, is_spreadsheets_own);
   if (lines.empty()) return {};
   TopologyRows rows = rows_of_table(lines);
-  refuse_comments(lines, rows);
+  refuse_split_domains(lines, rows);
   return rows;
 }
 

@@ -158,6 +158,17 @@ std::string lower_case(std::string_view text) {
   return absl::AsciiStrToLower({text.data(), text.size()});
 }
 
+bool is_numbered(std::string_view name) { return name.find_first_of("0123456789") != name.npos; }
+
+bool are_alike(std::string_view one, std::string_view other) {
+  const auto letters = [](std::string_view name) {
+    std::string text = lower_case(name);
+    std::erase_if(text, [](char c) { return c < 'a' || c > 'z'; });
+    return text;
+  };
+  return letters(one) == letters(other) && is_numbered(one) == is_numbered(other);
+}
+
 bool is_address(std::string_view host) {
   return host.find_first_not_of("0123456789.") == host.npos;
 }

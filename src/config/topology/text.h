@@ -38,6 +38,11 @@ std::string_view trim_blanks(std::string_view text);
 
 std::string lower_case(std::string_view text);
 
+bool is_numbered(std::string_view name);
+
+// Whether two names are the same but for their numbers.
+bool are_alike(std::string_view one, std::string_view other);
+
 bool is_address(std::string_view host);
 
 // A host's name without its DNS domain. An IPv4 address has dots but no short form.

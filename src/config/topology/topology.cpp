@@ -1,12 +1,12 @@
 #include "config/topology/topology.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <set>
 #include <stdexcept>
 
+#include "config/topology/domain_names.h"
 #include "config/topology/host_lists.h"
 
 namespace holdfast::core {
@@ -15,34 +15,6 @@ namespace {
 std::string canonical_host(std::string_view host) {
   if (host.ends_with('.')) host.remove_suffix(1);
   return lower_case(host);
-}
-
-// With each run of blanks as one space.
-std::string spelling_of(std::string_view domain) {
-  return lower_case(fmt::format("{}", fmt::join(filled_fields_of(domain, " \t"), " ")));
-}
-
-// The letters and numbers of a name, the same for "Rack-07", "rack 7" and "rack7". So it is for
-// "7" and a spreadsheet's "7.0", and for both cases of an accented letter of Latin-1.
-std::string skeleton_of(std::string spelling) {
-  const size_t point = spelling.find_first_not_of("0123456789");
-  if (point > 0 && point < spelling.size() && spelling[point] == '.' &&
-      spelling.find_first_not_of('0', point + 1) == spelling.npos) {
-    spelling.resize(point);
-  }
-  for (size_t i = 1; i < spelling.size(); ++i) {
-    if (spelling[i - 1] == '\xC3') spelling[i] |= 0x20;
-  }
-  std::string skeleton;
-  bool in_number = false;
-  for (const char c : spelling) {
-    const bool digit = c >= '0' && c <= '9';
-    if (digit && !in_number) skeleton += '#';
-    in_number = digit;
-    const bool mark = !digit && static_cast<uint8_t>(c) < 'a';
-    if (!mark && (c != '0' || skeleton.back() != '#')) skeleton += c;
-  }
-  return skeleton;
 }
 
 }  // namespace
@@ -98,22 +70,12 @@ void Topology::add_slurms(const TopologyRows& rows) {
 }
 
 void Topology::add_table(const TopologyRows& rows) {
-  absl::flat_hash_map<std::string, Entry> by_skeleton;
+  absl::flat_hash_map<std::string, size_t> by_spelling;
   for (const TopologyRow& row : rows) {
     if (row.domain.empty()) continue;
-    const std::string spelling = spelling_of(row.domain);
-    const auto [known, added] =
-        by_skeleton.try_emplace(skeleton_of(spelling), Entry{domains_.size(), row.line});
+    const auto [domain, added] = by_spelling.try_emplace(spelling_of(row.domain), domains_.size());
     if (added) domains_.push_back(row.domain);
-    const Entry first = known->second;
-    // Taking two spellings of one domain for two domains could put all copies in one.
-    if (spelling_of(domains_[first.domain]) != spelling) {
-      throw std::invalid_argument(
-          fmt::format("line {}: domain {:?} is too like {:?} of line {}; spell them the same, or "
-                      "give them different letters or numbers",
-                      row.line, row.domain, domains_[first.domain], first.line));
-    }
-    for (const std::string& host : expand(row)) add(host, {first.domain, row.line});
+    for (const std::string& host : expand(row)) add(host, {domain->second, row.line});
   }
   // An inventory may have a row for each part of a host, and the domain on just one of them.
   for (const TopologyRow& row : rows) {

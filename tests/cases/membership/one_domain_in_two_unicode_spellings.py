@@ -1,6 +1,5 @@
 """One chassis that a table writes in two ways, which look or mean the same, counts as two domains."""
 
-# Expected to fail: bug 647.
 # topology-files.md: domains that differ only in punctuation or zeros are refused. In the control
 # both halves of the chassis are spelled alike.
 

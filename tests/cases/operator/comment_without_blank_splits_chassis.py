@@ -1,6 +1,5 @@
 """A topology comment that begins with a digit and has no blank before it still makes a domain of its own."""
 
-# Expected to fail: bug 638.
 # `c1#new PSU` is read as c1 (the control), but `c1#2024 new PSU` is not.
 
 from pathlib import Path
