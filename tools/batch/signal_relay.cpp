@@ -19,14 +19,8 @@ constexpr std::chrono::seconds kSameSignalWithin{1};
 constexpr std::chrono::seconds kBriefHold{2};
 constexpr timespec kRelayTick{.tv_sec = 0, .tv_nsec = 100'000'000};
 
-// All but those that a process brings on itself.
 sigset_t block_relayed_signals() {
-  sigset_t signals;
-  sigfillset(&signals);
-  for (const int number :
-       {SIGCHLD, SIGPIPE, SIGXFSZ, SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) {
-    sigdelset(&signals, number);
-  }
+  const sigset_t signals = relayed_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -60,6 +54,16 @@ std::set<pid_t> wrappers_of_unguarded_ranks(const std::vector<Kin>& all, pid_t t
 }
 
 }  // namespace
+
+sigset_t relayed_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int number : {SIGKILL, SIGSTOP, SIGCHLD, SIGPIPE, SIGXFSZ, SIGABRT, SIGSEGV, SIGBUS,
+                           SIGFPE, SIGILL, SIGTRAP, SIGSYS}) {
+    sigdelset(&signals, number);
+  }
+  return signals;
+}
 
 SignalRelay::SignalRelay()
     : signals_(block_relayed_signals()),

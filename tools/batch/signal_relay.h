@@ -13,6 +13,9 @@
 
 namespace holdfast::tools {
 
+// All that a process can block, but those that it brings on itself.
+sigset_t relayed_signals();
+
 // Gives a task's ranks each of Slurm's signals once. Slurm sends them to the task alone, to its
 // process group or to all its descendants, as the site has chosen. So the ranks have a group of
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.

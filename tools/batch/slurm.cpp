@@ -2,15 +2,18 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include <cstring>
 #include <thread>
 
 #include "config/launcher.h"
 #include "config/topology/host_lists.h"
+#include "tools/batch/signal_relay.h"
 
 namespace holdfast::tools {
 namespace {
@@ -125,9 +128,16 @@ std::string partition_topology(const std::string& partition) {
   return {};
 }
 
+// As in "srun: error: n2: task 2: CPU time limit exceeded (core dumped)".
 bool has_warned_task(std::string_view srun_output) {
-  return srun_output.find(": Terminated") != std::string_view::npos ||
-         srun_output.find(": User defined signal") != std::string_view::npos;
+  const std::string text = absl::StrReplaceAll(std::string(srun_output), {{" (core dumped)", ""}});
+  const sigset_t signals = relayed_signals();
+  for (int number = 1; number < SIGRTMIN; ++number) {
+    const char* name = sigdescr_np(number);
+    if (name == nullptr || sigismember(&signals, number) != 1) continue;
+    if (absl::StrContains(text, fmt::format(": {}\n", name))) return true;
+  }
+  return absl::StrContains(text, ": Real-time signal ");
 }
 
 std::vector<std::string> nodes_that_failed_launch(std::string_view srun_output) {

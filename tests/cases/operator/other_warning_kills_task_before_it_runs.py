@@ -1,6 +1,5 @@
 """A warning signal other than TERM, USR1 or USR2 that kills a starting task of `launch` holds the job up."""
 
-# Expected to fail in some runs: bug 639.
 # Needs: slurm.
 # Slurm's task prolog sends it, so that it comes at that moment. The control sends none.
 
