@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/shape_options.h"
-#include "config/options.h"
+#include "config/launch_variables.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
 #include "tools/launcher/job_notes.h"
@@ -134,6 +134,7 @@ int run(const Arguments& arguments) {
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::JobOptions told = options;
+  told.environment = core::changes_for_own_job(core::process_environment);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
   if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
       !series.empty()) {

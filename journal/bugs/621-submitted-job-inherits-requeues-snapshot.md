@@ -8,4 +8,4 @@ Rank: 1. Status: fixed. Tests: `cases.operator.resubmitted_job_inherits_resume`.
 
 **Cause.** After a requeue `launch` replaces the ranks' `HOLDFAST_RESTORE` by one snapshot's path, and `sbatch` passes their variables on.
 
-**Fix.** `launch` keeps the user's value in another variable. One that inherits the replacement puts that value back.
+**Fix.** `launch` keeps the user's value in another variable. One that inherits the replacement puts that value back. [Bug 635](635-resubmitted-srun-job-inherits-resume.md) has made that a rule for `open` and `run` too.

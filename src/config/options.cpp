@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/user_input.h"
+#include "config/launch_variables.h"
 #include "config/memory.h"
 #include "config/site.h"
 #include "config/sources.h"
@@ -199,7 +200,8 @@ AllGather all_gather_of(const holdfast_options& options) {
 
 RankOptions rank_options(const holdfast_options& options, const Environment& environment,
                          std::span<const OpenStore> others) {
-  const Sources sources(environment);
+  const Environment own = of_own_job(environment);
+  const Sources sources(own);
   const Launcher* launcher = find_launcher(environment);
   RankConfig config;
   config.dir = directory(options, sources);

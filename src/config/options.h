@@ -32,17 +32,6 @@ struct RankOptions {
   bool leaves_series_to_job = false;  // This store is a private one.
 };
 
-// What `holdfast launch` tells its ranks: where it saves a job that does not save itself; the file
-// in which to note where the job saves; and the snapshot from which a requeued job's first
-// store resumes, whatever else names one.
-inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
-inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
-inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
-
-// What `holdfast run` tells its ranks, beside the series if there is one: the launch that was on
-// record before they started.
-inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
-
 // Empty if the options have none.
 AllGather all_gather_of(const holdfast_options& options);
 RankOptions rank_options(const holdfast_options& options, const Environment& environment,

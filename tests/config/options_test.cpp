@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "config/launch_variables.h"
 #include "config/memory.h"
 #include "runtime/address.h"
 #include "tests/support/checks.h"
@@ -57,6 +58,28 @@ TEST(Options, TheInnermostLauncherGivesThePlace) {
   EXPECT_THAT(place(variables), Pair(9, 10));
   variables.insert({{"HOLDFAST_RANK", "4"}, {"HOLDFAST_SIZE", "5"}});
   EXPECT_THAT(place(variables), Pair(4, 5));
+}
+
+TEST(Options, WhatLaunchSetsCountsOnlyInItsOwnJob) {
+  Variables variables{{"HOLDFAST_RANK", "0"},
+                      {"HOLDFAST_SIZE", "1"},
+                      {"HOLDFAST_DIR", "/"},
+                      {kRestoreVariable, "/saved/7"},
+                      {kLaunchJobVariable, "1"},
+                      {kLaunchResumeVariable, "/saved/7"},
+                      {kUsersRestoreVariable, "/saved"},
+                      {kLaunchSeriesVariable, "/saved"},
+                      {kLaunchNotesVariable, "/notes"}};
+  const auto told_in = [&](const char* job) {
+    variables["SLURM_JOB_ID"] = job;
+    const RankOptions got = read(variables);
+    return std::vector{got.restore, got.launch_resume, got.series.directory, got.launch_notes};
+  };
+  EXPECT_THAT(told_in("1"), testing::ElementsAre("/saved/7", "/saved/7", "/saved", "/notes"));
+  EXPECT_EQ(told_in(""), told_in("1")) << "a wrapper may hide the job";
+  EXPECT_THAT(told_in("2"), testing::ElementsAre("/saved", "", "", ""));
+  variables[kRestoreVariable] = "/other";
+  EXPECT_THAT(told_in("2"), testing::ElementsAre("/other", "", "", ""));
 }
 
 TEST(Options, AnOptionBeatsItsVariable) {

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/directory.h"
@@ -15,19 +16,6 @@ namespace holdfast::tools {
 namespace {
 
 constexpr std::string_view kSeriesVariable = "HOLDFAST_SNAPSHOT_DIR";
-
-constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
-// What the user had put there, if a requeue has overridden it.
-constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
-
-// A job that a rank submits inherits its variables, and the snapshot from which that rank's job
-// resumed is old by then.
-std::string restore_by_user() {
-  const std::string restore = core::process_environment(kRestoreVariable);
-  return !restore.empty() && restore == core::process_environment(core::kLaunchResumeVariable)
-             ? core::process_environment(kUsersRestoreVariable)
-             : restore;
-}
 
 // NFS may give our files another owner, such as `nobody`. A new file shows which.
 bool is_owned_by_us(const std::filesystem::path& directory) {
@@ -103,7 +91,7 @@ Invocation invocation_of(const Orders& orders, const std::string& series) {
 
 JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders) {
   namespace fs = std::filesystem;
-  const auto variable = core::process_environment;
+  const core::Environment variable = core::of_own_job(core::process_environment);
   // The ranks would not notice a misspelt HOLDFAST_SNAPSHOT_DIR, as they are given the default.
   holdfast_options may_have_options = holdfast_default_options();
   may_have_options.topology = may_have_options.domain = may_have_options.restore = "any";
@@ -130,7 +118,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
-  const std::string restore = restore_by_user();
+  const std::string restore = variable(core::kRestoreVariable);
   const EarlierRuns& runs =
       made.runs.emplace(made.lasting, job, orders.submitted,
                         invocation_of(orders, is_default ? "" : series.directory),
@@ -141,15 +129,16 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
                       {core::kLaunchSeriesVariable, series.directory},
                       {core::kLaunchNotesVariable, runs.notes()},
                       {core::kLaunchResumeVariable, ""},
-                      {kUsersRestoreVariable, restore}};
-  if (restore != variable(kRestoreVariable)) made.environment[kRestoreVariable] = restore;
+                      {core::kUsersRestoreVariable, restore}};
+  made.environment.merge(core::changes_for_own_job(core::process_environment));
   if (job.run == 1) return made;
 
   core::claim_series(series.directory, job);
   std::error_code ignored;
   const bool chained = fs::equivalent(restore, series.directory, ignored);
   if (const auto newest = runs.newest_snapshot(chained, within / "earlier-snapshot", made.news)) {
-    made.environment[kRestoreVariable] = made.environment[core::kLaunchResumeVariable] = *newest;
+    made.environment[core::kRestoreVariable] = made.environment[core::kLaunchResumeVariable] =
+        *newest;
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
   } else {
     made.news.push_back(

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/sources.h"
 #include "config/topology/host_lists.h"

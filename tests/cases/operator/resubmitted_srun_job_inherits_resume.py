@@ -1,9 +1,8 @@
 """A job that a requeued job's rank submits, and that uses plain srun, starts from the snapshot of before the requeue."""
 
-# Expected to fail: bug 635.
 # Needs: slurm.
 # The user sets HOLDFAST_RESTORE to the series once. The next job, say for analysis, drops the rank's own place, as it
-# must, but inherits the one snapshot that `launch` put there. Only `launch` undoes that. The control has no requeue.
+# must, but inherits the one snapshot that `launch` put there. The control has no requeue.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -1,0 +1,30 @@
+#include "config/launch_variables.h"
+
+namespace holdfast::core {
+
+std::map<std::string, std::string> changes_for_own_job(const Environment& environment) {
+  const std::string job = environment("SLURM_JOB_ID");
+  if (job.empty()) return {};
+  std::map<std::string, std::string> changes{{kLaunchJobVariable, job}};
+  const std::string owner = environment(kLaunchJobVariable);
+  if (owner.empty() || owner == job) return changes;
+  for (const char* name : {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable,
+                           kUsersRestoreVariable, kEarlierLaunchVariable}) {
+    changes[name] = "";
+  }
+  const std::string resume = environment(kLaunchResumeVariable);
+  if (!resume.empty() && environment(kRestoreVariable) == resume) {
+    changes[kRestoreVariable] = environment(kUsersRestoreVariable);
+  }
+  return changes;
+}
+
+Environment of_own_job(Environment environment) {
+  auto changes = changes_for_own_job(environment);
+  return [changes = std::move(changes), environment = std::move(environment)](const char* name) {
+    const auto changed = changes.find(name);
+    return changed != changes.end() ? changed->second : environment(name);
+  };
+}
+
+}  // namespace holdfast::core
