@@ -11,7 +11,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
-| Arrays | By reading, [bug 693](bugs/693-caretaker-voids-committed-upload.md) can also come from another process's `put_array`, `erase_array` or `erase_prefix` in the same round trip, as those make the upload void too |
 | Arrays | A `put_array` of 400 MB stalled for as long as another process kept erasing its prefix. A killed guest's checkpoint part left one key for over 135 s |
 | Checkpoints | Second puts of parts that overlap discard each other's uploads, and may starve other writers |
 | Ledger | By reading, a suspended rank claims its own unfinished tasks again, and a `finish` that is blocked holds up the claims that share its lock |

@@ -128,15 +128,14 @@ class ChunkedPut {
   std::optional<Version> conclude(Version replaces, Version version) {
     const std::optional<Uploads::Stage> stage =
         replaces == 0 ? uploads_.confirm(head_.upload) : Uploads::Stage::kCommitted;
-    if (stage != Uploads::Stage::kCommitted) {
-      // An upload that is no longer listed has been replaced, unless its head is still there.
-      const bool was_there = client_.run({Op::kEraseIf, key_, {}, version}).status == Status::kOk;
-      if (was_there || stage == Uploads::Stage::kVoid) {
-        commit_ = {};
-        return std::nullopt;
-      }
+    // A head that is gone was replaced by a later write, which a second commit would undo.
+    if (stage != Uploads::Stage::kCommitted &&
+        client_.run({Op::kEraseIf, key_, {}, version}).status == Status::kOk) {
+      commit_ = {};
+      return std::nullopt;
     }
     tidy([&] {
+      if (stage == Uploads::Stage::kVoid) uploads_.give_up(head_.upload, head_.chunks());
       uploads_.sweep();
       note_.remove();
     });

@@ -82,8 +82,12 @@ void Uploads::sweep(std::optional<uint64_t> abandoned) {
   for (const Upload& upload : judged) {
     if (upload.stage < Stage::kGivenUp) continue;
     erase_chunks(upload.id, upload.chunks);
-    // A void upload stays listed for as long as its writer could commit it.
-    if (upload.stage == Stage::kGivenUp || client_.crew()->is_gone(upload.owner)) remove(upload.id);
+    if (upload.stage == Stage::kVoid) {
+      // It stays listed for as long as its writer could commit it, or look for its head.
+      if (!client_.crew()->is_gone(upload.owner)) continue;
+      erase_head(upload.id);
+    }
+    remove(upload.id);
   }
 }
 
@@ -94,9 +98,6 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
   const uint64_t in_use = ArrayHead::of(current.value).value_or(ArrayHead{}).upload;
   bool has_changed = false;
   for (Upload& upload : list) {
-    if (upload.id == in_use && upload.stage == Stage::kVoid) {
-      client_.run({Op::kEraseIf, array_, {}, current.version});
-    }
     if (upload.stage >= Stage::kGivenUp) continue;
     if (!abandoned && upload.stage != Stage::kCommitted) continue;  // Its writer may be at work.
     const auto has_stopped = [&] {
@@ -121,6 +122,12 @@ Uploads::Stage Uploads::stage_of(const Upload& upload, Version current, bool has
   if (upload.stage == Stage::kWriting) return has_stopped ? Stage::kGivenUp : upload.stage;
   if (upload.replaces == 0) return has_stopped || current != 0 ? Stage::kVoid : upload.stage;
   return upload.replaces != current ? Stage::kGivenUp : upload.stage;
+}
+
+void Uploads::erase_head(uint64_t upload) {
+  const Outcome current = client_.get(array_);
+  if (ArrayHead::of(current.value).value_or(ArrayHead{}).upload != upload) return;
+  client_.run({Op::kEraseIf, array_, {}, current.version});
 }
 
 void Uploads::erase_chunks(uint64_t upload, uint64_t chunks) {

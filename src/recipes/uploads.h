@@ -13,7 +13,8 @@ namespace holdfast::core {
 // A head is committed by a conditional put. Once the key has left a version, no commit at that
 // version can succeed, so its chunks may go. But "absent" comes back after an erase. So a head that
 // was committed on an absent key counts only once this list confirms it, and never if the list has
-// made it void first.
+// made it void first. Nobody tidies a void head away while its writer may live. So a writer that
+// finds its head gone knows that a later write has replaced it, and does not commit again.
 class Uploads {
  public:
   enum class Stage : uint8_t { kWriting, kSealed, kCommitted, kGivenUp, kVoid, kLast = kVoid };
@@ -61,6 +62,7 @@ class Uploads {
   void sweep(std::optional<uint64_t> abandoned);
   bool judge(List& list, std::optional<uint64_t> abandoned);
   static Stage stage_of(const Upload& upload, Version current, bool has_stopped);
+  void erase_head(uint64_t upload);
   void erase_chunks(uint64_t upload, uint64_t chunks);
   void remove(uint64_t upload);
 

@@ -35,6 +35,13 @@ class LargeArray : public testing::Test {
     UploadCollector collector(other_, patience);
     for (Rank slot; slot.value < FakeJob::kRanks; slot = slot.next()) collector.look_at(slot);
   }
+  void erase_prefix() {
+    ArrayRemains remains;
+    for (const std::string& key : job_.keys_with("")) {
+      if (key[0] == 'a' && !remains.take(key)) job_.apply({Op::kErase, key});
+    }
+    remains.free(other_);
+  }
 
   FakeJob job_;
   FakeProcess writer_{job_, Member{{1}}};
@@ -131,6 +138,67 @@ TEST_F(LargeArray, ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray) {
   });
   EXPECT_EQ(put(other_, 'c'), Status::kOk);
   EXPECT_EQ(get(), 'c');
+}
+
+// A consumer that has seen the head writes the key before the writer has confirmed its commit.
+TEST_F(LargeArray, ItDoesNotComeBackOverALaterWrite) {
+  const auto take = [&] { other_.run({Op::kPut, "a", ArrayHead{{"u1", false, {1}}}.with("t")}); };
+  const std::vector<std::function<void()>> later_writes{
+      [&] {
+        put_array(other_, "a", {"u1", false, {1}}, "s");
+      },
+      [&] { take(), put(other_, 'l'); },
+      [&] { take(), erase(other_), collect({}); },
+      [&] { take(), collect({}); },
+      [&] { erase_prefix(); },
+  };
+  for (size_t way = 0; way < later_writes.size(); ++way) {
+    job_.table.clear();
+    Version seen = 0;
+    Version later = 0;
+    writer_.at([&](const Call&) { return job_.table.contains("a"); },
+               [&] {
+                 seen = other_.get("a").version;
+                 later_writes[way]();
+                 later = other_.get("a").version;
+                 return Fault::kNone;
+               });
+    const std::string elements(kBytes, 'a');
+    const Version version = put_array(writer_, "a", {"u1", false, {kBytes}}, elements.data());
+    EXPECT_EQ(version, seen) << way;
+    EXPECT_EQ(other_.get("a").version, later) << way;
+    erase(other_);
+    EXPECT_THAT(job_.keys_with(""), IsEmpty()) << way;
+  }
+}
+
+// It lands after its chunks were freed. The writer must not take the tidying for a later write.
+TEST_F(LargeArray, ALateCommitIsRepeatedThoughOthersTidyUp) {
+  writer_.before_call = [&, turn = 0](const Call& call) mutable {
+    if (turn == 0 && is_commit(call)) {
+      ++turn;
+      collect({});
+    } else if (turn == 1) {
+      ++turn;
+      Uploads(other_, "a").free_replaced();
+      Uploads(other_, "a").abandon_all();
+    }
+    return Fault::kNone;
+  };
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+  EXPECT_EQ(get(), 'a');
+}
+
+TEST_F(LargeArray, ALateCommitOfAWriterThatIsGoneIsErased) {
+  Call late;
+  writer_.at([&](const Call& call) { return is_commit(late = call); },
+             [] { return Fault::kUnknownAndNotDone; });
+  put(writer_, 'a');
+  collect({});
+  EXPECT_EQ(job_.apply(late).status, Status::kOk);
+  job_.restart({1});
+  Uploads(other_, "a").free_replaced();
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
 }
 
 TEST_F(LargeArray, ItIsNotLostToAWriteThatWasConditionalOnTheOldVersion) {
