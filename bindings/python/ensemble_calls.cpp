@@ -146,12 +146,17 @@ struct Ledger {
                         seconds_of(lease))};
   }
 
-  [[nodiscard]] std::optional<holdfast_claim> claim() const {
-    holdfast_claim won{};
-    const auto result = without_gil([&] { return holdfast_ledger_claim(raw.get(), &won); });
-    if (result.status == HOLDFAST_NOT_FOUND) return std::nullopt;
+  // The claim is appended to `won`, as a pending signal's exception would drop a returned one.
+  void claim(py::list won) const {
+    holdfast_claim claim{};
+    const auto result = without_gil([&] { return holdfast_ledger_claim(raw.get(), &claim); });
+    if (result.status == HOLDFAST_NOT_FOUND) return;
     checked(result);
-    return won;
+    won.append(claim);
+  }
+
+  void give_back(holdfast_claim claim) const {
+    checked(holdfast_ledger_give_back(raw.get(), &claim));
   }
 
   [[nodiscard]] bool renew(holdfast_claim claim) const {
@@ -202,6 +207,7 @@ void define_ensemble(py::module_& module) {
   py::class_<Ledger>(module, "Ledger")
       .def(py::init(&Ledger::open))
       .def("claim", &Ledger::claim)
+      .def("give_back", &Ledger::give_back)
       .def("renew", &Ledger::renew)
       .def("finish", &Ledger::finish)
       .def("result", &Ledger::result)

@@ -4,6 +4,7 @@
 #define HOLDFAST_BINDING_H
 
 /* NOLINTBEGIN(modernize-*): this header is also C. */
+#include "holdfast/ensemble.h"
 #include "holdfast/holdfast.h"
 
 #ifdef __cplusplus
@@ -28,6 +29,11 @@ HOLDFAST_API int holdfast_retries(const holdfast_store* store);
  * of 8 to 64 MiB comes with its elements, and takes as long as holdfast_get_array. */
 HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key,
                                                        size_t key_size);
+
+/* For a claim that the binding could not hand to the program, as when a signal's handler raised.
+ * The store's next holdfast_ledger_claim of that ledger returns it, if it still stands. */
+HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,
+                                                       const holdfast_claim* claim);
 
 /* Closes where no caller can be told of a failure, as in a destructor. If it ends FAILED, as after
  * a last snapshot that could not be saved, the message goes to stderr, and a process that then

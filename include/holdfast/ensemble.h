@@ -137,7 +137,8 @@ HOLDFAST_API holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, hold
 HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
                                                    const holdfast_claim* claim);
 /* `number` is 1 for exactly one claim of each task, and then only once: the first to get here, even
- * if its lease has run out. The result has up to 64 MiB. */
+ * if its lease has run out. The result has up to 64 MiB. After an error, repeat it with the same
+ * `*claim`, through any handle of the ledger. */
 HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                                     const void* result, size_t result_size);
 /* Like holdfast_get, for the result of a finished task. */

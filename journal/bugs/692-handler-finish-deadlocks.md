@@ -6,6 +6,6 @@ Rank: 2. Status: fixed. Tests: `cases.ensemble.handler_finish_deadlocks_with_thr
 
 **Cause.** `finish` takes its claim's lock, and then the ledger's. A handler that had interrupted `renew` held the ledger's already, and waited for the claim's, whose holder waited for the ledger's.
 
-**Fix.** `finish` first passes through the ledger's lock, which refuses such a handler with `Unavailable`, as the manual says.
+**Fix.** A handler whose thread holds a lock does not wait for a claim's. It is refused with `Unavailable`, as the manual says (`CallMutex::lock_first`).
 
-**Cost.** One more lock and unlock in each `finish`.
+**Cost.** None. The first fix took the ledger's lock once more in each `finish`, until [bug 696](696-finish-repeated-on-new-handle.md) was fixed.

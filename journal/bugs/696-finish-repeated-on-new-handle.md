@@ -1,12 +1,21 @@
 # A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody
 
-Rank: 1. Status: open. Tests: `cases.ensemble.finish_repeated_on_new_handle_is_true_for_nobody`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.finish_repeated_on_new_handle_is_true_for_nobody`, `recipes.TaskLedger.TheRepeatOfAFinishThroughANewHandleIsTrueOnce`, `recipes.TaskLedger.AClaimThatIsMarkedAsUntoldIsTrueOnceInItsOwnClientOrAnother`.
 
-**Found by** a model that tried to break the fix of [bug 702](702-finish-true-twice.md), which caused it. That fix stays, as its bug needs no fault.
+**Found by** a model that tried to break the fix of [bug 702](702-finish-true-twice.md), which caused it.
 
-**Cause.** Only the handle whose call failed knows that the next is a repeat.
+**Cause.** Only the handle whose call failed knew that the next is a repeat.
+
+**Fix.** The store keeps the record of a failed call, with its write's ticket, for all its handles (`FinishTurns`). It also runs the calls of one claim in turn, with a lock for that claim alone.
+The failed call marks the caller's claim too, in the lowest bit of its private ID, so a store that has no record takes the call for a repeat. A store that has one goes by that, so a copy of a marked claim is not true again.
+e3f1ec6's header already has `finish` write to the claim.
+
+**Test.** The case fails before the fix for a new handle, for a copy of the claim, and for a new store.
+
+**Cost.** One small allocation in each `finish`. A store keeps the records of its last 65,536 claims with a failed call.
+
+**Limits.** Another store has only the mark and the page. So it gives 0 for an unmarked copy of the claim, or once the ledger is retired. A program that copies a failed claim, and repeats the call in two stores, hears 1 in both.
+To tell those apart each repeat would need a write of its own, which could end `Unknown` in turn.
 
 **Tried.** A claim's ID carried bits of its handle, and any other handle took a slot that this claim had finished for its win. The case then passed, but a copy of a claim that had won was true again through another handle
 (`recipes.TaskLedger.ASecondFinishOfAClaimIsFalseAndChangesNothing`). It was taken back.
-
-**What is left to try.** The failed call could mark the caller's claim, so that the mark travels with it to the next handle.

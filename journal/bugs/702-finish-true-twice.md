@@ -13,4 +13,4 @@ A result that is stored apart is put only after a read has shown the task to be 
 
 **Test.** Both fail before the fix.
 
-**Cost.** One more get for a result of over 64 bytes. A failed `finish` must be repeated through the same handle to hear that it won.
+**Cost.** One more get for a result of over 64 bytes. This fix caused [bug 696](696-finish-repeated-on-new-handle.md).

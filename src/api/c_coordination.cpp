@@ -1,6 +1,7 @@
 // The C API: the barrier and the ledger.
 #include "api/boundary.h"
 #include "api/translate.h"
+#include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 #include "recipes/barrier.h"
 #include "recipes/ledger.h"
@@ -11,6 +12,18 @@ struct holdfast_ledger {
   std::shared_ptr<Session> session;
   Ledger ledger;
 };
+
+namespace {
+
+// A claim's ID is odd. The caller's has this bit cleared while a finish that may have won is still
+// to be repeated, and is 0 once one has answered. Threads may share the claim.
+constexpr uint64_t kUnmarked = 1;
+
+uint64_t id_of(const holdfast_claim* claim) {
+  return __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
+}
+
+}  // namespace
 
 holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t name_size,
                                  double timeout, int* ranks, size_t capacity) {
@@ -45,10 +58,17 @@ holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* c
   });
 }
 
+holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger, const holdfast_claim* claim) {
+  return guarded([&] {
+    const uint64_t id = id_of(claim);
+    usable(ledger).ledger.give_back({claim->index, id});
+  });
+}
+
 holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_claim* claim) {
   return guarded([&] {
-    const uint64_t id = __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
-    return numbered(id != 0 && usable(ledger).ledger.renew({claim->index, id}) ? 1 : 0);
+    const uint64_t id = id_of(claim);
+    return numbered(id != 0 && usable(ledger).ledger.renew({claim->index, id | kUnmarked}) ? 1 : 0);
   });
 }
 
@@ -56,12 +76,19 @@ holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_cl
 holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                        const void* result, size_t result_size) {
   return guarded([&] {
-    const uint64_t id = __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
+    const uint64_t id = id_of(claim);
     const auto bytes = required(static_cast<const char*>(result), result_size, "the result");
-    const bool has_won =
-        id != 0 && usable(ledger).ledger.finish({claim->index, id}, {bytes.data(), bytes.size()});
-    __atomic_store_n(&claim->id, 0, __ATOMIC_RELAXED);  // Threads may share the claim.
-    return numbered(has_won ? 1 : 0);
+    if (id == 0) return numbered(0);
+    bool is_untold = (id & kUnmarked) == 0;
+    try {
+      const bool has_won = usable(ledger).ledger.finish({claim->index, id | kUnmarked},
+                                                        {bytes.data(), bytes.size()}, &is_untold);
+      __atomic_store_n(&claim->id, 0, __ATOMIC_RELAXED);
+      return numbered(has_won ? 1 : 0);
+    } catch (const std::exception&) {
+      if (is_untold) __atomic_fetch_and(&claim->id, ~kUnmarked, __ATOMIC_RELAXED);
+      throw;
+    }
   });
 }
 

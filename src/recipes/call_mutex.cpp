@@ -14,18 +14,35 @@ ThreadSlot<CallMutex>& innermost() {
   return slot;
 }
 
+[[noreturn]] void refuse_handler() {
+  throw CallFailed({Status::kUnavailable},
+                   "a signal handler made this call, and the call that it has interrupted has "
+                   "been waiting for the job for 2 s with the same handle; repeat it after that");
+}
+
 }  // namespace
 
 void CallMutex::lock() {
-  CallMutex* const outer = innermost().get();
-  for (const CallMutex* held = outer; held != nullptr; held = held->outer_) {
-    if (held != this) continue;
-    throw CallFailed({Status::kUnavailable},
-                     "a signal handler made this call, and the call that it has interrupted has "
-                     "been waiting for the job for 2 s with the same handle; repeat it after that");
-  }
+  refuse_if_held();
   mutex_.lock();
-  outer_ = outer;
+  note_locked();
+}
+
+void CallMutex::lock_first() {
+  if (innermost().get() == nullptr) return lock();
+  refuse_if_held();
+  if (!mutex_.try_lock()) refuse_handler();
+  note_locked();
+}
+
+void CallMutex::refuse_if_held() {
+  for (const CallMutex* held = innermost().get(); held != nullptr; held = held->outer_) {
+    if (held == this) refuse_handler();
+  }
+}
+
+void CallMutex::note_locked() {
+  outer_ = innermost().get();
   times_put_off_ = 0;
   innermost().set(this);
 }

@@ -11,12 +11,18 @@ namespace holdfast::core {
 class CallMutex {
  public:
   void lock();  // Throws CallFailed if this thread holds it.
+  // For a mutex whose holders go on to take others. A signal handler whose thread holds one of
+  // those must not wait for it, and is refused instead.
+  void lock_first();
   void unlock();
 
   // To be asked before each run of the callback.
   static bool puts_off_interruption();
 
  private:
+  void refuse_if_held();
+  void note_locked();
+
   std::mutex mutex_;
   CallMutex* outer_ = nullptr;  // The holder took that one before this, and releases it later.
   int times_put_off_ = 0;

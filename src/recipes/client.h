@@ -13,8 +13,11 @@
 #include "base/checksum.h"
 #include "recipes/call_mutex.h"
 #include "recipes/crew.h"
+#include "recipes/finish_turns.h"
 #include "recipes/idle_looks.h"
 #include "recipes/unsettled_writes.h"
+#include "recipes/untold_claims.h"
+#include "recipes/write_fate.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -31,12 +34,6 @@ class CallFailed : public std::runtime_error {
 // Rethrows the failure of a call that has made its write, and then could not finish. Only a repeat
 // does the rest, so the call fails. But it must not deny the write.
 [[noreturn]] void throw_after_write(const CallFailed& failed);
-
-// What became of a write, for the repeat of a recipe that failed after making it.
-struct WriteFate {
-  Status status = Status::kUnavailable;
-  uint64_t ticket = 0;
-};
 
 // For data that the library's own keys name, and that is not there.
 [[noreturn]] void throw_missing(const std::string& what);
@@ -118,6 +115,8 @@ class Client {
   NextBarrier next_barrier();
   void note_barrier(std::string_view name, bool was_in_time);
   IdleLooks& idle_looks() { return idle_looks_; }
+  UntoldClaims& untold_claims() { return untold_claims_; }
+  FinishTurns& finish_turns() { return finish_turns_; }
 
  protected:
   // From the newest view at hand. One that is older than `wanted` is worth fetching again.
@@ -139,6 +138,8 @@ class Client {
   Epoch newest_epoch_;  // That an answer has shown.
   UnsettledWrites unsettled_;
   IdleLooks idle_looks_;
+  UntoldClaims untold_claims_;
+  FinishTurns finish_turns_;
   std::atomic<uint64_t> last_barrier_ = 1;
   std::array<CallMutex, 16> key_mutexes_;
   std::mutex barrier_mutex_;

@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMostResultBytesInPage = 64;
 constexpr size_t kMostSightings = 65536;
 constexpr uint64_t kNewSightingsPerEviction = 16;
-constexpr size_t kMostUnreportedFinishes = 65536;
 // A process looks at so many random pages for one of its own, before it shares another's.
 constexpr uint32_t kLooksForOwnPage = 3;
 // With nothing to claim, a process reads so many pages between pauses.
@@ -26,6 +25,7 @@ constexpr Duration kLongestPause = milliseconds(500);
 Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease)
     : client_(client),
       pages_(client, name, tasks),
+      name_hash_(hash_of(name)),
       lease_(lease),
       self_(client.self()),
       handle_(client.random()),
@@ -66,8 +66,7 @@ std::optional<TaskClaim> Ledger::claim() {
     try {
       watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt, is_over);
     } catch (const std::exception&) {
-      lock.lock();
-      if (found) unreported_claims_.push_back(*found);
+      if (found) give_back(*found);
       throw;
     }
     if (found) return found;
@@ -76,13 +75,17 @@ std::optional<TaskClaim> Ledger::claim() {
 
 // Nobody else takes a task that belongs to a process which is up.
 std::optional<TaskClaim> Ledger::recover_claim() {
-  while (!unreported_claims_.empty()) {
-    const TaskClaim claim = unreported_claims_.back();
-    LedgerPages::Page page = pages_.page(claim.task / pages_.page_tasks());
-    const size_t place = claim.task % pages_.page_tasks();
-    const bool stands = place < page.read().slots.size() && page->slots[place].claim == claim.id;
-    unreported_claims_.pop_back();
-    if (page.key() == page_.key()) page_ = page;
+  while (const std::optional<TaskClaim> claim = client_.untold_claims().take(name_hash_)) {
+    LedgerPages::Page page = pages_.page(claim->task / pages_.page_tasks());
+    const size_t place = claim->task % pages_.page_tasks();
+    try {
+      page.read();
+    } catch (...) {
+      give_back(*claim);
+      throw;
+    }
+    const bool stands = place < page->slots.size() && page->slots[place].claim == claim->id;
+    if (page.key() == page_.key()) page_ = std::move(page);
     if (stands) return claim;
   }
   return std::nullopt;
@@ -192,7 +195,7 @@ void Ledger::announce_end() {
 }
 
 std::optional<TaskClaim> Ledger::claim_here() {
-  for (const uint64_t id = client_.random();; page_.read()) {
+  for (const uint64_t id = client_.random() | 1;; page_.read()) {
     is_over_ = !pages_.confirm(here_, page_);
     const std::optional<size_t> place = is_over_ ? std::nullopt : pick(*page_);
     if (!place) return std::nullopt;
@@ -203,10 +206,12 @@ std::optional<TaskClaim> Ledger::claim_here() {
     next.slots[*place] = {TaskSlot::Stage::kClaimed, id, self_,
                           static_cast<uint64_t>(std::chrono::ceil<milliseconds>(lease_).count())};
     const TaskClaim claim{static_cast<int64_t>(here_ * pages_.page_tasks() + *place), id};
-    unreported_claims_.push_back(claim);  // It stays there if the write ends in an error.
-    const bool has_won = page_.replace(std::move(next));
-    unreported_claims_.pop_back();
-    if (!has_won) continue;
+    try {
+      if (!page_.replace(std::move(next))) continue;
+    } catch (...) {
+      give_back(claim);
+      throw;
+    }
     if (is_new) busy_pages_met_ = 0;
     has_claimed_here_ = true;
     return claim;
@@ -273,31 +278,27 @@ bool Ledger::renew(TaskClaim claim) {
 }
 
 // The first result wins, so a takeover never holds a slow task back.
-bool Ledger::finish(TaskClaim claim, std::string_view result) {
+bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
   pages_.check_task(claim.task);
   if (result.size() > kMaxValueBytes) {
     throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
   }
-  // Refuses a signal handler whose thread holds this, before it waits for a thread that needs it.
-  { const std::scoped_lock lock(mutex_); }
   // Threads may share a claim. The later one is then a repeat of the earlier, or comes too late.
-  const std::scoped_lock one_at_a_time(finishing_[claim.id / 2 % finishing_.size()]);
-  Finish finish;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (auto earlier = unreported_finishes_.extract(claim.id)) finish = {earlier.mapped(), true};
-  }
+  FinishTurns::Turn turn(client_.finish_turns(), claim.id);
+  FinishTurns::Record& record = turn.record();
+  // A record knows better than the caller, whose claim may be a copy of one that has its answer.
+  if (is_untold != nullptr && *is_untold && !record.has_failed) turn.note_failure();
+  bool has_tried = false;
   try {
     // The page cannot tell, once the ledger is retired.
-    return client_.has_happened(finish.fate) || store_result(claim, result, finish);
+    const bool has_won =
+        client_.has_happened(record.fate) || store_result(claim, result, record, has_tried);
+    record.fate = {};
+    record.is_untold = false;
+    return has_won;
   } catch (const std::exception&) {
-    const std::scoped_lock lock(mutex_);
-    if (finish.is_repeat || finish.has_tried) {
-      if (unreported_finishes_.size() >= kMostUnreportedFinishes) {
-        unreported_finishes_.erase(unreported_finishes_.begin());
-      }
-      unreported_finishes_[claim.id] = finish.fate;
-    }
+    if (has_tried) turn.note_failure();
+    if (is_untold != nullptr) *is_untold = record.is_untold;
     throw;
   }
 }
@@ -309,7 +310,8 @@ TaskSlot Ledger::read_slot(int64_t task) {
   return place < page.slots.size() ? page.slots[place] : TaskSlot{};
 }
 
-bool Ledger::store_result(TaskClaim claim, std::string_view result, Finish& finish) {
+bool Ledger::store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                          bool& has_tried) {
   const bool is_apart = result.size() > kMostResultBytesInPage;
   const std::string apart = is_apart ? pages_.result_key(claim.task, claim.id) : "";
   // If an earlier call with this claim has won, its result must not be overwritten.
@@ -320,15 +322,15 @@ bool Ledger::store_result(TaskClaim claim, std::string_view result, Finish& fini
     slot = {.stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
             .claim = claim.id,
             .result = std::string(is_apart ? "" : result)};
-    return finish.has_tried = true;
+    return has_tried = true;
   };
   const TaskSlot after =
-      before.is_finished() ? before : change(claim.task, finish_slot, &finish.fate);
+      before.is_finished() ? before : change(claim.task, finish_slot, &record.fate);
   const bool is_own = after.is_finished() && after.claim == claim.id;
   if (is_apart && !(is_own && after.stage == TaskSlot::Stage::kFinishedApart)) {
     client_.run({Op::kErase, apart});
   }
-  return is_own && (finish.fate.status == Status::kOk || finish.is_repeat);
+  return is_own && (record.fate.status == Status::kOk || record.is_untold);
 }
 
 }  // namespace holdfast::core

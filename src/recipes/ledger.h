@@ -1,17 +1,11 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <mutex>
 
 #include "recipes/ledger_watch.h"
 
 namespace holdfast::core {
-
-struct TaskClaim {
-  int64_t task = 0;
-  uint64_t id = 0;
-};
 
 // One process's work on a ledger: finding, claiming and finishing tasks. Thread-safe.
 class Ledger {
@@ -20,11 +14,14 @@ class Ledger {
 
   // Waits for a task. Returns nothing once all are finished, or the ledger is retired.
   std::optional<TaskClaim> claim();
+  // For a claim that never reached the program. The next call of `claim` returns it.
+  void give_back(TaskClaim claim) { client_.untold_claims().add(name_hash_, claim); }
   // Returns whether the claim still stands.
   bool renew(TaskClaim claim);
   // Returns whether this call, or a failed one that it repeats, finished the task. The claim need
-  // not be the latest.
-  bool finish(TaskClaim claim, std::string_view result);
+  // not be the latest. `is_untold` is set if a call fails that may have won. It goes with the claim
+  // to the repeat, as that may come through another client.
+  bool finish(TaskClaim claim, std::string_view result, bool* is_untold = nullptr);
   LedgerPages& pages() { return pages_; }
 
  private:
@@ -33,13 +30,6 @@ class Ledger {
     uint64_t claim = 0;
     uint64_t renewals = 0;
     Time since;
-  };
-
-  // One call's writing of a task's slot.
-  struct Finish {
-    WriteFate fate;
-    bool is_repeat = false;  // Of a call that had tried, and ended in an error.
-    bool has_tried = false;
   };
 
   void start_over();
@@ -55,17 +45,17 @@ class Ledger {
   bool move_on_in(PageSpan part);
   bool move_into(PageSpan span);
   void announce_end();
-  bool store_result(TaskClaim claim, std::string_view result, Finish& finish);
+  bool store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                    bool& has_tried);
   TaskSlot read_slot(int64_t task);
   TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate = nullptr);
 
   Client& client_;
   LedgerPages pages_;
+  const uint64_t name_hash_;
   const Duration lease_;
   const Owner self_;
   const uint64_t handle_;
-
-  std::array<CallMutex, 16> finishing_;  // By claim. Taken before mutex_.
 
   CallMutex mutex_;      // For the rest.
   uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.
@@ -75,9 +65,6 @@ class Ledger {
   bool has_claimed_here_ = false;
   uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
   std::map<uint64_t, Sighting> sightings_;
-  // What calls that ended in an error may have done, for their repeats.
-  std::vector<TaskClaim> unreported_claims_;
-  std::map<uint64_t, WriteFate> unreported_finishes_;  // By claim.
 };
 
 }  // namespace holdfast::core

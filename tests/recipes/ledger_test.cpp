@@ -42,6 +42,64 @@ TEST_F(TaskLedger, TheRepeatOfAClaimStrandsNoTask) {
   EXPECT_EQ(work_off(ledger_), kTasks - 2);
 }
 
+TEST_F(TaskLedger, TheRepeatOfAClaimThroughANewHandleStrandsNoTask) {
+  fail_next_page_write(Fault::kUnknownButDone);
+  EXPECT_THROW(ledger_.claim(), CallFailed);
+  Ledger unrelated(worker_, "m", kTasks, kLease);
+  EXPECT_EQ(work_off(unrelated), kTasks);
+  Ledger reopened(worker_, "l", kTasks, kLease);
+  worker_.at([](const Call&) { return true; }, [] { return Fault::kUnavailable; });
+  EXPECT_THROW(reopened.claim(), CallFailed);
+  const Time began = job_.time;
+  EXPECT_EQ(work_off(reopened), kTasks);
+  EXPECT_LT(job_.time - began, kLease);
+}
+
+TEST_F(TaskLedger, TheRepeatOfAFinishThroughANewHandleIsTrueOnce) {
+  for (const Fault fault : {Fault::kUnknownButDone, Fault::kUnknownAndNotDone}) {
+    for (const int size : {0, 1}) {
+      const TaskClaim claim = ledger_.claim().value();
+      fail_next_page_write(fault);
+      EXPECT_THROW(ledger_.finish(claim, result_of(size)), CallFailed);
+      EXPECT_TRUE(Ledger(worker_, "l", kTasks, kLease).finish(claim, result_of(size)));
+      EXPECT_FALSE(ledger_.finish(claim, result_of(size)));
+      EXPECT_EQ(ledger_.pages().result(claim.task).value().bytes(), result_of(size));
+    }
+  }
+}
+
+TEST_F(TaskLedger, AClaimThatIsMarkedAsUntoldIsTrueOnceInItsOwnClientOrAnother) {
+  for (FakeProcess* repeater : {&worker_, &other_}) {
+    const TaskClaim claim = ledger_.claim().value();
+    bool is_untold = false;
+    worker_.at([](const Call&) { return true; }, [] { return Fault::kUnavailable; });
+    EXPECT_THROW(ledger_.finish(claim, result_of(1), &is_untold), CallFailed);
+    EXPECT_FALSE(is_untold);  // It has not come to the page.
+    fail_next_page_write(Fault::kUnknownButDone);
+    EXPECT_THROW(ledger_.finish(claim, result_of(1), &is_untold), CallFailed);
+    for (const bool is_first : {true, false}) {
+      bool copy = is_untold;
+      EXPECT_EQ(Ledger(*repeater, "l", kTasks, kLease).finish(claim, result_of(1), &copy),
+                is_first);
+    }
+  }
+}
+
+TEST_F(TaskLedger, AFinishThatIsBlockedHoldsUpNoOtherClaim) {
+  std::vector<TaskClaim> others(100);
+  for (TaskClaim& claim : others) claim = ledger_.claim().value();
+  const TaskClaim slow = ledger_.claim().value();
+  bool is_blocked = false;
+  worker_.before_call = [&](const Call& call) {
+    if (call.op != Op::kPut || std::exchange(is_blocked, true)) return Fault::kNone;
+    for (const TaskClaim claim : others) EXPECT_TRUE(ledger_.finish(claim, ""));
+    EXPECT_EQ(status_of([&] { ledger_.finish(slow, ""); }), Status::kUnavailable);
+    return Fault::kNone;
+  };
+  EXPECT_TRUE(ledger_.finish(slow, result_of(1)));
+  EXPECT_TRUE(is_blocked);
+}
+
 TEST_F(TaskLedger, TheRepeatOfAFinishLearnsWhatTheFirstTryDidAfterRetiring) {
   const TaskClaim done = ledger_.claim().value();
   const TaskClaim not_done = ledger_.claim().value();

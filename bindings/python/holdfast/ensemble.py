@@ -91,10 +91,17 @@ class Ledger:
         return self
 
     def __next__(self) -> Claim:
-        claim = self._ledger.claim()
-        if claim is None:
-            raise StopIteration
-        return Claim(self._store, self._ledger, claim)
+        # Python runs signal handlers as a call returns, and one may raise.
+        won: list[_native.Claim] = []
+        try:
+            self._ledger.claim(won)
+            if won:
+                return Claim(self._store, self._ledger, won[0])
+        except BaseException:
+            if won:
+                self._ledger.give_back(won[0])
+            raise
+        raise StopIteration
 
     def result(self, index: int) -> bytes | None:
         """What the task was finished with. None until then, and once the ledger is retired."""

@@ -1,10 +1,9 @@
 """A signal handler's exception in a ledger's `for` drops a task that had just been claimed. With no
 lease nobody ever does that task, and the loop never ends.
 
-The program catches the exception and goes on. With --control the handler does not raise.
+The program catches the exception and goes on, every other time with a new handle. With --control
+the handler does not raise.
 """
-
-# Expected to fail in some runs: bug 697.
 
 from procs import CONTROL, run
 
@@ -21,7 +20,8 @@ def handler(*_):
         armed = False
         raise Tick
 def work():
-    global armed, last
+    global armed, last, ledger
+    ticks = 0
     while True:
         claim = None
         try:
@@ -30,6 +30,8 @@ def work():
             armed = False
             if claim is None: return
         except Tick:
+            ticks += 1
+            if ticks % 2: ledger = store.ledger("tasks", 2000, lease=None)
             if claim is None: continue
         claim.finish()
         last = time.time()

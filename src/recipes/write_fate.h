@@ -1,0 +1,13 @@
+#pragma once
+
+#include "wire/call.h"
+
+namespace holdfast::core {
+
+// What became of a write, for the repeat of a recipe that failed after making it.
+struct WriteFate {
+  Status status = Status::kUnavailable;
+  uint64_t ticket = 0;
+};
+
+}  // namespace holdfast::core
