@@ -234,7 +234,10 @@ std::optional<size_t> Ledger::pick(const TaskPage& page) {
 }
 
 bool Ledger::is_abandoned(uint64_t task, const TaskSlot& slot) {
-  if (slot.stage == TaskSlot::Stage::kFree || client_.crew()->has_stopped(slot.owner)) return true;
+  if (slot.stage == TaskSlot::Stage::kFree) return true;
+  // A suspended rank is down in its own view too, and yet works on.
+  const bool is_own = self_.is_rank && slot.owner.fields() == self_.fields();
+  if (!is_own && client_.crew()->has_stopped(slot.owner)) return true;
   if (sightings_.size() >= kMostSightings && !sightings_.contains(task)) {
     // Most must last until their pages come round again, and those that never will must go in time.
     if (client_.random() / 2 % kNewSightingsPerEviction != 0) return false;
