@@ -13,8 +13,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Arrays | A `put_array` of 400 MB stalled for as long as another process kept erasing its prefix. A killed guest's checkpoint part left one key for over 135 s |
 | Checkpoints | Second puts of parts that overlap discard each other's uploads, and may starve other writers |
-| Ledger | By reading, a suspended rank claims its own unfinished tasks again, and a `finish` that is blocked holds up the claims that share its lock |
-| Python | By reading, the exit watch of [bug 241](bugs/241-mpi4py-error-exit.md) never starts if mpi4py is imported after `open` |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |
 | Start-up | A rank that arrived just as `HOLDFAST_TIMEOUT` ran out made the restarts of `--respawn` fail too |

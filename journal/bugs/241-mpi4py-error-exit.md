@@ -7,7 +7,7 @@ ledgers pass it over, and its exit status is kept. `with` or `leave_after_error`
 
 **Cause.** Python tells the status of a `sys.exit` only to C's `exit`. mpi4py waits for the other ranks before that, so the rank must choose without it.
 
-**Fix,** from Python 3.12 on. If mpi4py is loaded at `open`, the binding has `sys.monitoring` report each frame that an exception leaves. A `SystemExit` with an error that leaves the
+**Fix,** from Python 3.12 on. Once mpi4py is loaded ([bug 783](783-mpi4py-imported-after-open.md)), the binding has `sys.monitoring` report each frame that an exception leaves. A `SystemExit` with an error that leaves the
 main thread's outermost frame makes the rank leave.
 
 **Test.** `exit_status.py` fails before the fix. With Python 3.13, mpi4py 4.1 and Open MPI, the others listed the rank after `sys.exit(1)`, `raise SystemExit(3)` and an `exit` that

@@ -81,10 +81,22 @@ class ExitWatch:
     def __init__(self) -> None:
         self.failure: SystemExit | None = None
 
-    def start(self) -> None:
-        monitoring: Any = getattr(sys, "monitoring", None)
-        if monitoring is None:
+    def start_with_mpi(self) -> None:
+        """Starts once mpi4py is loaded. Without that, C's exit tells the status soon enough."""
+        if not hasattr(sys, "monitoring"):
             return
+        if "mpi4py.MPI" in sys.modules:
+            self._start()
+        elif self not in sys.meta_path:
+            sys.meta_path.insert(0, self)
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        """Python asks this about each import. It leaves the module to the other finders."""
+        if name == "mpi4py.MPI":
+            self._start()
+
+    def _start(self) -> None:
+        monitoring: Any = vars(sys)["monitoring"]
         with contextlib.suppress(
             ValueError
         ):  # It has been started, or another tool has the number.

@@ -49,8 +49,7 @@ class Store:
         # Unlike atexit, these also run in a process that multiprocessing started.
         if self.rank >= 0:
             self._ending = Finalize(None, self._at_exit, exitpriority=0)
-            if "mpi4py.MPI" in sys.modules:  # See _at_exit.
-                exit_watch.start()
+            exit_watch.start_with_mpi()  # See _at_exit.
         else:
             self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
 
