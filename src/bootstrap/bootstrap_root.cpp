@@ -328,7 +328,7 @@ std::vector<Rank> BootstrapRoot::find_absent() {
 
 void BootstrapRoot::prepare(const Outset& outset) {
   std::vector<Rank> absent;
-  bool is_repeat = false;
+  std::set<std::string> faults;  // Of the tries since the ranks last changed.
   // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
   // must join as a restart.
   for (uint64_t launch_id = start_.process;; launch_id = random_number() | 1) {
@@ -343,8 +343,9 @@ void BootstrapRoot::prepare(const Outset& outset) {
           fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
                       describe_ranks(tree_->view()->layout(), absent)));
     }
-    // One more try with the same ranks, as a cut may have ended just now. A try says nothing of the
-    // network while a rank may be paused. One behind a collector that is ready is silent anyway.
+    // Only a fault that repeats is the network's, as a cut may have ended just now. A try says
+    // nothing of the network while a rank may be paused. One behind a collector that is ready is
+    // silent anyway.
     const auto may_be_paused = [&](Rank rank) {
       const Rank collector = collector_of(rank, config_.size);
       return (collector == Rank{0} || collector == rank) &&
@@ -352,7 +353,11 @@ void BootstrapRoot::prepare(const Outset& outset) {
     };
     const bool is_same =
         absent == before && !has_newcomer_ && std::ranges::none_of(unheard_, may_be_paused);
-    if (std::exchange(is_repeat, is_same) && is_same) fail(*fault);
+    if (!is_same) {
+      faults.clear();
+    } else if (!faults.insert(*fault).second) {
+      fail(*fault);
+    }
   }
   if (absent.empty() || !config_.log) return;
   config_.log(fmt::format("the job starts without {}, which arrived and then died or lost touch",

@@ -66,16 +66,14 @@ Progress LaunchTree::prepare() {
     check.emplace(start_, meeting_, *view_, view_->state(self).address, absent_);
   }
   const auto has_news = [](const Child& child) {
-    return !child.ready && child.channel && child.channel->has_news();
+    return !child.outcome && child.channel && child.channel->has_news();
   };
   began_ = start_.net.reactor.tick();
   while (true) {
-    for (Child& child : children_) {
-      if (auto failure = poll_child(child)) return std::move(*failure);
-    }
+    const std::optional<Progress> below = poll_children();
     if (check && check->passed()) check.reset();
-    if (!check && std::ranges::all_of(children_, &Child::ready)) return {Progress::Stage::kReady};
-    if (check && has_waited(patience())) return unconnected(check->missing(), /*refused=*/false);
+    if (below && (below->stage != Progress::Stage::kReady || !check)) return *below;
+    if (below && has_waited(patience())) return unconnected(check->missing(), /*refused=*/false);
     if (check) check->dial();
     start_.wait(
         [&] { return (check && check->passed()) || std::ranges::any_of(children_, has_news); },
@@ -92,9 +90,21 @@ bool LaunchTree::is_first_on_host() const {
   return true;
 }
 
-// Returns why the child will never be ready, or nothing.
+// Gives the fault of the first child that has one, not the earliest, so that a broken network gives
+// the same in each try. That is how rank 0 tells it from a series of outages.
+std::optional<Progress> LaunchTree::poll_children() {
+  for (Child& child : children_) {
+    if (!child.outcome) child.outcome = poll_child(child);
+    if (child.is(Progress::Stage::kFailed)) return child.outcome;
+  }
+  for (const Child& child : children_) {
+    if (!child.is(Progress::Stage::kReady)) return child.outcome;
+  }
+  return Progress{Progress::Stage::kReady};
+}
+
+// Returns that the child is ready, or why it never will be, or nothing yet.
 std::optional<Progress> LaunchTree::poll_child(Child& child) {
-  if (child.ready) return std::nullopt;
   if (!child.channel) {
     child.channel = start_.dial(meeting_, Purpose::kStart, child.member,
                                 view_->state(child.member.rank).address);
@@ -102,9 +112,8 @@ std::optional<Progress> LaunchTree::poll_child(Child& child) {
     // Nothing more is sent while the child prepares, so its host could die unnoticed.
     watch_idle_peer(child.channel->socket(), true);
   } else if (auto progress = child.channel->take<Progress>()) {
-    child.ready = progress->stage == Progress::Stage::kReady;
     watch_idle_peer(child.channel->socket(), false);
-    return child.ready ? std::nullopt : progress;
+    return progress;
   }
   // A rank whose kernel has answered is only slow, and would be so on any network.
   const Channel& channel = *child.channel;

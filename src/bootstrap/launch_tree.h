@@ -25,7 +25,11 @@ class LaunchTree {
   struct Child {
     Member member;
     ChannelPtr channel;
-    bool ready = false;
+    std::optional<Progress> outcome;
+
+    [[nodiscard]] bool is(Progress::Stage stage) const {
+      return outcome && outcome->stage == stage;
+    }
   };
 
   std::string build_view();
@@ -34,6 +38,7 @@ class LaunchTree {
     return std::ranges::binary_search(absent_, rank);
   }
   [[nodiscard]] bool is_first_on_host() const;
+  std::optional<Progress> poll_children();
   std::optional<Progress> poll_child(Child& child);
   [[nodiscard]] bool has_waited(Duration length) const;
   [[nodiscard]] Duration patience() const;

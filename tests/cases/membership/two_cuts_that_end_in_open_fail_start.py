@@ -1,7 +1,6 @@
 """Two cuts of 11 s during `open`, of different nodes and one after the other, fail the whole start."""
 
 # Needs: root.
-# Expected to fail in some runs: bug 642.
 # startup.md: ranks that arrive, and are cut off before the launch, count as having failed just
 # after it. Six of seven are connected at all times. In the control the second cut lasts 18 s.
 
