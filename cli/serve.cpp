@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -8,7 +9,9 @@
 #include "guest/attach.h"
 #include "holdfast/store.h"
 #include "peer/peer.h"
+#include "snapshot/series.h"
 #include "tools/launcher/job_notes.h"
+#include "tools/launcher/job_view.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
 #include "wire/codec.h"
@@ -46,21 +49,53 @@ std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gat
   return record;
 }
 
+// The job has closed or no longer answers, and `view` was its last word. A series that this host
+// does not see says nothing.
+void check_last_snapshot(const core::View& view) {
+  if (!view.plan().series.saves_itself()) return;
+  const core::LastSave& last = view.last_save();
+  if (last.stage == core::LastSave::Stage::kSettled) {
+    if (last.failure.empty()) return;
+    throw std::runtime_error("the job has closed, but without its last snapshot: " + last.failure);
+  }
+  const std::string& series = view.plan().series.directory;
+  if (access(series.c_str(), R_OK | X_OK) != 0 ||
+      core::has_last_snapshot(view.plan(), view.epoch(), last))
+    return;
+  throw std::runtime_error(fmt::format(
+      "the job no longer answers, and its last snapshot is not in {:?}; see `holdfast events`",
+      series));
+}
+
+void check_if_same_job(const core::ViewPtr& view, const core::JobRecord& ended) {
+  if (view && view->plan().lineage.launch == ended.launch().value) check_last_snapshot(*view);
+}
+
 // So that the next job of a script finds that snapshot. A job in which other ranks still work saves
 // later, and one of them may be the caller.
-void await_last_snapshot(core::Endpoint& job) {
+void await_last_snapshot(core::Endpoint& job, core::ViewImage view) {
+  if (!view.plan.series.saves_itself()) return;
   const auto is_done = [](const core::RankState& rank) { return rank.finished || rank.is_down(); };
-  for (const auto all_close_by = Clock::now() + kTimeToAgree;; std::this_thread::sleep_for(100ms)) {
-    const auto view = core::decode_value<core::ViewImage>(job.run({.op = core::Op::kView}).value);
-    if (!view || view->closing || !view->plan.series.saves_itself()) return;
-    if (Clock::now() > all_close_by && !std::ranges::all_of(view->ranks, is_done)) return;
+  const auto all_close_by = Clock::now() + kTimeToAgree;
+  for (auto answered = Clock::now(); !view.closing && Clock::now() < answered + kTimeToConfirm;) {
+    std::this_thread::sleep_for(100ms);
+    const core::Outcome outcome = job.run({.op = core::Op::kView});
+    if (outcome.status == core::Status::kClosed) break;
+    auto next = core::decode_value<core::ViewImage>(outcome.value);
+    if (!next) continue;
+    view = *std::move(next);
+    answered = Clock::now();
+    if (answered > all_close_by && !view.closing && !std::ranges::all_of(view.ranks, is_done))
+      return;
   }
+  check_last_snapshot(*core::View::from_image(std::move(view)));
 }
 
 // The note reaches the ranks that share the directory, even without a council. The view reaches
 // all. Only one job is stopped, though a script may start the next at once.
 int stop_servers(const std::string& dir) {
   const core::Directory files(dir);
+  const core::ViewPtr before = tools::view_of_job(dir);  // The note may end it before another look.
   std::optional<core::JobRecord> stopped;
   bool was_gathering = false;  // When `stopped` was chosen. It may then be a job that was killed.
   std::unique_ptr<core::Endpoint> job;
@@ -72,7 +107,10 @@ int stop_servers(const std::string& dir) {
       if (!stopped) continue;
     }
     std::optional<core::JobRecord> record = files.read_job();
-    if (record && record->has_finished(stopped->secret)) return 0;
+    if (record && record->has_finished(stopped->secret)) {
+      check_if_same_job(before, *stopped);
+      return 0;
+    }
     if (was_gathering && record && record->secret != stopped->secret) {
       stopped.reset();
       job.reset();
@@ -88,7 +126,7 @@ int stop_servers(const std::string& dir) {
     job->run({.op = core::Op::kStop});
     const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
     if (!view || (!view->servers_stop && !view->closing)) continue;
-    await_last_snapshot(*job);
+    await_last_snapshot(*job, *view);
     return 0;
   }
   throw std::runtime_error(

@@ -57,18 +57,6 @@ bool has_successor(const SavePlan& plan) {
   });
 }
 
-// For a rank that has not seen the closing view, as it was cut off or the council had died.
-bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
-  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
-    if (entry.is_partial || !entry.origin || entry.origin->lineage.launch != plan.lineage.launch) {
-      return false;
-    }
-    const uint64_t sealed_in = entry.origin->sealed_in;
-    return sealed_in > own_view.value ||
-           (last.stage != LastSave::Stage::kOwed && sealed_in == last.sealed_in.value);
-  });
-}
-
 }  // namespace
 
 Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
@@ -296,6 +284,7 @@ void Autosaver::check_last_snapshot() {
   });
   if (!has_ended) return;
   const bool is_settled = last.stage == LastSave::Stage::kSettled;
+  // This rank may have been cut off, or the council may have died.
   if (is_settled ? last.failure.empty() : has_last_snapshot(plan_, own_view, last)) return;
   throw SnapshotError(
       fmt::format("the job has closed, but without its last snapshot: {}",

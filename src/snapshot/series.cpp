@@ -145,6 +145,17 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
   }
 }
 
+bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
+  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
+    if (entry.is_partial || !entry.origin || entry.origin->lineage.launch != plan.lineage.launch) {
+      return false;
+    }
+    const uint64_t sealed_in = entry.origin->sealed_in;
+    return sealed_in > own_view.value ||
+           (last.stage != LastSave::Stage::kOwed && sealed_in == last.sealed_in.value);
+  });
+}
+
 void trace_lineage(Lineage& lineage, const fs::path& directory, const RestoreSource& source) {
   const std::vector<SeriesEntry> entries = list_series(directory);
   lineage.newest_at_launch = entries.empty() ? 0 : entries.front().number;

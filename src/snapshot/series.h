@@ -13,6 +13,10 @@ namespace holdfast::core {
 SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
                               const SaveHooks& hooks = {});
 
+// Whether the series has the job's last snapshot, for one who has not seen the closing view.
+// `own_view` is the latest that it has seen, and `last` is from that.
+bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last);
+
 // For a launch that restores `source`: fills in what it descends from in `directory`.
 void trace_lineage(Lineage& lineage, const std::filesystem::path& directory,
                    const RestoreSource& source);

@@ -1,0 +1,13 @@
+# `serve --stop` exited with 0 though the job had closed without its last snapshot
+
+Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`.
+
+**Found by** a model testing the operator's tools, and reproduced by the one that fixed it.
+
+**How it showed.** All holders of a range were killed before the stop. The servers exited with 1, and `--stop` with 0, so a script would go on to its next job.
+
+**Cause.** It waited until the job closed or a call failed, and never asked how the save had ended.
+
+**Fix.** It takes the verdict from the last view that it saw. The job often ends before a view has shown one, so it then looks for the snapshot, by the rule that `close` has for a rank that missed the end. It asks for a view before it leaves its note, and waits out 10 s without an answer.
+
+**Cost.** The note comes one call later, or seconds later if no rank answers. Without a verdict, it still exits with 0 on a host that does not see the series, and for a job that had ended before.
