@@ -128,6 +128,20 @@ std::string partition_topology(const std::string& partition) {
   return {};
 }
 
+// Slurm drops every backslash from a pattern, but not from the working directory that it puts
+// before one.
+std::string output_pattern(std::filesystem::path file) {
+  const auto has_backslash = [&] { return absl::StrContains(file.native(), '\\'); };
+  if (has_backslash()) file = relative(file);
+  if (has_backslash()) {
+    throw std::invalid_argument(
+        fmt::format("Slurm cannot write to {:?}, as it drops the backslash; set HOLDFAST_DIR to a "
+                    "directory without one",
+                    file.native()));
+  }
+  return absl::StrReplaceAll(file.native(), {{"%", "%%"}});
+}
+
 // As in "srun: error: n2: task 2: CPU time limit exceeded (core dumped)".
 bool has_warned_task(std::string_view srun_output) {
   const std::string text = absl::StrReplaceAll(std::string(srun_output), {{" (core dumped)", ""}});

@@ -62,6 +62,9 @@ void correct_restart_count(const JobStatus& status);
 // What `scontrol show topology` prints for the partition's own topology; empty if it has none.
 std::string partition_topology(const std::string& partition);
 
+// How to name a file to srun's --output. Throws std::invalid_argument if there is no way.
+std::string output_pattern(std::filesystem::path file);
+
 // Whether a task, by the messages of srun, died of a warning signal before it could block that.
 bool has_warned_task(std::string_view srun_output);
 // The nodes on which srun, by its messages, could not start its tasks.
