@@ -6,6 +6,7 @@
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
 #include "tools/launcher/job_notes.h"
+#include "tools/launcher/nesting.h"
 #include "tools/launcher/respawn.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
@@ -134,10 +135,10 @@ int run(const Arguments& arguments) {
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::JobOptions told = options;
-  told.environment = core::changes_for_own_job(core::process_environment);
+  told.environment = tools::changes_for_new_job(options.directory);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
   if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
-      !series.empty()) {
+      !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {
     told.environment[core::kLaunchSeriesVariable] = std::filesystem::absolute(series);
   }
   tools::Job job(std::move(told));

@@ -16,8 +16,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |
 | Start-up | A rank that arrived just as `HOLDFAST_TIMEOUT` ran out made the restarts of `--respawn` fail too |
-| `serve` | With three of five servers frozen during the last save, `--stop` still waited after 70 s. It exits with 0 if that save fails |
-| `launch` | It fails in a directory whose name has a backslash. By reading, a nested `run` inherits its variables, and ranks' handlers of SIGTSTP never run |
+| `serve` | With three of five servers frozen during the last save, `--stop` still waited after 70 s. |
+| `launch` | By reading, ranks' handlers of SIGTSTP never run |
 
 ## Not bugs
 

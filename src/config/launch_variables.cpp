@@ -2,20 +2,25 @@
 
 namespace holdfast::core {
 
-std::map<std::string, std::string> changes_for_own_job(const Environment& environment) {
-  const std::string job = environment("SLURM_JOB_ID");
-  if (job.empty()) return {};
-  std::map<std::string, std::string> changes{{kLaunchJobVariable, job}};
-  const std::string owner = environment(kLaunchJobVariable);
-  if (owner.empty() || owner == job) return changes;
+std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {
+  std::map<std::string, std::string> changes;
   for (const char* name : {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable,
-                           kUsersRestoreVariable, kEarlierLaunchVariable}) {
+                           kUsersRestoreVariable, kEarlierLaunchVariable, kLaunchDirVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);
   if (!resume.empty() && environment(kRestoreVariable) == resume) {
     changes[kRestoreVariable] = environment(kUsersRestoreVariable);
   }
+  return changes;
+}
+
+std::map<std::string, std::string> changes_for_own_job(const Environment& environment) {
+  const std::string job = environment("SLURM_JOB_ID");
+  if (job.empty()) return {};
+  std::map<std::string, std::string> changes{{kLaunchJobVariable, job}};
+  const std::string owner = environment(kLaunchJobVariable);
+  if (!owner.empty() && owner != job) changes.merge(changes_to_leave_launch(environment));
   return changes;
 }
 

@@ -17,14 +17,18 @@ inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 inline constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
 
 // From `run` too, beside the series if there is one: the launch that was on record before the ranks
-// started, and the Slurm job in which all these count.
+// started, their directory, and the Slurm job in which all these count.
 inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
+inline constexpr const char* kLaunchDirVariable = "HOLDFAST_LAUNCH_DIR";
 inline constexpr const char* kLaunchJobVariable = "HOLDFAST_LAUNCH_JOB";
 
 inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
 
-// A job that a rank submits inherits all of them. These are the changes that take them back, and
-// that claim the variables for this job. A process whose job a wrapper has hidden gets none.
+// The changes that take back what a launcher has told this process.
+std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment);
+
+// Those, if it was told in another Slurm job, of which a rank has submitted this one. They also
+// claim the variables for this job. There are none if a wrapper has hidden the job.
 std::map<std::string, std::string> changes_for_own_job(const Environment& environment);
 
 // The environment with those changes.

@@ -125,6 +125,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
                         EarlierRuns::Places{series.directory, restore, made.path});
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
+                      {core::kLaunchDirVariable, made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
                       {core::kLaunchSeriesVariable, series.directory},
                       {core::kLaunchNotesVariable, runs.notes()},

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <thread>
 
+#include "config/launch_variables.h"
+
 namespace holdfast::tools {
 namespace {
 
@@ -76,6 +78,7 @@ void Job::start(Rank rank) {
                              {"HOLDFAST_NODE", sites_[rank.value].node},
                              {"HOLDFAST_DOMAIN", sites_[rank.value].domain},
                              {"HOLDFAST_RESTARTS", std::to_string(starts_[rank]++)}});
+  launch.environment[core::kLaunchDirVariable] = directory();
   launch.hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS="};  // A rank is no member of an ensemble.
   if (options_.local_nodes == 0) launch.environment.try_emplace("HOLDFAST_ADDRESS", "127.0.0.1");
   if (options_.adjust) options_.adjust(shape().node_of(rank), launch);
