@@ -11,7 +11,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
-| Arrays | A `put_array` of 400 MB stalled for as long as another process kept erasing its prefix. A killed guest's checkpoint part left one key for over 135 s |
+| Arrays | A killed guest's checkpoint part left one key for over 135 s |
 | Checkpoints | Second puts of parts that overlap discard each other's uploads, and may starve other writers |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |

@@ -2,7 +2,7 @@
 
 Rank: 1. Status: fixed. Tests: `cases.ensemble.put_array_undoes_later_array`, `recipes.LargeArray.ItDoesNotComeBackOverALaterWrite`, `recipes.LargeArray.ALateCommitIsRepeatedThoughOthersTidyUp`, `recipes.LargeArray.ALateCommitOfAWriterThatIsGoneIsErased`.
 
-**Found by** a model that read the fix of [bug 693](693-caretaker-voids-committed-upload.md), which closed only one way to it.
+**Found by** a model that read the fix of [bug 693](693-caretaker-voids-committed-upload.md), which closed only one way to it. A model testing the clients showed it too.
 
 **How it showed.** A consumer waited for the key and replaced or erased it, and the array came back. It needs no fault: with a writer of low priority on a busy core, 20 of 20 did.
 

@@ -76,11 +76,11 @@ class ChunkedPut {
   Version run() {
     tidy([&] { uploads_.sweep(); });  // What a dead writer left may be the room that this needs.
     first_version_ = client_.get(key_).version;
-    while (true) {
+    for (bool is_repeat = false;; is_repeat = true) {
       head_.upload = client_.random();
       commit_ = {};
       try {
-        store_chunks();
+        store_chunks(is_repeat);
         if (const std::optional<Version> version = commit()) return *version;
         give_up();
       } catch (CallFailed& failed) {
@@ -95,8 +95,8 @@ class ChunkedPut {
   }
 
  private:
-  void store_chunks() {
-    uploads_.begin(head_.upload, head_.chunks());
+  void store_chunks(bool is_repeat) {
+    uploads_.begin(head_.upload, head_.chunks(), is_repeat);
     client_.run_all(
         head_.chunks(), kChunkWindow,
         [&](size_t index) {

@@ -23,10 +23,9 @@ std::optional<std::string_view> Uploads::array_of(std::string_view key) {
   return key;
 }
 
-void Uploads::begin(uint64_t upload, uint64_t chunks) {
+void Uploads::begin(uint64_t upload, uint64_t chunks, bool is_repeat) {
   record_.update([&](List& list) {
-    // No version is longer than this one, so sealing needs no room.
-    list.push_back({upload, chunks, UINT64_MAX, client_.self()});
+    list.push_back({upload, chunks, is_repeat ? kRepeat : kFirstTry, client_.self()});
     return true;
   });
 }
@@ -68,6 +67,14 @@ void Uploads::abandon(uint64_t upload, uint64_t chunks) {
   record_.read();
   // Its writer may have put more chunks after another process freed it.
   if (!keeps(upload)) erase_chunks(upload, chunks);
+  sweep(upload);
+}
+
+void Uploads::abandon_first_try(uint64_t upload, uint64_t chunks) {
+  const List& list = record_.read();
+  const auto own = std::ranges::find(list, upload, &Upload::id);
+  if (own != list.end() && own->replaces != kFirstTry) return sweep();
+  if (own == list.end()) erase_chunks(upload, chunks);
   sweep(upload);
 }
 
@@ -171,7 +178,7 @@ void ArrayRemains::free(Client& client) const {
   for (const auto& [array, counts] : chunks_) {
     Uploads uploads(client, array);
     if (counts.empty()) uploads.sweep();
-    for (const auto& [upload, chunks] : counts) uploads.abandon(upload, chunks);
+    for (const auto& [upload, chunks] : counts) uploads.abandon_first_try(upload, chunks);
   }
 }
 

@@ -24,7 +24,8 @@ class Uploads {
   [[nodiscard]] const std::string& key() const { return record_.key(); }
   static std::optional<std::string_view> array_of(std::string_view key);  // If it is such a key.
 
-  void begin(uint64_t upload, uint64_t chunks);
+  // `is_repeat` if the same call has had an upload given up.
+  void begin(uint64_t upload, uint64_t chunks, bool is_repeat);
   // Says that all chunks are stored, and that the commit will be at version `replaces`. False if
   // they have been given up already.
   [[nodiscard]] bool seal(uint64_t upload, Version replaces);
@@ -37,6 +38,9 @@ class Uploads {
   // replace a value, and sweeps. The upload must have begun, so that one which is not listed can
   // never be sealed.
   void abandon(uint64_t upload, uint64_t chunks);
+  // The same for a writer of which nothing is known. It is spared once it has sealed its upload or
+  // begun again, so that no number of these calls keeps it from ending.
+  void abandon_first_try(uint64_t upload, uint64_t chunks);
   // Frees all chunks that are not the array's, and never will be. It needs no room.
   void sweep() { sweep(0); }
   void abandon_all() { sweep(kAll); }
@@ -57,6 +61,9 @@ class Uploads {
   };
   using List = std::vector<Upload>;
   static constexpr uint64_t kAll = UINT64_MAX;  // In place of an upload's ID.
+  // In `replaces`, until the upload is sealed. No version is longer, so sealing needs no room.
+  static constexpr Version kFirstTry = UINT64_MAX;
+  static constexpr Version kRepeat = UINT64_MAX - 1;
 
   // Gives up the writer of `abandoned` and those that have stopped, or without it nobody.
   void sweep(std::optional<uint64_t> abandoned);

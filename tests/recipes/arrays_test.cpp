@@ -85,6 +85,27 @@ TEST_F(LargeArray, AnEraseOfItsPrefixLeavesAllOfItOrNone) {
   }
 }
 
+TEST_F(LargeArray, ItIsPutThoughItsPrefixIsErasedAtEveryCall) {
+  int chunks_put = 0;
+  writer_.before_call = [&](const Call& call) {
+    chunks_put += call.op == Op::kPut && is_chunk(call) ? 1 : 0;
+    erase_prefix();
+    return chunks_put > 6 ? Fault::kUnavailable : Fault::kNone;
+  };
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, AnEraseOfItsPrefixFreesTheChunksOfAGuestThatDied) {
+  FakeProcess guest(job_);
+  guest.before_call = [&](const Call&) {
+    return job_.keys_with("chunk/").size() < 2 ? Fault::kNone : Fault::kUnavailable;
+  };
+  EXPECT_EQ(put(guest, 'a'), Status::kUnavailable);
+  erase_prefix();
+  EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
+}
+
 TEST_F(LargeArray, FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing) {
   job_.change_view({.silent = {writer_.member().value()}});
   size_t chunks_put = 0;
