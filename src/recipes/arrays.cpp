@@ -232,17 +232,25 @@ Outcome get_as_one_value(Client& client, const std::string& key) {
   while (true) {
     Outcome got = client.get(key);
     if (!ArrayHead::names_chunks(got.value.bytes())) return got;
+    const auto fits = [&](const ArrayShape& shape) {
+      return shape.bytes() + got.value.size() <= kMaxValueBytes;
+    };
     ArrayHead head{ArrayHead::of(got.value).value().shape};
-    if (head.shape.bytes() + got.value.size() > kMaxValueBytes) return got;
+    if (!fits(head.shape)) return got;
     std::string elements;
     const auto place = [&](const ArrayShape& shape) -> char* {
-      if (shape.bytes() > kMaxValueBytes) return nullptr;
+      head.shape = shape;
+      if (!fits(shape)) return nullptr;
       elements.resize(shape.bytes());
       return elements.data();
     };
-    const Version version = get_array(client, key, {{}, {}, place});
-    if (version == 0) return {Status::kNotFound};
-    if (version == got.version) return {.version = version, .value = head.with(elements)};
+    try {
+      const Version version = get_array(client, key, {{}, {}, place});
+      if (version == 0) return {Status::kNotFound};
+      if (fits(head.shape)) return {.version = version, .value = head.with(elements)};
+    } catch (const std::invalid_argument&) {
+      if (client.get(key).version == got.version) throw;  // Or else a plain value has replaced it.
+    }
   }
 }
 

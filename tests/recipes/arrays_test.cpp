@@ -328,6 +328,34 @@ TEST_F(LargeArray, AMissingChunkIsAnError) {
   EXPECT_THAT([&] { get(); }, testing::ThrowsMessage<CallFailed>(testing::HasSubstr("missing")));
 }
 
+TEST_F(LargeArray, AsOneValueItGivesWayToAPlainPut) {
+  for (int at = 1; at < 5; ++at) {
+    put(writer_, 'a');
+    int calls = 0;
+    other_.at([&](const Call&) { return calls++ == at; },
+              [&] {
+                writer_.run({Op::kPut, "a", Value::copy_of("plain")});
+                Uploads(writer_, "a").free_replaced();
+                return Fault::kNone;
+              });
+    EXPECT_EQ(get_as_one_value(other_, "a").value.bytes(), "plain") << at;
+  }
+}
+
+// Each of its reads is overtaken once.
+TEST_F(LargeArray, AsOneValueItIsReadBesideABusyWriter) {
+  put(writer_, 'a');
+  int reads = 0;
+  other_.before_call = [&](const Call& call) {
+    if (call.key.ends_with("/0") && ++reads % 2 == 1) put(writer_, 'b');
+    return reads > 6 ? Fault::kUnavailable : Fault::kNone;
+  };
+  const Outcome got = get_as_one_value(other_, "a");
+  EXPECT_EQ(got.version, writer_.get("a").version);
+  const Value whole = ArrayHead{{"u1", false, {kBytes}}}.with(std::string(kBytes, 'b'));
+  EXPECT_TRUE(got.value.bytes() == whole.bytes());
+}
+
 TEST_F(LargeArray, AReaderThatIsAlwaysOvertakenEndsWithAnError) {
   put(writer_, 'a');
   other_.before_call = [&](const Call& call) {
