@@ -11,8 +11,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
-| Arrays | A killed guest's checkpoint part left one key for over 135 s |
-| Checkpoints | Second puts of parts that overlap discard each other's uploads, and may starve other writers |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |
 | Start-up | A rank that arrived just as `HOLDFAST_TIMEOUT` ran out made the restarts of `--respawn` fail too |
@@ -25,6 +23,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 |---|---|
 | Fortran stored 0 bytes, or other bytes, of a section of an allocatable component of `character(:)` | gfortran gives a procedure of the program's own the same wrong length or elements: 12.2 for `x%names(:)(1:2)`, and 16.2 too for `x%names(2:1:-1)`. The library stores what it is given |
 | A test of daemon threads hung at its exit | By all signs in its own finalizers, though that test is lost. With finalizers that never return, the main thread hangs in Python's last collection, with or without Holdfast. No hang came in 128 exits of 4 ranks with other finalizers, or with daemon threads in 12 kinds of call |
+| A killed guest's checkpoint part left one key for over 135 s | By all signs the list with its void upload, which must stay as the guest may only be paused ([bug 85](bugs/085-woken-writer-voids-array.md)). With a guest stopped at each plain call of a large put, nothing else was left: one key of 18 bytes, and only if it stopped between its seal and its confirmation |
 | A reader of checkpoints may get parts of two saves of one step | Only if the step is saved again between its gets. Each get gives the whole save of that moment, as the manual says, and a life cannot replace its step before all its writers have put |
 | A paused and drained rank's put succeeded after it was said to be gone | By reading: it woke and wrote before it had the view. It holds no copy, so the put went through its range's holders like any other. Its calls end `Closed` once it is put out |
 | A drain that had timed out was granted afterwards | By reading: a request that has reached the council cannot be called back, and the command says that it is undecided, not refused. Its note stays, so `launch` still moves the ranks |

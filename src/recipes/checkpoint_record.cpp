@@ -120,9 +120,17 @@ const SavedStep* CheckpointRecord::newest_whole() const {
   return newest;
 }
 
+const SavedStep* CheckpointRecord::unfinished(int64_t number) const {
+  const auto found = std::ranges::find_if(
+      steps, [&](const SavedStep& step) { return !step.is_whole && step.id.number == number; });
+  return found != steps.end() ? &*found : nullptr;
+}
+
 const SavedStep* CheckpointRecord::lacking(int64_t number, uint32_t part) const {
+  const SavedStep* first = unfinished(number);
   const auto found = std::ranges::find_if(steps, [&](const SavedStep& step) {
-    return !step.is_whole && step.id.number == number && step.find(part) == nullptr;
+    return !step.is_whole && step.id.number == number && step.find(part) == nullptr &&
+           (&step == first || (step.id.save & kBeginnerMask) == part);
   });
   return found != steps.end() ? &*found : nullptr;
 }
@@ -188,6 +196,10 @@ bool CheckpointRecord::may_be_rolled_back(std::optional<int64_t> number) const {
   });
 }
 
+void CheckpointRecord::begin_save(int64_t number, uint32_t part, uint64_t random, uint64_t losses) {
+  steps.push_back({.id = {number, (random & ~kBeginnerMask) | part}, .losses = losses});
+}
+
 void CheckpointRecord::drop(StepId id) {
   drop_steps(*this, [&](const SavedStep& step) { return step.id == id; });
 }
@@ -244,17 +256,18 @@ bool CheckpointRecord::drop_stale_part(int64_t number, uint32_t part, uint64_t r
 // A part that is put again before its step is whole takes the place of the first, but only once it
 // is stored. Its own save goes, and takes the first with it.
 SavedStep& CheckpointRecord::add_part(StepId id, uint32_t part) {
-  for (SavedStep& step : steps) {
-    const auto first = std::ranges::find(step.parts, part, &SavedStep::Part::index);
-    if (step.is_whole || step.id.number != id.number || first == step.parts.end()) continue;
-    const StepId kept = step.id;
-    find(id)->parts.push_back({part, step.save_of(part)});
-    *first = {part, id.save};
-    drop(id);
-    return *find(kept);
+  const StepId kept = unfinished(id.number)->id;
+  SavedStep& step = *find(kept);
+  if (kept == id) {
+    step.parts.push_back({part});
+    return step;
   }
-  find(id)->parts.push_back({part});
-  return *find(id);
+  // The save that had the first may have become whole meanwhile.
+  find(id)->parts.push_back({part, step.find(part) != nullptr ? step.save_of(part) : kMoved});
+  std::erase_if(step.parts, [&](const SavedStep::Part& first) { return first.index == part; });
+  step.parts.push_back({part, id.save});
+  drop(id);
+  return *find(kept);
 }
 
 bool CheckpointRecord::has_stale_part(int64_t number, uint64_t mark) const {

@@ -47,6 +47,8 @@ struct CheckpointRecord {
   static constexpr uint32_t kFormat = 8196;
   // As a Part's `save` in `dropped`: the part has moved to another save, and stays.
   static constexpr uint64_t kMoved = 1;
+  // These bits of a new save's name are the part for which it was begun.
+  static constexpr uint64_t kBeginnerMask = 0xFFF;
 
   uint32_t format = kFormat;
   uint32_t parts = 0;
@@ -66,7 +68,10 @@ struct CheckpointRecord {
   [[nodiscard]] SavedStep* find(StepId id);
   [[nodiscard]] const SavedStep* whole(int64_t number) const;
   [[nodiscard]] const SavedStep* newest_whole() const;
-  // The first save of the step that lacks the part.
+  // The unfinished save of the step that has its parts. Any later one only receives a second put.
+  [[nodiscard]] const SavedStep* unfinished(int64_t number) const;
+  // The save that the part is to be stored for: that one, or if it has the part, one that was begun
+  // for this part. Second puts share no save, as the first to be stored drops it.
   [[nodiscard]] const SavedStep* lacking(int64_t number, uint32_t part) const;
   // The save that has the part which was stored for `id`.
   [[nodiscard]] const SavedStep* holder_of(StepId id, uint32_t part) const;
@@ -87,6 +92,7 @@ struct CheckpointRecord {
                                     std::optional<int64_t> number = {},
                                     const PartWriter* rival = nullptr) const;
 
+  void begin_save(int64_t number, uint32_t part, uint64_t random, uint64_t losses);
   void drop(StepId id);
   void end_life();
   void begin(NamedLife next);  // Fills in its base and padding.

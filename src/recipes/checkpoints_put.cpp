@@ -168,7 +168,8 @@ bool Checkpoints::enter(CheckpointRecord& state, std::optional<PartWriter> newco
   }
   state.parts = parts_;
   if (state.lacking(step, part) != nullptr) return joins;
-  state.steps.push_back({.id = {step, client_.random()}, .losses = losses_.value_or(0)});
+  static_assert(kMostParts <= CheckpointRecord::kBeginnerMask + 1);
+  state.begin_save(step, part, client_.random(), losses_.value_or(0));
   return true;
 }
 
@@ -193,14 +194,14 @@ bool Checkpoints::note_stored(Record& record, uint64_t handle, StepId id, uint32
     is_stored = true;
     if (step->parts.size() < parts_) return true;
     if (!survived_resets(*step)) {
-      state.drop(id);  // Made whole, it would push out a step that can be read.
+      state.drop(step->id);  // Made whole, it would push out a step that can be read.
       return true;
     }
     const Doubt doubt = state.life ? Doubt{} : doubt_in(state);
     must_wait = doubt.may_pass && waits < kMostWaits;
     if (must_wait) return false;
     if (doubt.writers.empty()) {
-      state.make_whole(id, keep_);
+      state.make_whole(step->id, keep_);
     } else {
       state.replace_doubted(doubt.writers, handle, id.number, client_.random());
       is_stored = state.has_writer(handle);

@@ -394,6 +394,38 @@ TEST_F(SavedModel, APartStaysUntilTheOneThatTakesItsPlaceIsStored) {
   }
 }
 
+// Each put of one step is overtaken by others' at any of its plain calls.
+TEST_F(SavedModel, PutsOfOneStepThatOverlapEachStoreOnce) {
+  constexpr uint32_t kParts = 4;
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 dice(seed);
+    FakeJob job;
+    ModelProcess reader(job, kParts, {}, 0);
+    std::deque<ModelProcess> model;
+    for (uint32_t part = 0; part < kParts; ++part) model.emplace_back(job, kParts).resume(1);
+    std::vector<int64_t> puts(kParts);
+    const std::function<void(uint32_t, bool)> put = [&](uint32_t part, bool is_overtaken) {
+      FakeProcess& process = model[part].process;
+      if (process.before_call) return;
+      int stores = 0;
+      process.before_call = [&](const Call& call) {
+        stores += call.op == Op::kPut ? 1 : 0;
+        if (is_overtaken && dice() % 6 == 0) put(dice() % kParts, dice() % 2 == 0);
+        return FakeProcess::Fault::kNone;
+      };
+      EXPECT_EQ(model[part].put(1, part, {++puts[part]}), Status::kOk) << seed;
+      EXPECT_EQ(stores, 1) << seed;
+      process.before_call = nullptr;
+    };
+    for (int turn = 0; turn < 8; ++turn) put(dice() % kParts, true);
+    // Once the unfinished save has its missing parts, it holds the last put of each.
+    for (uint32_t part = 0; part < kParts && reader.lives_in(1) != puts; ++part) put(part, false);
+    EXPECT_EQ(reader.lives_in(1), puts) << seed;
+    EXPECT_EQ(job.keys_with("part/").size(), kParts) << seed;
+    if (HasFailure()) return;
+  }
+}
+
 TEST_F(SavedModel, TheRepeatOfAPutIsNoSecondSave) {
   auto model = start();
   for (int64_t step = 1; step < 12; ++step) {
