@@ -28,7 +28,7 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (job_ended_) return calls.complete(id, {Status::kClosed});
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
-  if (is_patient(call.retry_for)) deadline -= kCallDeadline;
+  if (is_patient(call.retry_for) || call.op == Op::kWait) deadline -= kCallDeadline;
   if (call.op == Op::kWait) {
     if (waits_ >= kMaxWaits) return calls.complete(id, {Status::kUnavailable});
     ++waits_;
@@ -236,6 +236,7 @@ void Guest::on_answer(GuestOutcome&& answer) {
   const bool has_time = pending.call.timeout > kPromisedBound &&
                         reactor_.now() < after(pending.began, pending.call.timeout);
   if (tries_again(id, answer.outcome)) return;
+  if (answer.value || answer.withheld_bytes > 0) allow_time_for_value(id);
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     pull_answer(id, *answer.value);
@@ -282,6 +283,16 @@ void Guest::send_again(CallId id) {
   pending.answer.reset();
   if (reactor_.now() + kCallDeadline / 2 >= pending.deadline) return;
   line(pending.call.value.large()).push_front(id, pending.call.is_alone);
+}
+
+// A long wait whose key gets a large value just in time must not fail for want of time to fetch it.
+void Guest::allow_time_for_value(CallId id) {
+  Pending& pending = pending_[id];
+  const Call& call = pending.call;
+  if (call.op != Op::kWait || call.timeout <= kPromisedBound || is_patient(call.retry_for)) return;
+  deadlines_.erase({pending.deadline, id});
+  pending.deadline = after(pending.began, call.timeout) + kGuestDeadline;
+  deadlines_.emplace(pending.deadline, id);
 }
 
 void Guest::pull_answer(CallId id, const BlockHandle& handle) {
