@@ -281,8 +281,8 @@ uint64_t LedgerPages::count_finished(uint64_t losses) {
 
 // The seals keep new pages from use, and closing the others ends their claims. Only then is the
 // count final, and only once that is stored may anything be erased.
-void LedgerPages::seal() {
-  write_seals(Op::kPutIf, std::max(shape_.seals, kSealsWithCopy), shape_);
+void LedgerPages::seal(bool& has_changed) {
+  write_seals(Op::kPutIf, std::max(shape_.seals, kSealsWithCopy), shape_, has_changed);
   Retirement known = retirement();
   if (known.has_lost_count) return;
   if (!known.finished) {
@@ -290,28 +290,30 @@ void LedgerPages::seal() {
     std::ranges::sort(open);
     std::vector<uint64_t> numbers = pages_among(client_.keys_with(prefix_));
     std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
-    close(std::move(numbers));
+    close(std::move(numbers), has_changed);
     known.finished = progress();
   }
   SharedRecord<Header> record = header();
   record.read();
-  record.update([&](Header& state) {
+  has_changed |= record.update([&](Header& state) {
     if (state.finished_when_retired) return false;
     state = shape_;  // A reset may have taken it.
     state.is_over = true;
     state.finished_when_retired = known.finished;
     return true;
   });
-  write_seals(Op::kPut, kSealsWithCopy, *record);
+  write_seals(Op::kPut, kSealsWithCopy, *record, has_changed);
 }
 
-void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy) {
+void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed) {
   client_.run_all(
       count, kSmallCallWindow,
       [&](size_t index) {
         return Call{op, seal_key(index), index < kSealsWithCopy ? encode_value(copy) : Value{}};
       },
-      [](size_t, Outcome&&) {});
+      [&](size_t, Outcome&& outcome) {
+        has_changed |= op == Op::kPutIf && outcome.status == Status::kOk;  // The seal is new.
+      });
 }
 
 std::vector<uint64_t> LedgerPages::pages_among(const std::vector<std::string>& keys) const {
@@ -327,7 +329,7 @@ std::vector<uint64_t> LedgerPages::pages_among(const std::vector<std::string>& k
 }
 
 // A page that nobody has confirmed is erased instead, as closing it would need room.
-void LedgerPages::close(std::vector<uint64_t> numbers) {
+void LedgerPages::close(std::vector<uint64_t> numbers, bool& has_changed) {
   while (!numbers.empty()) {
     std::vector<std::pair<uint64_t, Call>> writes;
     client_.run_all(
@@ -350,37 +352,53 @@ void LedgerPages::close(std::vector<uint64_t> numbers) {
         writes.size(), kSmallCallWindow, [&](size_t index) { return writes[index].second; },
         [&](size_t index, Outcome&& outcome) {
           if (outcome.status == Status::kConflict) numbers.push_back(writes[index].first);
+          has_changed |= outcome.status == Status::kOk;
         });
   }
 }
 
 // Without the seals a page that is erased would be made again. So all pages are closed, which
 // shrinks them, and then the results that they named are erased.
-void LedgerPages::make_room() {
+void LedgerPages::make_room(bool& has_changed) {
   std::vector<std::string> keys = client_.keys_with(prefix_);
-  close(pages_among(keys));
+  close(pages_among(keys), has_changed);
   std::erase_if(keys, [&](std::string_view key) {
     return !key.substr(prefix_.size()).starts_with(kResultFolder);
   });
-  client_.erase_all(keys.size(), [&](size_t index) { return keys[index]; });
+  erase(keys, has_changed);
+}
+
+void LedgerPages::erase(const std::vector<std::string>& keys, bool& has_changed) {
+  client_.run_all(
+      keys.size(), kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kErase, keys[index]};
+      },
+      [&](size_t, Outcome&& outcome) { has_changed |= outcome.status == Status::kOk; });
 }
 
 // A reset meanwhile may have taken seals, so that pages could be made again.
 void LedgerPages::retire() {
-  for (std::optional<uint64_t> before; before != losses();) {
-    before = losses();
-    try {
-      seal();
-    } catch (const CallFailed& failed) {
-      if (failed.outcome.status != Status::kFull) throw;
-      make_room();
-      seal();
+  bool has_changed = false;
+  try {
+    for (std::optional<uint64_t> before; before != losses();) {
+      before = losses();
+      try {
+        seal(has_changed);
+      } catch (const CallFailed& failed) {
+        if (failed.outcome.status != Status::kFull) throw;
+        make_room(has_changed);
+        seal(has_changed);
+      }
+      erase_sealed(has_changed);
     }
-    erase_sealed();
+  } catch (const CallFailed& failed) {
+    if (has_changed) throw_after_write(failed);
+    throw;
   }
 }
 
-void LedgerPages::erase_sealed() {
+void LedgerPages::erase_sealed(bool& has_changed) {
   const std::vector<std::string> keys = client_.keys_with(prefix_);
   // An erasure ends no wait, so those who wait for a seat are told first.
   std::vector<std::string> seats;
@@ -393,7 +411,7 @@ void LedgerPages::erase_sealed() {
         return Call{Op::kPut, seats[index], encode_value(Seat{.is_over = true})};
       },
       [](size_t, Outcome&&) {});
-  client_.erase_all(keys.size(), [&](size_t index) { return keys[index]; });
+  erase(keys, has_changed);
 }
 
 }  // namespace holdfast::core

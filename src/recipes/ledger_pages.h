@@ -108,12 +108,14 @@ class LedgerPages {
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
   uint64_t count_finished(uint64_t losses);
-  void seal();
-  void write_seals(Op op, uint64_t count, const Header& copy);
-  void erase_sealed();
   [[nodiscard]] std::vector<uint64_t> pages_among(const std::vector<std::string>& keys) const;
-  void close(std::vector<uint64_t> numbers);
-  void make_room();
+  // The steps of retiring. They set `has_changed` once they change what a user can see.
+  void seal(bool& has_changed);
+  void write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed);
+  void erase_sealed(bool& has_changed);
+  void close(std::vector<uint64_t> numbers, bool& has_changed);
+  void make_room(bool& has_changed);
+  void erase(const std::vector<std::string>& keys, bool& has_changed);
 
   Client& client_;
   const std::string name_;

@@ -60,5 +60,34 @@ TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   EXPECT_EQ(finished, 500);
 }
 
+TEST_F(Ensemble, ThreadsWithHandlesOfTheirOwnFinishCopiesOfAClaimOnce) {
+  constexpr int kTasks = 200;
+  std::vector<detail::Handle<holdfast_ledger>> handles;
+  while (handles.size() < 3) {
+    holdfast_ledger* raw = nullptr;
+    ASSERT_EQ(holdfast_ledger_open(stores_[0].raw(), "l", 1, kTasks, 600, &raw).status,
+              HOLDFAST_OK);
+    handles.emplace_back(raw, holdfast_ledger_free);
+  }
+  Ledger reader = stores_[1].ledger("l", kTasks).value();
+  for (int task = 0; task < kTasks; ++task) {
+    holdfast_claim claim{};
+    ASSERT_EQ(holdfast_ledger_claim(handles[0].get(), &claim).status, HOLDFAST_OK);
+    std::vector<std::future<std::string>> calls;
+    for (const auto& handle : handles) {
+      const std::string result(100, static_cast<char>('a' + calls.size()));
+      calls.push_back(std::async(std::launch::async, [&handle, claim, result]() mutable {
+        const holdfast_result finished =
+            holdfast_ledger_finish(handle.get(), &claim, result.data(), result.size());
+        EXPECT_EQ(finished.status, HOLDFAST_OK);
+        return finished.number == 1 ? result : "";
+      }));
+    }
+    std::string winners;
+    for (auto& call : calls) winners += call.get();
+    ASSERT_EQ(reader.result(claim.index).value(), winners);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast

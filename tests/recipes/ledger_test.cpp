@@ -149,6 +149,28 @@ TEST_F(TaskLedger, ALedgerThatHasFilledTheStoreIsRetired) {
   EXPECT_EQ(ledger_.pages().progress(), 100);
 }
 
+TEST_F(TaskLedger, RetiringThatFailsIsUnknownIfItHasChangedAnything) {
+  for (int task = 0; task < 20; ++task) ledger_.finish(ledger_.claim().value(), result_of(task));
+  const auto unretired = job_.table;
+  for (int first_refused = 0;; ++first_refused) {
+    job_.table = unretired;
+    int calls = 0;
+    worker_.before_call = [&](const Call&) {
+      return calls++ < first_refused ? Fault::kNone : Fault::kUnavailable;
+    };
+    const Status status = status_of([&] { ledger_.pages().retire(); });
+    if (status == Status::kOk) break;
+    EXPECT_EQ(status, first_refused == 0 ? Status::kUnavailable : Status::kUnknown);
+  }
+}
+
+TEST_F(TaskLedger, TheRepeatOfRetiringSaysWhyItFails) {
+  ledger_.finish(ledger_.claim().value(), result_of(1));
+  job_.room = 0;
+  EXPECT_EQ(status_of([&] { ledger_.pages().retire(); }), Status::kUnknown);
+  EXPECT_EQ(status_of([&] { ledger_.pages().retire(); }), Status::kFull);
+}
+
 TEST_F(TaskLedger, TasksThatAResetTookAreHandedOutAgain) {
   work_off(ledger_);
   for (const std::string_view lost : {"tasks/3", "result/101/", "holdfast1/ledger"}) {
