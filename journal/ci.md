@@ -54,4 +54,7 @@ With a case for each bug, a whole run on 32 cores took 52 minutes. Much of that 
 
 ctest's `PROCESSOR_AFFINITY` was tried first, and did nothing with Debian's CMake. The demo kept its 64 ranks and starved the tests beside it, so the test now calls `taskset`.
 
-Compiling the tests with `-O1` saved only a fifth to a third of their time, in three files. Slurm's cases mostly sleep, but two on the same cores would disturb each other's timing. Neither was done.
+Compiling the tests with `-O1` saved only a fifth to a third of their time, in three files. That was not done.
+
+A run from a fresh clone then took 2,661 s, which left no room for more cases. Slurm's cases mostly sleep, but two on the same cores would disturb each other's timing. So each gets two cores of its own, not four.
+On two cores, all 99 ended as on four, in one run each.

@@ -10,6 +10,10 @@ foreach(script IN LISTS scripts)
   add_test(NAME ${name} COMMAND ${python_with_numpy} -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${script})
   set_tests_properties(${name} PROPERTIES ${real_properties} SKIP_RETURN_CODE 77 TIMEOUT 960
     ENVIRONMENT HOLDFAST_BUILD=${PROJECT_BINARY_DIR})
+  file(STRINGS ${script} needs_slurm REGEX "^# Needs: slurm\\.$")
+  if(needs_slurm)
+    set_tests_properties(${name} PROPERTIES PROCESSORS 2)
+  endif()
 endforeach()
 
 # The longest start first.

@@ -19,6 +19,7 @@ CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
 BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
 CORES = 4
+CORES_WITH_SLURM = 2  # Those cases mostly sleep. CMakeLists.txt reserves as many.
 SECONDS = 900
 PASSED, FAILED, SKIPPED = 0, 1, 77
 NO_FAULT, FAULT = 0, 1
@@ -46,15 +47,23 @@ def lacks(need):
     return need == "slurm" and not shutil.which("slurmd")
 
 
-def take_cores():
+def take_cores(count):
     """Keeps to cores that no other case has, as some crowd the first or last that they may use."""
-    cores = sorted(os.sched_getaffinity(0))
-    for first in range(0, len(cores) - CORES + 1, CORES):
-        lock = os.open(BUILD / f"case-cores-{cores[first]}.lock", os.O_CREAT | os.O_WRONLY)
-        with contextlib.suppress(BlockingIOError):
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Held until this process ends.
-            os.sched_setaffinity(0, cores[first : first + CORES])
-            return
+    locks = {}  # Held until this process ends.
+    with (BUILD / "case-cores.lock").open("w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        for core in sorted(os.sched_getaffinity(0)):
+            lock = os.open(BUILD / f"case-core-{core}.lock", os.O_CREAT | os.O_WRONLY)
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                locks[core] = lock
+            except BlockingIOError:
+                os.close(lock)
+            if len(locks) == count:
+                os.sched_setaffinity(0, locks)
+                return
+        for lock in locks.values():
+            os.close(lock)
 
 
 def play(script, arguments):
@@ -104,7 +113,7 @@ def main(name, *arguments):
         print(f"Not run: it needs {need[1]}, and network namespaces.")
         return SKIPPED
     mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
-    take_cores()
+    take_cores(CORES_WITH_SLURM if need and need[1] == "slurm" else CORES)
     code = play(script, arguments)
     verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)
     print(reason)
