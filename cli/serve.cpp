@@ -9,6 +9,7 @@
 #include "guest/attach.h"
 #include "holdfast/store.h"
 #include "peer/peer.h"
+#include "runtime/address.h"
 #include "snapshot/series.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
@@ -49,31 +50,30 @@ std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gat
   return record;
 }
 
-// The job has closed or no longer answers, and `view` was its last word. A series that this host
-// does not see says nothing.
-void check_last_snapshot(const core::View& view) {
-  if (!view.plan().series.saves_itself()) return;
-  const core::LastSave& last = view.last_save();
+// The job on `record` has closed or no longer answers, and `view` is the last that was seen, if
+// any.
+void check_last_snapshot(const core::JobRecord& record, const core::ViewPtr& view) {
+  if (!view || view->plan().lineage.launch != record.launch().value) return;
+  const core::SavePlan& plan = view->plan();
+  if (!plan.series.saves_itself()) return;
+  const core::LastSave& last = view->last_save();
   if (last.stage == core::LastSave::Stage::kSettled) {
     if (last.failure.empty()) return;
     throw std::runtime_error("the job has closed, but without its last snapshot: " + last.failure);
   }
-  const std::string& series = view.plan().series.directory;
-  if (access(series.c_str(), R_OK | X_OK) != 0 ||
-      core::has_last_snapshot(view.plan(), view.epoch(), last))
-    return;
+  if (access(plan.series.directory.c_str(), R_OK | X_OK) == 0) {
+    if (core::has_last_snapshot(plan, view->epoch(), last)) return;
+  } else if (record.host != core::host_name()) {
+    return;  // This host may lack that file system.
+  }
   throw std::runtime_error(fmt::format(
       "the job no longer answers, and its last snapshot is not in {:?}; see `holdfast events`",
-      series));
-}
-
-void check_if_same_job(const core::ViewPtr& view, const core::JobRecord& ended) {
-  if (view && view->plan().lineage.launch == ended.launch().value) check_last_snapshot(*view);
+      plan.series.directory));
 }
 
 // So that the next job of a script finds that snapshot. A job in which other ranks still work saves
 // later, and one of them may be the caller.
-void await_last_snapshot(core::Endpoint& job, core::ViewImage view) {
+void await_last_snapshot(core::Endpoint& job, const core::JobRecord& record, core::ViewImage view) {
   if (!view.plan.series.saves_itself()) return;
   const auto is_done = [](const core::RankState& rank) { return rank.finished || rank.is_down(); };
   const auto all_close_by = Clock::now() + kTimeToAgree;
@@ -88,7 +88,7 @@ void await_last_snapshot(core::Endpoint& job, core::ViewImage view) {
     if (answered > all_close_by && !view.closing && !std::ranges::all_of(view.ranks, is_done))
       return;
   }
-  check_last_snapshot(*core::View::from_image(std::move(view)));
+  check_last_snapshot(record, core::View::from_image(std::move(view)));
 }
 
 // The note reaches the ranks that share the directory, even without a council. The view reaches
@@ -108,7 +108,7 @@ int stop_servers(const std::string& dir) {
     }
     std::optional<core::JobRecord> record = files.read_job();
     if (record && record->has_finished(stopped->secret)) {
-      check_if_same_job(before, *stopped);
+      check_last_snapshot(*stopped, before);
       return 0;
     }
     if (was_gathering && record && record->secret != stopped->secret) {
@@ -126,7 +126,7 @@ int stop_servers(const std::string& dir) {
     job->run({.op = core::Op::kStop});
     const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
     if (!view || (!view->servers_stop && !view->closing)) continue;
-    await_last_snapshot(*job, *view);
+    await_last_snapshot(*job, *stopped, *view);
     return 0;
   }
   throw std::runtime_error(

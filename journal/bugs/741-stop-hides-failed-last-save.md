@@ -1,6 +1,6 @@
 # `serve --stop` exited with 0 though the job had closed without its last snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`.
+Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`, `cases.operator.stop_succeeds_without_last_snapshot`.
 
 **Found by** a model testing the operator's tools, and reproduced by the one that fixed it.
 
@@ -10,4 +10,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`.
 
 **Fix.** It takes the verdict from the last view that it saw. The job often ends before a view has shown one, so it then looks for the snapshot, by the rule that `close` has for a rank that missed the end. It asks for a view before it leaves its note, and waits out 10 s without an answer.
 
-**Cost.** The note comes one call later, or seconds later if no rank answers. Without a verdict, it still exits with 0 on a host that does not see the series, and for a job that had ended before.
+**What failed.** At first a series that could not be read said nothing on any host, which hid a file system that had gone. A tester's script showed that.
+
+**Cost.** The note comes one call later, or seconds later if no rank answers. Without a verdict, it still exits with 0 on a host that does not see the series and has not written the job's record, and for a job that had ended before.
