@@ -78,6 +78,7 @@ RankOptions agreed_options(const holdfast_options& given) {
 void note_joined(const RankOptions& options, const LocalRank& rank, const SavePlan& plan) {
   const RankConfig& config = options.config;
   if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank});
+  if (config.rank == 0) LauncherMarks(config.dir).forget_unused();
   if (config.rank == 0 && !rank.rejoined() && !options.launch_notes.empty()) {
     note_series(options.launch_notes, plan.lineage.launch, plan.series.directory);
   }

@@ -119,6 +119,7 @@ std::string OutsetChooser::as_told() const {
 
 // The ranks may all have failed before their first open, or the record may be lost.
 std::string OutsetChooser::to_resume_without_record() const {
+  if (LauncherMarks(options_.config.dir).is_unused()) return {};
   const std::string& directory = options_.series.directory;
   std::error_code ignored;
   if (directory.empty() || fs::equivalent(options_.restore, directory, ignored)) return {};

@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
+constexpr const char* kUnusedMark = "unused";
 constexpr const char* kOpenStoreSuffix = ".opened";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
@@ -33,12 +34,18 @@ bool LauncherMarks::is_marked(const std::string& name) const {
   return exists(directory_ / kMarksFolder / name, ignored);
 }
 
+void LauncherMarks::forget(const std::string& name) const {
+  std::error_code ignored;
+  if (!directory_.empty()) remove(directory_ / kMarksFolder / name, ignored);
+}
+
+void LauncherMarks::mark_unused() const { mark(kUnusedMark); }
+void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
+bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
+
 void LauncherMarks::mark_opened(Rank rank) const { mark(opened_mark(rank)); }
 bool LauncherMarks::has_opened(Rank rank) const { return is_marked(opened_mark(rank)); }
-void LauncherMarks::forget_opened(Rank rank) const {
-  std::error_code ignored;
-  remove(directory_ / kMarksFolder / opened_mark(rank), ignored);
-}
+void LauncherMarks::forget_opened(Rank rank) const { forget(opened_mark(rank)); }
 
 void LauncherMarks::mark_lived(uint64_t launch, uint32_t restarts) const {
   mark(lived_mark(launch, restarts));
@@ -56,10 +63,7 @@ void LauncherMarks::note_exits(const Exits& exits) const {
   for (const auto& [rank, text] : exits) file << fmt::format("{} {}\n", rank.value, text);
 }
 
-void LauncherMarks::forget_exits() const {
-  std::error_code ignored;
-  if (!directory_.empty()) remove(directory_ / kMarksFolder / kExitsMark, ignored);
-}
+void LauncherMarks::forget_exits() const { forget(kExitsMark); }
 
 LauncherMarks::Exits LauncherMarks::exits() const {
   Exits exits;

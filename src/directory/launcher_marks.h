@@ -14,6 +14,12 @@ class LauncherMarks {
  public:
   explicit LauncherMarks(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
+  // The launcher found no job on record, and no store has opened here since. So a record that is
+  // missing has not been lost.
+  void mark_unused() const;
+  void forget_unused() const;
+  [[nodiscard]] bool is_unused() const;
+
   // A restart that has not opened the store by the time that the job finishes has come too late.
   void mark_opened(Rank rank) const;
   void forget_opened(Rank rank) const;
@@ -36,6 +42,7 @@ class LauncherMarks {
 
  private:
   void mark(const std::string& name) const;
+  void forget(const std::string& name) const;
   [[nodiscard]] bool is_marked(const std::string& name) const;
 
   std::filesystem::path directory_;

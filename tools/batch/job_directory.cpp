@@ -8,6 +8,7 @@
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/directory.h"
+#include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/system/files.h"
@@ -107,6 +108,8 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   if (const std::optional<core::JobRecord> record = core::Directory(made.path).read_job()) {
     refuse_if_in_use(made.path, *record, store_job);
     made.earlier_launch = record->launch().value;
+  } else {
+    core::LauncherMarks(made.path).mark_unused();
   }
 
   const fs::path within = parent / ("holdfast-" + job.id);

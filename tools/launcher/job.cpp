@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "config/launch_variables.h"
+#include "directory/directory.h"
+#include "directory/launcher_marks.h"
 
 namespace holdfast::tools {
 namespace {
@@ -65,6 +67,7 @@ Job::Job(JobOptions options) : options_(std::move(options)) {
   if (directory().empty()) options_.directory = scratch_.emplace().path();
   options_.directory = std::filesystem::absolute(directory());
   std::filesystem::create_directories(directory());
+  if (!core::Directory(directory()).read_job()) core::LauncherMarks(directory()).mark_unused();
   for (uint32_t local = 0; local < nodes * shape().ranks_per_node; ++local) {
     start({options_.first_node * shape().ranks_per_node + local});
   }
