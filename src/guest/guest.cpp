@@ -250,11 +250,20 @@ void Guest::lose_gateway() {
   if (!pending_.empty()) search();
 }
 
-// Other calls are sent again through the next gateway, so the move costs no outcome.
+// Other calls are sent again through the next gateway, so the move costs no outcome. New writes
+// wait for the move, or a busy guest would never make it, but not behind a write that may take
+// long.
 void Guest::move_if_asked() {
+  holds_writes_ = false;
   if (!gateway_ || !is_asked_to_move_) return;
-  const auto is_under_way = [&](const auto& entry) { return may_have_happened(entry.first); };
-  if (std::ranges::none_of(pending_, is_under_way)) lose_gateway();
+  bool has_writes_under_way = false;
+  for (const auto& [id, pending] : pending_) {
+    if (!may_have_happened(id)) continue;
+    if (is_patient(pending.call.retry_for) || pending.flight.is_held) return;
+    has_writes_under_way = true;
+  }
+  holds_writes_ = has_writes_under_way;
+  if (!has_writes_under_way) lose_gateway();
 }
 
 // A paused gateway keeps its connection, so only an echo shows that it is gone.

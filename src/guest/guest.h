@@ -86,6 +86,7 @@ class Guest final : public Machine {
   bool dispatch(CallId id, GuestLine& served);
   bool has_room(Time room_at);
   bool has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_bytes);
+  bool may_begin_write();
   bool forward(CallId id, Pending& pending, uint64_t answer_bytes);
   void send_echo(Window::Cost cost = {});
   void on_held(CallId id);
@@ -114,6 +115,7 @@ class Guest final : public Machine {
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
   bool is_asked_to_move_ = false;
+  bool holds_writes_ = false;    // Until it has moved.
   bool has_end_notice_ = false;  // It counts once the gateway, which may yet answer, has gone.
   std::optional<Time> echo_sent_;
   Lateness lateness_;

@@ -140,6 +140,12 @@ bool Guest::has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_by
          has_room(window_->room_at(track, std::max(link_bytes, kBytesPerEcho)));
 }
 
+bool Guest::may_begin_write() {
+  if (holds_writes_) return false;
+  if (!writes_.has_grant() && !std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
+  return writes_.has_grant();
+}
+
 // Returns false if the call has to wait.
 bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   const Time now = reactor_.now();
@@ -152,10 +158,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
       charge_for(call.op == Op::kWait && answer_bytes == 0, call.key.size(), value_bytes);
   if (!has_room_for(value_bytes, charge, link_bytes)) return false;
   if (is_write(call.op) && call.op != Op::kSettle && !pending.is_settling) {
-    if (!writes_.has_grant()) {
-      if (!std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
-      return false;
-    }
+    if (!may_begin_write()) return false;
     call.author = writes_.name_next();
   }
 
@@ -235,13 +238,18 @@ void Guest::on_answer(GuestOutcome&& answer) {
   // one.
   const bool has_time = pending.call.timeout > kPromisedBound &&
                         reactor_.now() < after(pending.began, pending.call.timeout);
+  // To fetch a value that was withheld, it had only a call's time.
+  const bool has_missed_value =
+      pending.answer_bytes > 0 && status == Status::kUnavailable && !answer.outcome.is_lost;
+  const bool waits_on =
+      op == Op::kWait && (status == Status::kTimeout ? pending.answer_bytes > 0 || has_time
+                                                     : has_missed_value && has_time);
   if (tries_again(id, answer.outcome)) return;
   if (answer.value || answer.withheld_bytes > 0) allow_time_for_value(id);
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     pull_answer(id, *answer.value);
-  } else if (answer.withheld_bytes > 0 || (status == Status::kTimeout && op == Op::kWait &&
-                                           (pending.answer_bytes > 0 || has_time))) {
+  } else if (answer.withheld_bytes > 0 || waits_on) {
     land(pending);
     pending.answer_bytes = answer.withheld_bytes;
     line(answer.withheld_bytes >= kLargeValueBytes).push(id, pending.call.is_alone);
