@@ -7,6 +7,7 @@
 #include "api/session.h"
 #include "config/launcher.h"
 #include "directory/directory.h"
+#include "guest/attach.h"
 
 namespace holdfast::core {
 namespace {
@@ -41,6 +42,18 @@ bool is_in_use(const Session& session) {
   }
 }
 
+// A guest that has changed HOLDFAST_DIR opens a private store there if its job lives, and the next
+// job if that was killed. In doubt neither is assumed, so the two may not share a series.
+std::optional<OpenStore> attached_store(OpenStore place) {
+  if (!place.is_jobs || is_jobs_directory(place.dir, process_environment) ||
+      job_answers(place.dir)) {
+    return place;
+  }
+  if (has_job_died_here(place.dir)) return std::nullopt;
+  place.is_jobs = false;
+  return place;
+}
+
 }  // namespace
 
 void note_opened(const std::shared_ptr<Session>& session) {
@@ -57,7 +70,11 @@ std::vector<OpenStore> open_stores() {
   lock.unlock();  // The loop may drop a session's last owner.
   std::vector<OpenStore> stores;
   for (const std::weak_ptr<Session>& each : sessions) {
-    if (const auto open = each.lock(); open && is_in_use(*open)) stores.push_back(open->place());
+    const auto open = each.lock();
+    if (!open || !is_in_use(*open)) continue;
+    const std::optional<OpenStore> store =
+        open->forked() || open->local() != nullptr ? open->place() : attached_store(open->place());
+    if (store) stores.push_back(*store);
   }
   return stores;
 }

@@ -151,9 +151,16 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     read.config.restarts.reset();  // It has nothing to resume from when the job does.
   }
   const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
-  const std::filesystem::path holder =
-      (std::filesystem::path(read.restore) / "..").lexically_normal();
-  if (is_inherited && (is_jobs(read.restore) || is_jobs(holder))) read.restore.clear();
+  // Its own series may be a folder in the job's.
+  if (!is_inherited || is_same_place(read.restore, read.series.directory)) return;
+  const auto is_in_jobs = [&](const std::filesystem::path& snapshot) {
+    return is_jobs((snapshot / "..").lexically_normal());
+  };
+  std::error_code ignored;
+  if (is_jobs(read.restore) || is_in_jobs(read.restore) ||
+      is_in_jobs(std::filesystem::weakly_canonical(read.restore, ignored))) {
+    read.restore.clear();
+  }
 }
 
 // A series has one store at a time, or each would resume from what the other has saved.
@@ -182,7 +189,8 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
       continue;
     throw std::invalid_argument(
         fmt::format("the store in {:?} is open and saves in {:?} already; give each store its own "
-                    "HOLDFAST_SNAPSHOT_DIR, or open the job's store first, in HOLDFAST_DIR",
+                    "HOLDFAST_SNAPSHOT_DIR, or open the job's store first, in HOLDFAST_DIR, or "
+                    "close the other if its job has died",
                     other.dir, other.series));
   }
 }

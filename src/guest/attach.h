@@ -27,4 +27,9 @@ inline std::unique_ptr<Endpoint> attach(std::string dir) {
   return attach(GuestConfig{.dir = std::move(dir)});
 }
 
+// Whether a guest can attach, which takes up to 5 s to tell.
+bool job_answers(const std::string& dir);
+// Whether the record lists all its ranks, and each ran on this machine and has exited.
+bool has_job_died_here(const std::string& dir);
+
 }  // namespace holdfast::core

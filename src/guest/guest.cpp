@@ -315,4 +315,17 @@ std::unique_ptr<Endpoint> attach(const GuestConfig& config) {
   return std::make_unique<LoopEndpoint<Endpoint, Guest>>(config);
 }
 
+bool has_job_died_here(const std::string& dir) {
+  const std::optional<JobRecord> job = Directory(dir).read_job();
+  return job && job->contacts.size() < kMaxContacts && have_all_exited(*job);
+}
+
+bool job_answers(const std::string& dir) {
+  try {
+    return attach(dir) != nullptr;
+  } catch (const StartError&) {
+    return false;
+  }
+}
+
 }  // namespace holdfast::core

@@ -1,0 +1,31 @@
+"""A private store starts with the job's keys if HOLDFAST_RESTORE is a link to a snapshot of the job's series."""
+
+# snapshots.md: a private store neither saves there nor starts from there. The control names the link's target.
+
+import os
+
+from saving import CONTROL, main
+
+PROGRAM = """
+import holdfast, os, tempfile
+with holdfast.open(retry_for=20) as store:
+    if store.rank == 0 and store.get("state"):
+        with holdfast.open(dir=tempfile.mkdtemp(dir=os.environ["ROOT"]), rank=0, size=1) as scratch:
+            print("SCRATCH has", scratch.get("state") is not None, flush=True)
+    elif store.rank == 0:
+        store.put("state", b"the job's")
+"""
+
+
+def scenario(place):
+    target, link = place.saved + "/snapshot-000001", place.root + "/latest"
+    os.symlink(target, link)
+    for restore in place.saved, target if CONTROL else link:
+        job = place.run(3, PROGRAM, **place.saving(restore=restore))
+        assert job.wait(40) == 0, job.output()
+    print(job.output())
+    assert "SCRATCH" in job.output()
+    return "SCRATCH has True" in job.output() and "a new private store had the job's keys"
+
+
+main(scenario)
