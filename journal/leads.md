@@ -8,7 +8,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
 | Snapshots | Restarts that come faster than a save takes may prevent all saves |
-| `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A spare with the file system but no network was not replaced in 30 s. A rank that is drained in `close` may run again |
+| `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A rank that is drained in `close` may run again |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |

@@ -21,8 +21,9 @@ Descriptor local_socket() {
 
 }  // namespace
 
-Presence::Presence(const std::string& name) : socket_(local_socket()) {
-  if (with_name(socket_, name, bind) == 0) listen(socket_.get(), SOMAXCONN);
+Presence::Presence(const std::string& name)
+    : socket_(local_socket()), is_held_(with_name(socket_, name, bind) == 0) {
+  if (is_held_) listen(socket_.get(), SOMAXCONN);
 }
 
 bool PresenceWatch::exists() const {

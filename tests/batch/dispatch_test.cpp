@@ -40,6 +40,16 @@ TEST_F(Dispatch, ANodeIsReplacedOnlyOnceItIsLongSilentAndTheStoreAgrees) {
   EXPECT_THAT(roster.spares, IsEmpty());
 }
 
+TEST_F(Dispatch, ASpareThatIsCutOffMustEndItsRanksBeforeTheyCanShutTheNextOut) {
+  start();
+  roster.slots[1].moves = 1;
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  evidence.cut_off_spares = {"b"};
+  evidence.store.down = evidence.store.dead = evidence.store.absent = {2, 3};
+  EXPECT_THAT(decide(), ElementsAre("node b is lost; restarting ranks 2 to 3 on s"));
+  EXPECT_THAT(roster.evicted, ElementsAre("b"));
+}
+
 TEST_F(Dispatch, ARescuedRunEndsWithTheCodesOfTheLastProcesses) {
   start();
   exit_ranks({2});

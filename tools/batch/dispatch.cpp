@@ -158,7 +158,9 @@ class Dispatcher {
     lines_.push_back(
         fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
     // Ranks that came back would shut their successors out. A last copy must be able to, though.
-    if (!evidence_.store.is_running ||
+    const bool never_joined = evidence_.cut_off_spares.contains(slot.node) &&
+                              count_in(evidence_.store.restarted, slot) == 0;
+    if (!evidence_.store.is_running || never_joined ||
         (evidence_.store.has_all_data && count_in(evidence_.store.silent, slot) > 0)) {
       roster_.evicted.push_back(slot.node);
       if (health_of(slot.node) != NodeHealth::kGone) roster_.reserves.push_back(slot.node);

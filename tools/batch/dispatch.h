@@ -38,6 +38,7 @@ struct StoreNews {
 
 struct Evidence {
   std::map<std::string, NodeHealth> nodes;
+  std::set<std::string> cut_off_spares;  // Silent, as the ranks that moved there cannot rejoin.
   std::map<Ending, uint32_t> exit_codes;
   std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
   StoreNews store;

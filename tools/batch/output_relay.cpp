@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "runtime/signals_blocked.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -38,13 +39,21 @@ void OutputRelay::copy(Source& source, bool is_last) {
   static_cast<void>(std::fflush(stdout));
 }
 
-void OutputRelay::copy(size_t files) {
-  for (size_t count = 0; count < std::min(files, sources_.size()); ++count) {
-    copy(sources_[next_++ % sources_.size()], /*is_last=*/false);
-  }
+void OutputRelay::start() {
+  static constexpr std::chrono::milliseconds kTick{100};
+  static constexpr size_t kFilesPerTick = 100;
+  const core::SignalsBlocked blocked;
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (size_t next = 0; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
+      for (size_t count = 0; count < std::min(kFilesPerTick, sources_.size()); ++count) {
+        copy(sources_[next++ % sources_.size()], /*is_last=*/false);
+      }
+    }
+  });
 }
 
 void OutputRelay::finish() {
+  thread_ = {};
   for (Source& source : sources_) copy(source, /*is_last=*/true);
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace holdfast::tools {
@@ -9,9 +10,9 @@ namespace holdfast::tools {
 // Copies what is added to some files to standard output, in whole lines.
 class OutputRelay {
  public:
-  void follow(std::filesystem::path path);  // From its present end.
-  // Looks at the next `files` of them, in turn.
-  void copy(size_t files);
+  void follow(std::filesystem::path path);  // From its present end. Call it before start().
+  // Copies on a thread of its own, as a slow reader must not hold up the caller.
+  void start();
   void finish();  // Copies all that is left, unfinished lines too.
 
  private:
@@ -22,7 +23,7 @@ class OutputRelay {
   static void copy(Source& source, bool is_last);
 
   std::vector<Source> sources_;
-  size_t next_ = 0;
+  std::jthread thread_;
 };
 
 }  // namespace holdfast::tools

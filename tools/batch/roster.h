@@ -90,8 +90,9 @@ struct Roster {
 struct NodeReport {
   uint32_t tasks = 0;
   uint64_t beat = 0;
-  uint32_t step = 0;  // Slurm's number for it.
-  HOLDFAST_FIELDS(tasks, beat, step)
+  uint32_t step = 0;        // Slurm's number for it.
+  bool is_cut_off = false;  // Ranks have moved here and have yet to open, and no rank answers it.
+  HOLDFAST_FIELDS(tasks, beat, step, is_cut_off)
 };
 
 // A process that has ended: a rank after so many moves, or a member's attempt.

@@ -26,7 +26,6 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr core::Duration kScriptTick = 100ms;
-constexpr size_t kFilesRelayedPerTick = 100;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 constexpr core::Duration kStepPatience = 300s;
@@ -99,6 +98,7 @@ class Script {
       srun_->process().signal(SIGSTOP);
       srun_.reset();
     }
+    relay_.start();
     const int code = supervise(std::move(*roster));
     if (code == 0) runs_->note_success();
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
@@ -301,7 +301,6 @@ class Script {
     board_->post(roster);
     std::optional<Supervisor> supervisor(std::in_place, *board_, orders_, std::move(roster));
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
-      relay_.copy(kFilesRelayedPerTick);
       const int signal = interrupts.take();
       if (signal == SIGINT) interrupt();
       if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGINT;

@@ -100,6 +100,11 @@ NodeHealth Supervisor::examine(const std::string& node) {
   } else {
     pulse = {pulse.beat, 0, pulse.missed + 1, pulse.is_confirmed};
   }
+  if (report && report->is_cut_off) {
+    cut_off_rounds_.try_emplace(node);
+  } else {
+    cut_off_rounds_.erase(node);
+  }
   if (status_ && std::ranges::count(status_->nodes, node) == 0) return NodeHealth::kGone;
   if (pulse.missed < kRoundsToJudge) {
     return pulse.heard >= kRoundsToJudge ? NodeHealth::kAnswering : NodeHealth::kUnsure;
@@ -130,6 +135,14 @@ bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
   const auto rounds = silent_rounds_.find(slot.node);
   return !any_up && any_silent && rounds != silent_rounds_.end() &&
          ++rounds->second * orders_.period >= orders_.lost_after;
+}
+
+// Only rounds in which this process does reach the store count.
+bool Supervisor::is_cut_off_spare(const Slot& slot, const StoreNews& store) {
+  const auto rounds = cut_off_rounds_.find(slot.node);
+  if (rounds == cut_off_rounds_.end()) return false;
+  rounds->second = store.is_running ? rounds->second + 1 : 0;
+  return rounds->second >= kRoundsToJudge && rounds->second * orders_.period >= orders_.lost_after;
 }
 
 StoreNews Supervisor::ask_store() {
@@ -209,6 +222,10 @@ Evidence Supervisor::gather() {
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
+    if (is_cut_off_spare(slot, evidence.store)) {
+      health = std::max(health, NodeHealth::kSilent);
+      evidence.cut_off_spares.insert(slot.node);
+    }
     if (drained.contains(slot.resident()) || has_been_drained(slot, evidence.store))
       health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;

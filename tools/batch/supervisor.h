@@ -34,6 +34,7 @@ class Supervisor {
   NodeHealth examine(const std::string& node);
   Evidence gather();
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
+  [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
@@ -48,7 +49,8 @@ class Supervisor {
   Roster roster_;
   DeadStoreWatch dead_store_;
   std::map<std::string, Pulse> pulses_;
-  std::map<std::string, uint32_t> silent_rounds_;  // By node, once its ranks have been up.
+  std::map<std::string, uint32_t> silent_rounds_;   // By node, once its ranks have been up.
+  std::map<std::string, uint32_t> cut_off_rounds_;  // Of the nodes that report that they are.
   std::unique_ptr<core::Endpoint> store_;
   Clock::time_point store_answered_ = Clock::now();
   Clock::time_point slurm_answered_ = Clock::now();

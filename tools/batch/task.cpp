@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "base/checksum.h"
 #include "config/launcher.h"
+#include "guest/attach.h"
 #include "runtime/presence.h"
 #include "tools/batch/signal_relay.h"
 #include "tools/batch/supervisor.h"
@@ -49,6 +51,7 @@ class Task {
       try {
         take_sigterm();
         look_for_end();
+        succeed_lead();
         if (is_lead()) report();
         if (Clock::now() >= next_round && wants_roster()) {
           next_round = Clock::now() + time_to_next_round();
@@ -79,11 +82,10 @@ class Task {
     std::optional<Clock::time_point> held_until;
   };
 
-  [[nodiscard]] bool is_lead() const { return seat_ == 0; }
+  [[nodiscard]] bool is_lead() const { return seat_ == 0 || as_successor_; }
   [[nodiscard]] bool is_over() const {
     if (roster_ && roster_->exit_code) return true;
-    return children_.empty() &&
-           (is_terminated_ || (has_slot_ && !is_lead() && !is_held(name_of(0))));
+    return children_.empty() && (is_terminated_ || has_lead_ended_);
   }
 
   [[nodiscard]] std::vector<pid_t> running_ranks() const {
@@ -115,11 +117,22 @@ class Task {
     return is_lead() && slurm_number("SLURM_NODEID") == 0 ? kTaskTick : orders_.period / 4;
   }
 
+  // A lead that is gone before the launch is over was killed. The task that gets its name leads, or
+  // the node would pass for lost, and its exit codes would not count.
+  void succeed_lead() {
+    if (is_lead() || !has_slot_ || is_terminated_ || has_lead_ended_ || is_held(name_of(0))) return;
+    const std::optional<Roster> roster = board_.roster();
+    has_lead_ended_ = !roster || roster->exit_code;
+    if (has_lead_ended_) return;
+    if (!as_successor_.emplace(name_of(0)).is_held()) return as_successor_.reset();
+    for (uint32_t seat = 0; seat < tasks_; ++seat) seen_seats_.insert(seat);
+  }
+
   // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
   void watch_other_tasks() {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
-    for (uint32_t seat = 1; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
-      if (is_held(name_of(seat))) {
+    for (uint32_t seat = 0; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
+      if (seat == seat_ || (seat != 0 && is_held(name_of(seat)))) {
         seen_seats_.insert(seat);
       } else if (seen_seats_.contains(seat)) {  // Each round, as the code may be withdrawn.
         for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
@@ -132,7 +145,22 @@ class Task {
   void report() {
     if (Clock::now() < next_report_) return;
     next_report_ = Clock::now() + orders_.period / 2;
-    board_.post(node_, {tasks_, ++beat_, slurm_number("SLURM_STEP_ID")});
+    board_.post(node_, {tasks_, ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_});
+  }
+
+  // Ranks that have moved here are down until their program opens the store, which may take long.
+  // So only this node can tell whether they could.
+  void probe_store() {
+    if (probe_.valid()) {
+      if (probe_.wait_for(0s) != std::future_status::ready) return;
+      is_cut_off_ = !probe_.get();
+    }
+    const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
+    if (slot == roster_->slots.end() || slot->moves == 0 || notes_.has_opened(slot->resident())) {
+      is_cut_off_ = false;
+    } else {
+      probe_ = std::async(std::launch::async, core::job_answers, board_.job_directory().native());
+    }
   }
 
   void run_round() {
@@ -162,6 +190,7 @@ class Task {
     if (!roster_->has_stranded_ranks) stranded_.reset();
     if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStranded);
     watch_other_tasks();
+    probe_store();
     if (!roster_->members.empty() && roster_->launch != 0) follow_members();
     // Each further wait allows for a successor that claimed its term and then failed too.
     const uint32_t term =
@@ -411,6 +440,7 @@ class Task {
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
   const Presence presence_{name_of(seat_)};
+  std::optional<Presence> as_successor_;  // The name of a lead that was killed.
   std::optional<Presence> waiting_;
   std::optional<Presence> evicted_;
   std::optional<Presence> stranded_;
@@ -423,11 +453,14 @@ class Task {
   std::optional<Ending> last_member_;
   Clock::time_point next_report_;
   uint64_t beat_ = 0;
+  std::future<bool> probe_;
+  bool is_cut_off_ = false;  // As in NodeReport.
   uint32_t stale_rounds_ = 0;
   uint32_t highest_code_ = 0;
   Clock::time_point next_look_for_latecomers_;
   std::filesystem::file_time_type roster_touched_;
   bool has_slot_ = false;
+  bool has_lead_ended_ = false;                    // With the launch.
   uint32_t moves_ = 0;                             // That the slot had made when this node took it.
   std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
   Clock::time_point next_look_for_end_;
