@@ -178,8 +178,9 @@ class Script {
   [[nodiscard]] Launch step() const {
     // The site's defaults may end a step when one task ends or runs out of memory. An earlier step
     // that lost a node never gives its processors back.
-    Launch launch{{"srun", "--job-name=ranks", "--no-kill", "--overlap", "--input=none",
-                   "--open-mode=append", "--output=" + output_pattern(directory_ / "launch.out")},
+    Launch launch{{"srun", fmt::format("--job-name={}", kLaunchStepName), "--no-kill", "--overlap",
+                   "--input=none", "--open-mode=append",
+                   "--output=" + output_pattern(directory_ / "launch.out")},
                   environment_};
     launch.environment.insert({{"SLURM_KILL_BAD_EXIT", "0"},
                                {"SLURM_WAIT", "0"},

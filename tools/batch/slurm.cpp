@@ -107,6 +107,23 @@ std::optional<JobStatus> ask_status(const std::string& job, core::Duration timeo
   return parse_status(Errand(status_query(job)).await(timeout).value_or(""));
 }
 
+std::optional<uint32_t> ask_last_launch_step(const std::string& job) {
+  const std::optional<std::string> output =
+      Errand(slurm_command(
+                 {"squeue", "--noheader", "--all", "--steps", "--jobs=" + job, "--format=%i.%j"}))
+          .await(std::chrono::seconds(10));
+  if (!output) return std::nullopt;
+  uint32_t last = 0;
+  for (const auto line : absl::StrSplit(*output, '\n')) {
+    const std::vector<std::string> words = absl::StrSplit(line, '.');  // Job, step and name.
+    if (uint32_t step = 0;
+        words.size() == 3 && words[2] == kLaunchStepName && absl::SimpleAtoi(words[1], &step)) {
+      last = std::max(last, step);
+    }
+  }
+  return last;
+}
+
 void correct_restart_count(const JobStatus& status) {
   constexpr const char* kVariable = "SLURM_RESTART_COUNT";
   if (core::process_environment(kVariable).empty()) return;

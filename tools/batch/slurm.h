@@ -55,6 +55,10 @@ std::optional<JobStatus> parse_status(std::string_view output);
 std::optional<JobStatus> ask_status(const std::string& job,
                                     core::Duration timeout = std::chrono::seconds(60));
 
+inline constexpr std::string_view kLaunchStepName = "ranks";
+// The highest number of a running step of that name, or 0. Nothing if Slurm does not answer.
+std::optional<uint32_t> ask_last_launch_step(const std::string& job);
+
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
 // itself. This sets the variable to what Slurm says, if it is set.
 void correct_restart_count(const JobStatus& status);

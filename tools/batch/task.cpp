@@ -416,6 +416,24 @@ class Task {
     }
   }
 
+  // Slurm never hears the exit of a script whose node stays cut off. Returns false if the job ends
+  // after all, or is in the hands of a later `launch`.
+  bool await_loss_of_batch_node() {
+    children_.clear();
+    for (core::Duration pause = 2s;; pause = std::min<core::Duration>(2 * pause, 60s)) {
+      const std::optional<JobStatus> status = ask_slurm();
+      if (status && status->state != "RUNNING") return false;
+      if (status && std::ranges::count(status->nodes, orders_.batch_node) == 0) {
+        const std::optional<uint32_t> last = ask_last_launch_step(orders_.job);
+        if (last) return *last <= slurm_number("SLURM_STEP_ID");
+      }
+      for (const auto next = Clock::now() + pause;
+           Clock::now() < next && !signals_.take_sigterm();) {
+        std::this_thread::sleep_for(kTaskTick);
+      }
+    }
+  }
+
   // If the script is alive after all, it sees the end too, and its exit ends this task.
   void end_job() {
     const auto deadline = Clock::now() + 2 * kRoundsToJudge * orders_.period;
@@ -424,8 +442,12 @@ class Task {
     }
     // If Slurm is ending the job already, it may be to requeue it.
     take_sigterm();
-    if (is_terminated_ || board_.is_raised(Noticeboard::kScriptEnded)) return;
-    if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") return;
+    if (is_terminated_) return;
+    if (board_.is_raised(Noticeboard::kScriptEnded)) {
+      if (roster_->cut_off.empty() || !await_loss_of_batch_node()) return;
+    } else if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") {
+      return;
+    }
     board_.announce(fmt::format(
         "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
         *roster_->exit_code));

@@ -1,0 +1,15 @@
+# A finished job held its nodes if its batch node was cut off but kept the file system
+
+Rank: 2. Status: fixed. Tests: `cases.operator.cut_off_batch_node_keeps_finished_job`.
+
+**Found by** a model that tried to break the fix of [bug 474](474-cut-off-node-ends-suspended-job.md), which is not its cause.
+
+**Cause.** The script said through the file system that it had ended, so the new supervisor did not cancel the job. But Slurm never heard of the script's exit.
+
+**Fix.** A supervisor that took over from one that was cut off stays until the job ends. It cancels the job if Slurm takes the batch node out, unless a later `launch` runs.
+
+**Rejected.** Cancelling at once. The cable may be mended, and the script may have more to do.
+
+**Cost.** After such a cut, that node's tasks stay for the rest of the job, and one asks Slurm once a minute.
+
+**Limit.** If the ranks end before the script has stood down, about 14 s after the cut, no task takes over, and none is left to cancel the job. That is by reading.
