@@ -77,12 +77,18 @@ uint64_t newest_whole_number(const fs::path& series) {
   return newest == entries.end() ? 0 : newest->number;
 }
 
+std::optional<uint64_t> read_old_mark(const fs::path& file) {
+  if (!exists(file)) return std::nullopt;
+  return core::series_number(fs::path(read_file(file)).filename().native()).value_or(0);
+}
+
 }  // namespace
 
 EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::string& submitted,
                          const Invocation& invocation, const Places& places)
     : folder_(folder),
       job_(std::move(job)),
+      old_mark_(job_.run > 1 ? read_old_mark(places.old_mark) : std::nullopt),
       stages_(read_stages(folder, job_, submitted)),
       index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
   if (index_ == stages_.size()) {
@@ -131,7 +137,7 @@ void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& r
 // launch is then the last that began before the save. But if that has noted a store, this is
 // another that it opened on the side.
 const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
-  if (!entry.origin) return nullptr;
+  if (!entry.origin) return heir_of(entry);
   const core::Lineage& lineage = entry.origin->lineage;
   const Stage* saver = nullptr;
   uint32_t turn = 0;
@@ -146,6 +152,18 @@ const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
     }
   }
   return saver;
+}
+
+// What the job saved under the last release goes to the first stage since that has used its series.
+const Stage* EarlierRuns::heir_of(const core::SeriesEntry& old) const {
+  if (!old_mark_ || old.number <= *old_mark_) return nullptr;
+  const auto holds_it = [&](const std::string& series) {
+    std::error_code ignored;
+    return equivalent(old.path.parent_path(), series, ignored);
+  };
+  const auto heir = std::ranges::find_if(
+      stages_, [&](const Stage& stage) { return std::ranges::any_of(series_of(stage), holds_it); });
+  return heir != stages_.end() ? &*heir : nullptr;
 }
 
 void EarlierRuns::note_success() {
@@ -163,19 +181,14 @@ void EarlierRuns::store(const Stage& stage) const {
   }
 }
 
-std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained, const fs::path& old_mark,
+std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
                                                      std::vector<std::string>& news) const {
   for (const std::string& series : series_of(own())) {
     if (fs::exists(series)) core::claim_series(series, job_);
   }
-  std::optional<uint64_t> before;
-  if (exists(old_mark)) {
-    const std::filesystem::path marked = read_file(old_mark);
-    before = core::series_number(marked.filename().native()).value_or(0);
-  }
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    if (!entry.origin) return before && entry.number > *before;
     if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
+    if (!entry.origin) return false;
     // The list of stages may have found no room either, or may have been removed.
     const auto rules_out = [&](const RunPlaces& run) {
       return began_before(run, entry) || precedes_first_run(entry, run);

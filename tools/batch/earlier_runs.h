@@ -19,6 +19,8 @@ class EarlierRuns {
     std::filesystem::path series;
     std::filesystem::path restore;  // The script's HOLDFAST_RESTORE.
     std::filesystem::path notes;    // The folder in which its stores are to leave theirs.
+    // The last release recorded no origins, and noted here which snapshot was there before the job.
+    std::filesystem::path old_mark;
   };
 
   // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
@@ -31,10 +33,8 @@ class EarlierRuns {
 
   // The newest snapshot that an earlier run has saved. That of another stage counts only if the
   // stages are `chained`. It claims each series of the stage, and adds to `news` what it passes
-  // over. The last release recorded no origins, and noted in `old_mark` which snapshot was there
-  // before the job.
+  // over.
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
-                                                       const std::filesystem::path& old_mark,
                                                        std::vector<std::string>& news) const;
 
  private:
@@ -42,10 +42,12 @@ class EarlierRuns {
   void rule_out_doubt(const Invocation& invocation, const std::filesystem::path& restore);
   // The stage whose launch saved it, if that is on record.
   [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
+  [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
   void store(const Stage& stage) const;
 
   std::filesystem::path folder_;
   core::BatchJob job_;
+  std::optional<uint64_t> old_mark_;  // That snapshot's number.
   std::vector<Stage> stages_;
   size_t index_ = 0;
 };

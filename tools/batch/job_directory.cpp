@@ -122,10 +122,10 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
   const std::string restore = variable(core::kRestoreVariable);
-  const EarlierRuns& runs =
-      made.runs.emplace(made.lasting, job, orders.submitted,
-                        invocation_of(orders, is_default ? "" : series.directory),
-                        EarlierRuns::Places{series.directory, restore, made.path});
+  const EarlierRuns& runs = made.runs.emplace(
+      made.lasting, job, orders.submitted,
+      invocation_of(orders, is_default ? "" : series.directory),
+      EarlierRuns::Places{series.directory, restore, made.path, within / "earlier-snapshot"});
   made.series = series.directory;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {core::kLaunchDirVariable, made.path},
@@ -140,7 +140,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   core::claim_series(series.directory, job);
   std::error_code ignored;
   const bool chained = fs::equivalent(restore, series.directory, ignored);
-  if (const auto newest = runs.newest_snapshot(chained, within / "earlier-snapshot", made.news)) {
+  if (const auto newest = runs.newest_snapshot(chained, made.news)) {
     made.environment[core::kRestoreVariable] = made.environment[core::kLaunchResumeVariable] =
         *newest;
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
