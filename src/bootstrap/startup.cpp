@@ -292,7 +292,9 @@ ViewPtr Startup::start_as_member() {
   const bool failed = meeting && !meeting->failure.empty();
   if (!earlier_failure_) earlier_failure_ = failed ? meeting->secret : Secret{};
   if (failed && meeting->secret != earlier_failure_) throw StartError(meeting->failure);
-  if (meeting && (!member_ || member_->secret() != meeting->secret)) {
+  // Its rank 0 lingers to give the reason. That is news only to a rank that was late for it.
+  const bool is_for_next_start = failed && start_.config.restarts.value_or(0) > 0;
+  if (meeting && !is_for_next_start && (!member_ || member_->secret() != meeting->secret)) {
     member_.emplace(start_, *meeting);
     start_.net.listener->set_paused(false);
   }
