@@ -14,6 +14,7 @@
 #include "config/topology/topology.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
+#include "tools/batch/script_input.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
@@ -74,6 +75,7 @@ class Script {
       correct_restart_count(*status);
       orders_.submitted = status->submitted;
     }
+    input_ = peek_at_input();
     read_allocation();
     prepare_directory(id);
     leave_out_lost_nodes();
@@ -137,11 +139,7 @@ class Script {
       if (!text.starts_with("SLURM_")) continue;
       orders_.slurm_variables.emplace_back(text.substr(0, equals), text.substr(equals + 1));
     }
-    std::error_code ignored;
-    if (const fs::path input = fs::read_symlink("/proc/self/fd/0", ignored);
-        is_regular_file(input, ignored)) {
-      orders_.input = input;
-    }
+    if (!input_.path.empty()) orders_.input = input_.path;
   }
 
   void prepare_directory(const std::string& id) {
@@ -263,8 +261,10 @@ class Script {
     // An earlier step's tasks may still use their board, also those of an earlier `launch`.
     for (uint32_t number = 0;; ++number) {
       board_.emplace(directory_ / fmt::format("{}-{}", board_prefix_, number));
+      if (!input_.content.empty()) orders_.input = board_->path() / "input";
       if (board_->create(orders_)) break;
     }
+    if (!input_.content.empty()) write_file(orders_.input, input_.content);
     srun_.emplace(step());
     std::vector<std::pair<std::string, uint32_t>> heard = nodes_;
     size_t count = 0;
@@ -363,6 +363,7 @@ class Script {
   // wait until the step runs.
   Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
+  ScriptInput input_;
   std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
   std::vector<std::string> left_out_;
   bool uses_mpi_ = false;

@@ -1,0 +1,53 @@
+#include "tools/batch/script_input.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "tools/system/files.h"
+#include "tools/system/say.h"
+
+namespace holdfast::tools {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kInput = "/proc/self/fd/0";
+constexpr const char* kFailure = "cannot copy standard input";
+
+std::string peek_at_pipe() {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  checked(poll(&input, 1, 0), kFailure);
+  if ((input.revents & POLLHUP) == 0) {
+    say("holdfast: the ranks get no standard input from a pipe that is still being written; "
+        "redirect it from a file\n");
+    return {};
+  }
+  if ((input.revents & POLLIN) == 0) return {};
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), kFailure);
+  const Descriptor reader(ends[0]);
+  const Descriptor writer(ends[1]);
+  const auto capacity = checked(fcntl(STDIN_FILENO, F_GETPIPE_SZ), kFailure);
+  checked(fcntl(writer.get(), F_SETPIPE_SZ, static_cast<int>(capacity)), kFailure);
+  std::string content(
+      checked(tee(STDIN_FILENO, writer.get(), capacity, SPLICE_F_NONBLOCK), kFailure), '\0');
+  content.resize(checked(read(reader.get(), content.data(), content.size()), kFailure));
+  return content;
+}
+
+}  // namespace
+
+ScriptInput peek_at_input() {
+  std::error_code ignored;
+  if (const fs::path path = fs::read_symlink(kInput, ignored); is_regular_file(path, ignored)) {
+    return {.path = path};
+  }
+  if (fs::is_regular_file(kInput, ignored)) return {.content = read_file(kInput)};
+  if (fs::is_fifo(kInput, ignored)) return {.content = peek_at_pipe()};
+  return {};
+}
+
+}  // namespace holdfast::tools
