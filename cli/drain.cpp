@@ -127,6 +127,12 @@ void note_outcome(const tools::JobNotes& notes, const core::Drain& drain, const 
   }
 }
 
+void note_timeout(const tools::JobNotes& notes, const core::Drain& drain, const core::View& view) {
+  for (const core::Member who : drain.members) {
+    if (!view.state(who.rank).drained) notes.note_undecided(who);
+  }
+}
+
 int drain(const Arguments& arguments) {
   const auto began = Clock::now();
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
@@ -152,6 +158,7 @@ int drain(const Arguments& arguments) {
       break;
     }
     if (seconds() >= arguments.timeout) {
+      note_timeout(notes, drain, *view);
       throw std::runtime_error(
           fmt::format("after {:.0f} s, {}", seconds(), describe_delay(drain, *view)));
     }

@@ -6,14 +6,13 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 |---|---|
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
-| `launch` | A drain that was never granted may leave a note that blocks `--respawn` |
+| `launch` | By reading, a `drain` that is killed before its request is decided leaves a note that blocks `--respawn` |
 | Snapshots | Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A rank that is drained in `close` may run again |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |
-| Start-up | A rank that arrived just as `HOLDFAST_TIMEOUT` ran out made the restarts of `--respawn` fail too |
 | `serve` | With three of five servers frozen during the last save, `--stop` still waited after 70 s. |
 | `launch` | By reading, ranks' handlers of SIGTSTP never run |
 

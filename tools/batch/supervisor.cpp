@@ -202,11 +202,15 @@ bool Supervisor::is_cut_off() const {
 // nothing to hand over.
 bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) const {
   bool any = false;
+  bool was_granted = false;
   for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
     if (!store.drained.contains(rank) && !store.dead.contains(rank)) return false;
     any |= store.drained.contains(rank) || store.absent.contains(rank);
+    was_granted |= store.drained.contains(rank);
   }
-  return any && JobNotes(board_.job_directory()).is_draining(slot.resident());
+  const JobNotes notes(board_.job_directory());
+  return (any && notes.is_draining(slot.resident())) ||
+         (was_granted && notes.is_undecided(slot.resident()));
 }
 
 Evidence Supervisor::gather() {
@@ -371,6 +375,8 @@ bool Supervisor::run_round() {
   ++roster_.round;
   board_.post(roster_);
   std::move(excuse_silence).Cancel();
+  if (!moved.empty() && evidence.store.members.empty())
+    notes.note_given_up(evidence.store.launch, moved);
   return true;
 }
 

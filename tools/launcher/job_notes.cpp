@@ -4,8 +4,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
+#include "tools/launcher/job_view.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -15,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDraining = "draining";
 constexpr std::string_view kDrained = "drained";
+constexpr std::string_view kUndecided = "undecided";
 constexpr std::string_view kMoved = "moved";
 constexpr std::string_view kRespawned = "respawned";
 constexpr std::string_view kUnsettled = "unsettled";
@@ -69,8 +72,14 @@ void JobNotes::note_draining(core::Member who) const {
 
 void JobNotes::note_drained(core::Member who) const { write_file(drain_note(who, kDrained), ""); }
 
+void JobNotes::note_undecided(core::Member who) const {
+  std::error_code ignored;
+  fs::rename(drain_note(who, kDraining), drain_note(who, kUndecided), ignored);
+}
+
 void JobNotes::forget_drain(core::Member who) const {
-  for (const std::string_view stage : {kDrained, kDraining}) remove(drain_note(who, stage));
+  for (const std::string_view stage : {kDrained, kDraining, kUndecided})
+    remove(drain_note(who, stage));
 }
 
 // A full disk must not stop a move, so this renames a note if there is one, and never throws.
@@ -82,6 +91,17 @@ void JobNotes::note_moved(core::Member last) const {
   }
   fs::create_directory(folder, ignored);
   std::ofstream{drain_note(last, kMoved)};
+}
+
+void JobNotes::note_given_up(uint64_t launch, const std::vector<core::Member>& moved) const {
+  core::Directory(directory_)
+      .revise_job([&](std::optional<core::JobRecord> job) -> std::optional<core::JobRecord> {
+        if (!job || job->launch().value != launch) return std::nullopt;
+        for (core::Contact& contact : job->contacts) {
+          if (std::ranges::count(moved, contact.rank, &core::Member::rank) > 0) contact.up = false;
+        }
+        return job;
+      });
 }
 
 std::set<uint32_t> JobNotes::ranks_at(std::string_view stage) const {
@@ -101,12 +121,17 @@ std::set<uint32_t> JobNotes::ranks_at(std::string_view stage) const {
 
 bool JobNotes::is_draining(uint32_t rank) const { return ranks_at(kDraining).contains(rank); }
 
+bool JobNotes::is_undecided(uint32_t rank) const { return ranks_at(kUndecided).contains(rank); }
+
 std::set<uint32_t> JobNotes::drained_ranks() const { return ranks_at(kDrained); }
 
 bool JobNotes::may_restart(uint32_t rank) const {
   const auto job = own_job();
   if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
-  return !is_draining(rank);
+  if (is_draining(rank)) return false;
+  if (!is_undecided(rank)) return true;
+  const core::ViewPtr view = view_of_job(directory_);
+  return !view || rank >= view->layout().size() || !view->state({rank}).drained;
 }
 
 // A full disk must not stop a restart, so this ignores a failure.

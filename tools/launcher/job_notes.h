@@ -21,11 +21,17 @@ class JobNotes {
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
   void note_draining(core::Member who) const;
   void note_drained(core::Member who) const;
+  // Nobody asks for it any more, but the council may yet grant it. Only the view can tell.
+  void note_undecided(core::Member who) const;
   void forget_drain(core::Member who) const;
   // The rank has been given another node. Drains of this process and earlier ones mean nothing any
   // more, even if they are noted later: the job lists the old process until the new one has joined.
   void note_moved(core::Member last) const;
+  // Records these ranks as down in place of a store that has died. Its restarts would otherwise
+  // wait for them to answer.
+  void note_given_up(uint64_t launch, const std::vector<core::Member>& moved) const;
   [[nodiscard]] bool is_draining(uint32_t rank) const;
+  [[nodiscard]] bool is_undecided(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> drained_ranks() const;
   // False if the rank is being drained, or the job has finished or is lost for good.
   [[nodiscard]] bool may_restart(uint32_t rank) const;
