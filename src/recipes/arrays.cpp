@@ -84,8 +84,10 @@ class ChunkedPut {
         if (const std::optional<Version> version = commit()) return *version;
         give_up();
       } catch (CallFailed& failed) {
-        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown)
+        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown) {
+          tidy([&] { uploads_.leave(head_.upload); });
           throw_after_write(failed);
+        }
         tidy([&] { give_up(); });
         // Whatever became of that write, the array has not changed.
         if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};

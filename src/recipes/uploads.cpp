@@ -63,6 +63,15 @@ void Uploads::give_up(uint64_t upload, uint64_t chunks) {
   remove(upload);
 }
 
+void Uploads::leave(uint64_t upload) {
+  record_.update([&](List& list) {
+    const auto own = std::ranges::find(list, upload, &Upload::id);
+    if (own == list.end() || own->stage != Stage::kSealed || own->replaces != 0) return false;
+    own->replaces = kAbsentAndSilent;
+    return true;
+  });
+}
+
 void Uploads::abandon(uint64_t upload, uint64_t chunks) {
   record_.read();
   // Its writer may have put more chunks after another process freed it.
@@ -73,9 +82,9 @@ void Uploads::abandon(uint64_t upload, uint64_t chunks) {
 void Uploads::abandon_first_try(uint64_t upload, uint64_t chunks) {
   const List& list = record_.read();
   const auto own = std::ranges::find(list, upload, &Upload::id);
-  if (own != list.end() && own->replaces != kFirstTry) return sweep();
-  if (own == list.end()) erase_chunks(upload, chunks);
-  sweep(upload);
+  if (own == list.end()) return abandon(upload, chunks);
+  if (own->stage == Stage::kSealed && own->replaces == kAbsentAndSilent) return abandon_all();
+  own->replaces == kFirstTry ? sweep(upload) : sweep();
 }
 
 void Uploads::sweep(std::optional<uint64_t> abandoned) {
@@ -106,15 +115,16 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
   bool has_changed = false;
   for (Upload& upload : list) {
     if (upload.stage >= Stage::kGivenUp) continue;
+    if (upload.id != in_use && upload.stage == Stage::kSealed &&
+        upload.replaces <= kAbsentAndSilent) {
+      has_changed |= judge_first_commit(upload, current.version, abandoned);
+      continue;
+    }
     if (!abandoned && upload.stage != Stage::kCommitted) continue;  // Its writer may be at work.
-    const auto has_stopped = [&] {
-      return abandoned && (*abandoned == upload.id || *abandoned == kAll ||
-                           client_.crew()->has_stopped(upload.owner));
-    };
-    const Stage stage =
-        upload.id == in_use
-            ? Stage::kCommitted
-            : stage_of(upload, current.version, upload.stage != Stage::kCommitted && has_stopped());
+    const Stage stage = upload.id == in_use ? Stage::kCommitted
+                                            : stage_of(upload, current.version,
+                                                       upload.stage != Stage::kCommitted &&
+                                                           has_stopped(upload, abandoned));
     // No head can name a committed upload again, so it goes unmarked. A range that stores no values
     // would refuse the mark.
     has_changed |= upload.stage != stage && upload.stage != Stage::kCommitted;
@@ -123,11 +133,27 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
   return has_changed;
 }
 
-// For an upload that the key does not name.
+// For an upload that was sealed on an absent key, which does not name it. Returns whether it has
+// changed.
+bool Uploads::judge_first_commit(Upload& upload, Version current,
+                                 std::optional<uint64_t> abandoned) {
+  const bool is_silent = upload.replaces == kAbsentAndSilent || has_stopped(upload, abandoned);
+  if (abandoned == kAll || (is_silent && current != 0) || client_.crew()->is_gone(upload.owner)) {
+    upload.stage = Stage::kVoid;
+    return true;
+  }
+  return is_silent && std::exchange(upload.replaces, kAbsentAndSilent) == 0;
+}
+
+bool Uploads::has_stopped(const Upload& upload, std::optional<uint64_t> abandoned) {
+  return abandoned && (*abandoned == upload.id || *abandoned == kAll ||
+                       client_.crew()->has_stopped(upload.owner));
+}
+
+// For any other upload that the key does not name.
 Uploads::Stage Uploads::stage_of(const Upload& upload, Version current, bool has_stopped) {
   if (upload.stage == Stage::kCommitted) return Stage::kGivenUp;
   if (upload.stage == Stage::kWriting) return has_stopped ? Stage::kGivenUp : upload.stage;
-  if (upload.replaces == 0) return has_stopped || current != 0 ? Stage::kVoid : upload.stage;
   return upload.replaces != current ? Stage::kGivenUp : upload.stage;
 }
 

@@ -15,6 +15,9 @@ namespace holdfast::core {
 // was committed on an absent key counts only once this list confirms it, and never if the list has
 // made it void first. Nobody tidies a void head away while its writer may live. So a writer that
 // finds its head gone knows that a later write has replaced it, and does not commit again.
+//
+// Plain calls see a void head, so silence alone makes no upload void. Its writer must be gone, or
+// be silent while the key is written or its prefix erased.
 class Uploads {
  public:
   enum class Stage : uint8_t { kWriting, kSealed, kCommitted, kGivenUp, kVoid, kLast = kVoid };
@@ -34,8 +37,10 @@ class Uploads {
   [[nodiscard]] std::optional<Stage> confirm(uint64_t upload);
   // For its writer, which knows that no head names the upload or ever will.
   void give_up(uint64_t upload, uint64_t chunks);
+  // For its writer, which ends without knowing whether the upload will count.
+  void leave(uint64_t upload);
   // For a writer that seems to have died: gives its upload up, unless its commit could still
-  // replace a value, and sweeps. The upload must have begun, so that one which is not listed can
+  // succeed, and sweeps. The upload must have begun, so that one which is not listed can
   // never be sealed.
   void abandon(uint64_t upload, uint64_t chunks);
   // The same for a writer of which nothing is known. It is spared once it has sealed its upload or
@@ -64,10 +69,14 @@ class Uploads {
   // In `replaces`, until the upload is sealed. No version is longer, so sealing needs no room.
   static constexpr Version kFirstTry = UINT64_MAX;
   static constexpr Version kRepeat = UINT64_MAX - 1;
+  // In place of 0, once the writer has seemed to stop. No key has this version, and it is as short.
+  static constexpr Version kAbsentAndSilent = 1;
 
   // Gives up the writer of `abandoned` and those that have stopped, or without it nobody.
   void sweep(std::optional<uint64_t> abandoned);
   bool judge(List& list, std::optional<uint64_t> abandoned);
+  bool judge_first_commit(Upload& upload, Version current, std::optional<uint64_t> abandoned);
+  bool has_stopped(const Upload& upload, std::optional<uint64_t> abandoned);
   static Stage stage_of(const Upload& upload, Version current, bool has_stopped);
   void erase_head(uint64_t upload);
   void erase_chunks(uint64_t upload, uint64_t chunks);

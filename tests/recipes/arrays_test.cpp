@@ -130,6 +130,7 @@ TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
   writer_.before_call = [&, turn = 0](const Call& call) mutable {
     if (turn == 0 && is_commit(call)) {
       ++turn;
+      collect({});
       put(other_, 'b');
       erase(other_);
     } else if (turn == 1 && !std::exchange(has_committed, true)) {
@@ -193,12 +194,62 @@ TEST_F(LargeArray, ItDoesNotComeBackOverALaterWrite) {
   }
 }
 
+// A head wakes those who wait for the key, so it must come with its chunks.
+TEST_F(LargeArray, ACommitThatIsOnlyLateCanBeRead) {
+  const std::vector<std::function<void()>> meanwhile{
+      [&] { put(other_, 'b'), erase(other_), erase_prefix(); },
+      [&] { collect({}); },
+      [&] { job_.change_view({.dead = {Member{{1}}}}), collect({}), collect({}); },
+  };
+  for (size_t way = 0; way < meanwhile.size(); ++way) {
+    writer_.before_call = [&, turn = 0](const Call& call) mutable {
+      if (turn == 0 && is_commit(call)) {
+        ++turn;
+        meanwhile[way]();
+        Uploads(other_, "a").free_replaced();
+      } else if (turn == 1) {
+        ++turn;
+        EXPECT_EQ(get(), 'a') << way;
+      }
+      return Fault::kNone;
+    };
+    EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+    erase(other_);
+    EXPECT_THAT(job_.keys_with(""), IsEmpty()) << way;
+  }
+}
+
+TEST_F(LargeArray, TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd) {
+  const std::vector<std::function<void()>> endings{
+      [&] { put(writer_, 'b'), erase(writer_); },
+      [&] { erase_prefix(); },
+      [&] {
+        job_.apply({Op::kPut, "a"}), Uploads(other_, "a").free_replaced();
+      },
+      [&] { job_.restart({1}), Uploads(other_, "a").free_replaced(); },
+  };
+  for (size_t way = 0; way < 2 * endings.size(); ++way) {
+    job_.table.clear();
+    const bool is_cut_off = way % 2 == 1;
+    FakeProcess writer(job_, Member{{1}, {way == 7 ? 1U : 0U}});
+    writer.before_call = [&, has_failed = false](const Call& call) mutable {
+      if (has_failed) return is_cut_off ? Fault::kUnavailable : Fault::kNone;
+      has_failed = is_commit(call);
+      return has_failed ? Fault::kUnknownAndNotDone : Fault::kNone;
+    };
+    EXPECT_EQ(put(writer, 'a'), Status::kUnknown);
+    if (is_cut_off) collect({});
+    endings[way / 2]();
+    EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty()) << way;
+  }
+}
+
 // It lands after its chunks were freed. The writer must not take the tidying for a later write.
 TEST_F(LargeArray, ALateCommitIsRepeatedThoughOthersTidyUp) {
   writer_.before_call = [&, turn = 0](const Call& call) mutable {
     if (turn == 0 && is_commit(call)) {
       ++turn;
-      collect({});
+      Uploads(other_, "a").abandon_all();
     } else if (turn == 1) {
       ++turn;
       Uploads(other_, "a").free_replaced();
@@ -216,6 +267,7 @@ TEST_F(LargeArray, ALateCommitOfAWriterThatIsGoneIsErased) {
              [] { return Fault::kUnknownAndNotDone; });
   put(writer_, 'a');
   collect({});
+  erase_prefix();
   EXPECT_EQ(job_.apply(late).status, Status::kOk);
   job_.restart({1});
   Uploads(other_, "a").free_replaced();
@@ -276,6 +328,7 @@ TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
         ++turn;
         job_.change_view({.dead = {Member{{1}}}});
         collect(std::chrono::hours(1));
+        erase_prefix();
         EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
         job_.change_view({.resumed = {Member{{1}}}});
         if (is_unlisted) job_.table.clear();
