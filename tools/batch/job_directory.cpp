@@ -4,6 +4,9 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <thread>
+
+#include "base/checksum.h"
 #include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/spelling.h"
@@ -63,6 +66,21 @@ void refuse_if_in_use(const std::filesystem::path& path, const core::JobRecord& 
       id.empty() ? "another job" : "batch job " + id, path.native()));
 }
 
+// The ranks of two launches of one script would pass for each other while they start. Another user
+// may hold the name, and that must stop nothing.
+core::Presence claim_for_launch(const std::filesystem::path& path, const std::string& run_name) {
+  const std::string name =
+      fmt::format("holdfast-script/{}/{:x}", run_name, core::hash_of(canonical(path).native()));
+  core::Presence claim(name);
+  if (claim.is_held()) return claim;
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Its holder may have yet to listen.
+  if (!core::PresenceWatch(name).exists()) return core::Presence(name);
+  throw std::runtime_error(
+      fmt::format("another launch of this job still runs in {:?}; wait for it, or give each its "
+                  "own HOLDFAST_DIR",
+                  path.native()));
+}
+
 // One that the next run finds, even if it has another HOLDFAST_DIR.
 std::filesystem::path lasting_folder(const core::BatchJob& job,
                                      const std::filesystem::path& within) {
@@ -103,6 +121,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   JobDirectory made{.run_name = job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id};
   made.path = named.empty() ? parent / ("holdfast-" + made.run_name) : parent;
   make_own_directory(made.path);
+  made.claim.emplace(claim_for_launch(made.path, made.run_name));
   const core::BatchJob store_job = core::batch_job_of(variable);
   made.store_job = store_job.id;
   if (const std::optional<core::JobRecord> record = core::Directory(made.path).read_job()) {

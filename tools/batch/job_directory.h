@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/presence.h"
 #include "tools/batch/earlier_runs.h"
 #include "tools/batch/roster.h"
 #include "wire/batch_job.h"
@@ -22,11 +23,12 @@ struct JobDirectory {
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
   std::optional<EarlierRuns> runs;
+  std::optional<core::Presence> claim;  // Keeps other launches of the script out of `path`.
 };
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if
-// it belongs to another user or another job's store runs in it. Throws too if the stage is in
-// doubt.
+// it belongs to another user, or another launch or job's store runs in it. Throws too if the stage
+// is in doubt.
 JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders);
 
 }  // namespace holdfast::tools

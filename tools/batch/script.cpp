@@ -149,6 +149,7 @@ class Script {
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
     runs_ = std::move(prepared.runs);
+    claim_ = std::move(prepared.claim);
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
     orders_.earlier_launch = prepared.earlier_launch;
@@ -372,6 +373,7 @@ class Script {
   std::string board_prefix_;
   std::vector<std::string> news_;
   std::optional<EarlierRuns> runs_;
+  std::optional<core::Presence> claim_;
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   std::optional<Errand> srun_;
