@@ -130,6 +130,18 @@ TEST_F(Dispatch, ADeadStoreThatLacksANodeAndASpareIsRequeuedOrFails) {
   EXPECT_EQ(roster.exit_code, 1);
 }
 
+TEST_F(Dispatch, ALostNodesFinishedRanksRunAgainOnlyForAStoreThatHasDied) {
+  start();
+  exit_ranks({6, 7});
+  evidence.nodes["d"] = NodeHealth::kGone;
+  EXPECT_THAT(decide(), IsEmpty());
+  evidence.store = {.is_unreachable = true, .waiting = {0, 1, 2, 3, 4}};
+  EXPECT_THAT(decide(), IsEmpty()) << "rank 5 may still have data";
+  evidence.store.waiting.insert(5);
+  EXPECT_THAT(decide(), ElementsAre("node d is lost; restarting ranks 6 to 7 on s"));
+  EXPECT_THAT(roster.slots[3].done, IsEmpty());
+}
+
 TEST_F(Dispatch, MembersWaitForTheirStoreToLoadItsSnapshot) {
   start(2);
   evidence.store = {.is_running = true, .is_loading = true, .launch = 7};

@@ -136,7 +136,10 @@ class Dispatcher {
     for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
       if (roster_.members.empty() && is_done(slot, rank)) done.push_back(rank);
     }
-    if (done.size() == slot.ranks) return;
+    if (done.size() == slot.ranks) {
+      if (!all_others_wait()) return;
+      done.clear();  // Their work has gone with the store, which cannot resume without them.
+    }
     recall_reserve();
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;

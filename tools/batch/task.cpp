@@ -131,10 +131,11 @@ class Task {
   // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
   void watch_other_tasks() {
     const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
-    for (uint32_t seat = 0; seat < tasks_ && slot != roster_->slots.end(); ++seat) {
+    for (uint32_t seat = 0; seat < tasks_; ++seat) {
       if (seat == seat_ || (seat != 0 && is_held(name_of(seat)))) {
         seen_seats_.insert(seat);
-      } else if (seen_seats_.contains(seat)) {  // Each round, as the code may be withdrawn.
+      } else if (seen_seats_.contains(seat) && slot != roster_->slots.end()) {
+        // Each round, as the code may be withdrawn.
         for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
           board_.post({false, slot->first_rank + place, slot->moves}, 128 + SIGKILL);
         }
