@@ -57,6 +57,11 @@ std::string_view without_zero_decimals(std::string_view name) {
   return is_whole ? name.substr(0, point) : name;
 }
 
+// Two names may mean one domain if they share one of these.
+std::array<std::u32string, 2> skeletons_of(std::string_view name) {
+  return {skeleton_of(name), skeleton_of(without_zero_decimals(trim_blanks(name)))};
+}
+
 // The first row with each name, by the name's skeleton.
 using Names = std::map<std::u32string, const TopologyRow*>;
 
@@ -69,9 +74,8 @@ const TopologyRow* add_name(Names& names, std::u32string skeleton, const Topolog
 void refuse_two_spellings(const TopologyRows& rows) {
   Names names;
   for (const TopologyRow& row : rows) {
-    for (const std::string_view name :
-         {std::string_view(row.domain), without_zero_decimals(row.domain)}) {
-      const TopologyRow* other = add_name(names, skeleton_of(name), row);
+    for (const std::u32string& key : skeletons_of(row.domain)) {
+      const TopologyRow* other = add_name(names, key, row);
       if (other == nullptr) continue;
       throw std::invalid_argument(
           fmt::format("line {}: domain {:?} is too like {:?} of line {}; copy one over the other, "
@@ -110,29 +114,41 @@ bool is_label(std::string_view text) {
   return text.find_first_not_of("0123456789", 1) >= text.size() - 1;
 }
 
+// How many traits a # has of the one in "c1 #2024 new fan": a number before, a blank before, and
+// text after. If every name ends in a number sign, "Row 1 Rack #2A" has only the blank.
+ptrdiff_t comment_traits(std::string_view name, std::string_view stem, bool all_end_so) {
+  const bool follows_blank = trim_blanks(stem) != stem;
+  const auto traits = {is_numbered(follows_blank && !all_end_so ? stem : last_word(stem)),
+                       follows_blank, !all_end_so && !is_label(name.substr(stem.size()))};
+  return std::ranges::count(traits, true);
+}
+
 // A # that may begin a comment matters only if the domain would then be another name's, or none. It
 // is taken for a number sign if what stands before it is not like a whole name of this table, and
-// it has at most one trait of "c1 #2024 new fan": a number before, a blank before, and text after.
+// it has at most one trait of a comment.
 void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& rows) {
   Names names;
   std::set<std::u32string> shared;
   std::set<std::u32string> whole_series;
   for (const TopologyRow& row : rows) {
-    Cells readings = before_comments(row, line_of(row, lines));
     whole_series.insert(series_of(row.domain));
+    Cells readings = before_comments(row, line_of(row, lines));
     readings.push_back(row.domain);
     for (const std::string_view name : readings) {
-      if (add_name(names, skeleton_of(name), row) != nullptr) shared.insert(skeleton_of(name));
+      for (const std::u32string& key : skeletons_of(name)) {
+        if (add_name(names, key, row) != nullptr) shared.insert(key);
+      }
     }
   }
+  const auto is_shared = [&](const std::u32string& key) { return shared.contains(key); };
   const bool all_end_so = std::ranges::all_of(rows, ends_in_number_sign, &TopologyRow::domain);
   for (const TopologyRow& row : rows) {
     const TopologyLine& line = line_of(row, lines);
     for (const std::string_view stem : before_comments(row, line)) {
-      if (!shared.contains(skeleton_of(stem)) && !is_placeholder(stem)) continue;
-      const auto traits = {is_numbered(last_word(stem)), trim_blanks(stem) != stem,
-                           !all_end_so && !is_label(row.domain.substr(stem.size()))};
-      if (std::ranges::count(traits, true) < 2 && !whole_series.contains(series_of(stem))) continue;
+      if (std::ranges::none_of(skeletons_of(stem), is_shared) && !is_placeholder(stem)) continue;
+      const bool is_whole = whole_series.contains(series_of(stem)) ||
+                            whole_series.contains(series_of(without_zero_decimals(stem)));
+      if (!is_whole && comment_traits(row.domain, stem, all_end_so) < 2) continue;
       line.refuse(
           "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
           "part of it. Only for a comment, which is then ignored, put a blank after the #");
