@@ -9,6 +9,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | By reading, a `drain` that is killed before its request is decided leaves a note that blocks `--respawn` |
 | Snapshots | Restarts that come faster than a save takes may prevent all saves |
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A rank that is drained in `close` may run again |
+| Checkpoints | Without `resume`, the check of lives mixed a first step once in 640,000 orders of three lives, when its puts were kept from overlapping (seed 414830). Survivors went back with no whole step, so it may be [bug 191](bugs/191-rollback-with-halo-mixes.md) |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |

@@ -1,12 +1,15 @@
 # Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished
 
-Rank: 1. Status: open. Tests: `cases.ensemble.last_step_of_writers_that_read_back_is_dropped`, `cases.ensemble.drain_and_one_read_back_drop_a_step`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.last_step_of_writers_that_read_back_is_dropped`, `cases.ensemble.drain_and_one_read_back_drop_a_step`, `recipes.SavedModel.AReadBackAfterAWriterHasEndedDiscardsNoStepInSilence`.
 
 **Found by** the check of lives, once it demanded that a step is saved if all its puts succeed ([bug 680](680-last-step-dropped-in-silence.md)). It needs no fault.
 
 **Cause.** `a` puts its part. `a` and `b` each call `latest` and read their own parts. `b` puts. These are the calls of a model that goes back to its checkpoint, so `a`'s part is discarded. Only `a`'s next put is told.
 
-A model that tried to break that fix found that one reader is enough if a writer has been drained, which counts as a sign of a restart. No fix of that form was tried.
+A model that tried to break that fix found that one reader is enough if a writer has been drained, or killed, which counts as a sign of a restart.
 
-**No fix keeps both promises.** If the model went back, `b`'s put must succeed and the step must not be whole, as `a` will put again. If it did not, the put must fail or the step be whole. Refusing `b` would give a `Conflict` to
+**Fix of that form.** The reader's put is refused if all the others have put the step, and one of them is a rank that works and has never looked again. Survivors that wait for each other never meet that.
+Saving the step instead would mix it in a restart without a barrier, which makes the same calls. Such a restart now gets one `Conflict`. The silence remains if no such rank is known: all have looked at some time, or are guests.
+
+**With two readers, no fix keeps both promises.** If the model went back, `b`'s put must succeed and the step must not be whole, as `a` will put again. If it did not, the put must fail or the step be whole. Refusing `b` would give a `Conflict` to
 every rollback with an unfinished step, which is the recipe of the last release. The code was left as it is. Such a model gets `Conflict` if this happens in any step but its last. `resume`, or reading with `keep=0`, avoids it.

@@ -1,6 +1,6 @@
 # Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told
 
-Rank: 1. Status: open. Tests: `cases.ensemble.woken_writer_drops_survivors_last_step`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.woken_writer_drops_survivors_last_step`, `cases.ensemble.woken_writer_drops_a_third_lifes_step`, `recipes.SavedModel.ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival`.
 
 **Found by** a longer run of the check of lives, in about 1 random order in 50,000 (`--gtest_shuffle --gtest_repeat=2 --gtest_random_seed=21`).
 
@@ -8,5 +8,15 @@ Rank: 1. Status: open. Tests: `cases.ensemble.woken_writer_drops_survivors_last_
 
 By reading, the same silence is left where the discarding handle took no ticket and nobody took one after it ([bug 690](690-survivor-of-polling-writer-is-refused.md)).
 
-**What is left to try.** The discard could outdate every look before the discarded put. A try of that for all of bug 680's refusals made more starts without a barrier save nothing. By reading, it also hides the silent ticket that keeps such a start's
-remaining writers from mixing with the next. A narrower form was not tried. `resume` avoids the bug.
+**Fix.** When a doubt discards a part that an established writer put after a look, every ticket taken before that put is outdated. The survivor's new fellows are then refused, as they are without the late put.
+And of two looks with no ticket between them, neither counts as the older when deciding who is told. Three of the check's four failures in 160,000 orders were of that kind.
+With puts that do not overlap, 640,000 random orders of three lives dropped a step in silence at least 29 times before, and about as many orders 6 times after.
+
+**Cost.** One `Conflict` for a true restart, if the old writers poll and complete a step between the new life's looks and its puts. The manual lists that doubt. Named lives pay nothing.
+
+**Still open,** each seen only with a restart before a life's second step is whole:
+
+- The late put discards a part in a life's first step. Outdating all looks there was tried for bug 680, and more starts without a barrier saved nothing.
+- A survivor that reads no part or all had put a step ahead. Its look passes for a poll, and a successor then discards its part, with no late put at all.
+
+`resume` avoids the bug.

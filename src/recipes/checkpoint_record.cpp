@@ -168,7 +168,7 @@ bool CheckpointRecord::may_be_fellows(const PartWriters::Handles& handles, Momen
           !std::ranges::binary_search(handles, writer->handle))
         return false;
       const bool is_older =
-          writers.are_established() || (rival != nullptr && writer->look.at <= rival->look.at);
+          writers.are_established() || (rival != nullptr && writer->look.at < rival->look.at);
       if (!is_older && writer->joined >= look) return true;
       return step.put_after_poll > look;
     });
@@ -236,6 +236,12 @@ void CheckpointRecord::replace_doubted(PartWriters::Handles doubted, uint64_t ha
   if (doubted.size() > 1 && std::ranges::binary_search(doubted, handle) &&
       !writers.are_established() && has_stale_parts())
     writers.note_refused_pollers();
+  // A survivor whose look passed for a poll loses its part here. Its new fellows took their tickets
+  // before that put, and would find nothing to discard, so they are replaced with it.
+  for (const SavedStep& step : steps) {
+    if (writers.are_established() && !step.is_whole && step.put_after_poll)
+      writers.outdate(Moment::of_ticket(step.put_after_poll->tickets()));
+  }
   replace(doubted, random);
   writers.note_doubted(std::move(doubted));
 }
@@ -283,6 +289,14 @@ bool CheckpointRecord::is_only_stale_part(int64_t number, uint32_t part) const {
              return each.stale_mark == 0 || (step.id.number == number && each.index == part);
            });
   });
+}
+
+bool CheckpointRecord::lacks_only_parts_of(int64_t number, uint64_t handle) const {
+  const SavedStep* step = unfinished(number);
+  if (step == nullptr) return false;
+  const auto is_missing = [&](uint32_t part) { return step->find(part) == nullptr; };
+  return step->parts.size() + std::ranges::count_if(writers.parts_of({handle}), is_missing) ==
+         parts;
 }
 
 bool CheckpointRecord::mark_stale(uint64_t handle, uint64_t mark) {

@@ -83,6 +83,7 @@ struct CheckpointRecord {
   [[nodiscard]] bool may_be_rolled_back(std::optional<int64_t> number = {}) const;
   [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
   [[nodiscard]] bool is_only_stale_part(int64_t number, uint32_t part) const;
+  [[nodiscard]] bool lacks_only_parts_of(int64_t number, uint64_t handle) const;
   // As PartWriters::in_the_way, with those whose parts may have been rolled back.
   [[nodiscard]] std::optional<PartWriters::Handles> in_the_way(const PartWriter& newcomer,
                                                                uint32_t part) const;

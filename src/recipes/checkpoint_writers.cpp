@@ -101,12 +101,16 @@ bool PartWriters::has_put_after_look() const {
   return std::ranges::any_of(writers_, &PartWriter::has_put_after_look);
 }
 
-// Survivors all look before any puts. After a kill, even a rank that has not may be one that hangs.
-bool PartWriters::may_share_out_a_rank(const Crew& crew) const {
+bool PartWriters::has_rank_that_goes_on(const Crew& crew) const {
   const auto only_puts = [&](const PartWriter& each) {
     return each.owner.is_rank && !crew.has_stopped(each.owner) && !each.has_looked_again;
   };
-  const bool goes_on = are_established_ && std::ranges::any_of(writers_, only_puts);
+  return are_established_ && std::ranges::any_of(writers_, only_puts);
+}
+
+// Survivors all look before any puts. After a kill, even a rank that has not may be one that hangs.
+bool PartWriters::may_share_out_a_rank(const Crew& crew) const {
+  const bool goes_on = has_rank_that_goes_on(crew);
   return std::ranges::any_of(writers_, [&](const PartWriter& each) {
     return crew.has_died(each.owner) && !(goes_on && crew.was_drained(each.owner));
   });

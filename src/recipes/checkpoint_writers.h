@@ -100,6 +100,8 @@ class PartWriters {
   // As has_silent_look, but for the tickets in `freed`.
   [[nodiscard]] bool has_held_look(uint64_t tickets, const std::vector<uint64_t>& freed) const;
   [[nodiscard]] bool has_put_after_look() const;
+  // Whether one of established writers is a rank that works, and has never looked again.
+  [[nodiscard]] bool has_rank_that_goes_on(const Crew& crew) const;
   // Whether one is a dead or drained rank, whose parts the others may have gone back to take over.
   [[nodiscard]] bool may_share_out_a_rank(const Crew& crew) const;
   [[nodiscard]] bool has_read_back_besides(uint64_t handle) const;

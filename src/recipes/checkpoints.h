@@ -102,6 +102,7 @@ class Checkpoints {
   bool only_puts_again(const Record& record, int64_t step, uint32_t part);
   [[nodiscard]] std::optional<int64_t> put_beyond(const Revisit& revisit, uint32_t part) const;
   bool has_resumed(const Revisit& revisit, const Record& record, int64_t step, uint32_t part);
+  bool has_sign_of_restart(const Record& record, int64_t step);
   void judge_revisit(Record& record, int64_t step, uint32_t part);
   void revoke_if_mixed(Record& record, int64_t step, uint32_t part);
   PartWriter as_newcomer(const Record& record);

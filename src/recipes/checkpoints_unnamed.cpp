@@ -205,12 +205,21 @@ bool Checkpoints::has_resumed(const Revisit& revisit, const Record& record, int6
   if (record->has_stale_parts()) return true;
   if (record->writers.are_established() && record->writers.has_standby()) return true;
   if (is_replaced(*record)) return true;
+  return record->writers.are_established() && has_sign_of_restart(record, step);
+}
+
+// For a writer that has read its own parts back: a process that may be a successor, or a death.
+bool Checkpoints::has_sign_of_restart(const Record& record, int64_t step) {
   const PartWriters& writers = record->writers;
-  if (!writers.are_established()) return false;
   for (uint32_t waits = 0; has_held_look(writers); client_.sleep(milliseconds(1 << waits++))) {
     if (waits == kMostWaitsOfSurvivor) return true;
   }
-  return has_dead(writers);
+  if (!has_dead(writers)) return false;
+  // Survivors all look before any puts, so this may be no restart. If it is taken for one, and the
+  // others have all put the step, none of them need ever hear that it was discarded.
+  if (writers.has_rank_that_goes_on(*client_.crew()) && record->lacks_only_parts_of(step, handle_))
+    refuse(kReplaced);
+  return true;
 }
 
 void Checkpoints::judge_revisit(Record& record, int64_t step, uint32_t part) {

@@ -175,6 +175,62 @@ TEST_F(SavedModel, ADrainedRanksPartCountsUnlessAllOthersMayHaveGoneBack) {
   }
 }
 
+TEST_F(SavedModel, AReadBackAfterAWriterHasEndedDiscardsNoStepInSilence) {
+  for (const bool is_drained : {false, true}) {
+    for (const bool is_restart : {false, true}) {
+      FakeJob job;
+      std::deque<ModelProcess> model;
+      for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job, 3, Member{{part}}).latest();
+      for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
+      for (const uint32_t part : {1, 2}) ASSERT_EQ(model[part].put(2, part, {1}), Status::kOk);
+      if (is_drained) job.change_view({.drains = {{.members = {Member{{2}}}}}});
+      job.change_view({.dead = {Member{{2}}}});
+      const auto go_back = [&](uint32_t part) { model[part].get(model[part].latest(), part); };
+      go_back(0);
+      if (!is_restart) {
+        EXPECT_EQ(model[0].put(2, 0, {1}), Status::kConflict);
+        go_back(0);
+      }
+      go_back(1);
+      model[1].get(1, 2);
+      EXPECT_EQ(model[0].put(2, 0, {2}), Status::kOk);
+      for (const uint32_t part : {1, 2}) EXPECT_EQ(model[1].put(2, part, {2}), Status::kOk);
+      EXPECT_THAT(ModelProcess(job, 3, {}, 0).lives_in(2), ElementsAre(2, 2, 2));
+    }
+  }
+}
+
+TEST_F(SavedModel, ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart) {
+  auto model = start();
+  save(model, 1, 1);
+  ModelProcess successor(job_, 2);
+  successor.latest();
+  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {2}), Status::kOk);
+  ASSERT_EQ(model[1].put(2, 1, {1}), Status::kConflict);
+  EXPECT_EQ(successor.put(2, 1, {2}), Status::kConflict);
+  for (ModelProcess* process : {&successor, &model[0]}) process->latest();
+  EXPECT_EQ(successor.put(2, 1, {3}), Status::kOk);
+  EXPECT_EQ(model[0].put(2, 0, {3}), Status::kOk);
+  EXPECT_THAT(reader_.lives_in(2), ElementsAre(3, 3));
+}
+
+// No ticket lies between the two survivors' looks, so their order is unknown.
+TEST_F(SavedModel, ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival) {
+  std::deque<ModelProcess> model;
+  for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job_, 3).latest();
+  for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
+  const auto go_back = [](ModelProcess& each, uint32_t part) { each.get(each.latest(), part); };
+  ModelProcess& second = model.emplace_back(job_, 3);
+  ModelProcess& third = model.emplace_back(job_, 3);
+  go_back(second, 2);
+  go_back(model[1], 1);
+  go_back(model[0], 0);
+  ASSERT_EQ(model[1].put(2, 1, {2}), Status::kOk);
+  go_back(third, 1);
+  ASSERT_EQ(model[0].put(2, 0, {3}), Status::kOk);
+  EXPECT_EQ(third.put(2, 1, {3}), Status::kConflict);
+}
+
 TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
   // Each bit picks where the model is killed, who polls, or what they read.
   for (uint32_t way = 0; way < 128; ++way) {

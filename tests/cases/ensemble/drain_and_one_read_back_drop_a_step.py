@@ -4,8 +4,6 @@ Three ranks save step 1. One puts its part of step 2 and is drained. Rank 0 read
 back. Rank 1, which has not looked, puts, and then rank 0. With --control nobody is drained.
 """
 
-# Expected to fail: bug 682.
-
 import time
 
 from procs import CONTROL, run, together

@@ -2,8 +2,6 @@
 replaced writer's late put is refused between them. With --control the survivor reads its part.
 """
 
-# Expected to fail: bug 688.
-
 from procs import CONTROL, run
 
 LOOK = "saved = store.checkpoints('model', 2); step = saved.latest()"
