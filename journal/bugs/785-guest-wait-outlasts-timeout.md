@@ -13,4 +13,6 @@ that ended together on two cores, the last took 0.08 s. The manual now names the
 
 **Test.** The first case fails before the fix. The second shows the 0.3 s that are left, which the manual once did not allow. The third fails if the value is given no more time.
 
+**It caused** [bug 830](830-paused-guest-drops-answer.md) to show after a short pause.
+
 **Cost.** If the gateway falls silent shortly before the timeout, the wait ends `Unavailable`, where the next gateway could say "not newer" up to 1.9 s late. Only a rank hears the "not yet" that would let it say so by itself.

@@ -58,9 +58,12 @@ void Guest::cancel(CallId id) {
 }
 
 Time Guest::flush() {
-  while (!deadlines_.empty() && deadlines_.begin()->first <= reactor_.now()) {
-    give_up(deadlines_.begin()->second);
-  }
+  const auto is_overdue = [&] {
+    return !deadlines_.empty() && deadlines_.begin()->first <= reactor_.now();
+  };
+  // The gateway's socket is read as deferred work. An answer may have come in time, during a pause.
+  if (is_overdue()) reactor_.work();
+  while (is_overdue()) give_up(deadlines_.begin()->second);
   room_at_ = kNever;
   move_if_asked();
   if (gateway_) {
