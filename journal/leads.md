@@ -13,7 +13,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
-| Links | With four copies and two slow domains, 19 of 20 blocks failed, and the log named no node in 36 s |
+| Links | With four copies and two slow domains of two nodes, 35 of 39 blocks failed in 65 s, in one run after [bug 820](bugs/820-slow-nodes-vouch-for-each-other.md)'s fix. The log named all four. Three had gone, the last after 60 s, and ranges still needed the fourth |
+| Links | In a simulated job whose links all carry 1 Mbit/s or less, a rank is often still or again suspended 30 s after its fault has ended |
 | `serve` | With three of five servers frozen during the last save, `--stop` still waited after 70 s. |
 | `launch` | By reading, ranks' handlers of SIGTSTP never run |
 

@@ -242,6 +242,55 @@ TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
+TEST_P(BadLinks, ASlowNodeDoesNotReturnForBeingAsFastAsAnotherSlowOne) {
+  for (const double megabits : {10, 50}) {
+    SCOPED_TRACE(megabits);
+    BusyJob job(kEightNodes, GetParam());
+    const Ranks victims = job.node(2);
+    job.excuse(victims);
+    job.pass(1s);
+    job.faults.drop_large_packets(job.faults.all_but(victims), victims, 6s);
+    job.put_blocks({0}, size_t{64} << 10, 50ms);
+    job.pass(5s);
+    ASSERT_EQ(job.cluster.view().suspended(), victims);
+    job.faults.slow_links(victims, 25'000 / megabits, 40s);
+    const Rank examiner = job.cluster.view().state(victims.front()).bad_path.value().peer;
+    const Ranks other = job.node(job.cluster.layout().node_of(examiner).value == 4 ? 6 : 4);
+    job.excuse(other);
+    job.faults.slow_links(other, 25'000 / megabits, 40s);
+    for (int second = 0; second < 39; ++second) {
+      job.pass(1s);
+      ASSERT_THAT(job.cluster.view().suspended(), testing::IsSupersetOf(victims)) << second;
+    }
+    job.pass(10s);
+    EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+    EXPECT_EQ(job.healthy_suspended(), 0U);
+  }
+}
+
+TEST_P(BadLinks, ANodeReturnsWhereAllLinksAreEquallySlow) {
+  for (const uint32_t nodes : {4, 8}) {
+    for (const double megabits : {2, 5, 10, 50, 80}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} Mbit/s", nodes, megabits));
+      BusyJob job({.nodes = nodes, .nodes_per_domain = 1, .calls_per_rank = 5}, GetParam());
+      const Ranks victims = job.node(2);
+      job.excuse(job.faults.all_but({}));
+      job.pass(1s);
+      job.faults.drop_large_packets(job.faults.all_but(victims), victims, 6s);
+      for (int block = 0; block < 80; ++block) {
+        job.put_blocks({0}, size_t{64} << 10, 1h);
+        job.pass(50ms);
+      }
+      job.pass(1s);
+      ASSERT_EQ(job.cluster.view().suspended(), victims);
+      ASSERT_TRUE(job.cluster.view().state(victims.front()).bad_path);
+      job.faults.slow_links(job.faults.all_but({}), 25'000 / megabits, 20s);
+      job.pass(6s);
+      EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+    }
+  }
+}
+
 // The port carries blocks at 300 Mbit/s, but has too many small packets.
 TEST_P(BadLinks, ANodeWhosePortIsOnlyFullIsNotSuspended) {
   BusyJob::Shape shape = kEightNodes;

@@ -10,6 +10,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxTests = 4;
+constexpr size_t kMaxControls = 4;  // In one test.
 constexpr uint32_t kBreaksForgiven = 2;
 constexpr size_t kFullProbeBytes = size_t{12} << 10;  // More than any Ethernet's largest packet.
 constexpr size_t kGrowth = 10;
@@ -106,15 +107,18 @@ PathTests::Test* PathTests::start(Member suspect, Purpose purpose, bool of_rate)
   return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch(), of_rate});
 }
 
-std::optional<Member> PathTests::control_for(Member suspect) const {
+std::optional<Member> PathTests::control_for(Member suspect, const Members& slow) const {
   std::vector<Rank> ranks = router_.neighbours();
   std::erase_if(ranks, [&](Rank rank) {
     const NodeId node = context_.layout().node_of(rank);
-    return node == node_of(suspect) || node == node_of(context_.self);
+    return node == node_of(suspect) || node == node_of(context_.self) ||
+           std::ranges::any_of(slow, [&](Member each) { return node == node_of(each); });
   });
   if (ranks.empty()) return std::nullopt;
   std::ranges::rotate(ranks, ranks.begin() + context_.random() % ranks.size());
-  const Members best = best_witnesses(*context_.view, context_.self.rank, suspect.rank, ranks);
+  // A slow control's whole domain may be slow.
+  const Member apart_from = slow.empty() ? context_.self : slow.back();
+  const Members best = best_witnesses(*context_.view, apart_from.rank, suspect.rank, ranks);
   return best.empty() ? std::nullopt : std::optional(best.front());
 }
 
@@ -229,13 +233,11 @@ Time PathTests::grow(Test& test) {
     if (test.suspect.answers < kAnswersToVouch) return probe_again(test);
     report(test, true);
   }
-  if (test.bytes == kLargestProbe) {
-    if (lost_nothing_small(test.suspect)) report(test, true);
-    return pass(test, kPassHolds);
-  }
-  if (!test.of_rate || test.control.answered_full - test.step_began > kPrompt) {
-    return pass(test, kFailureHolds);
-  }
+  const bool is_last = test.bytes == kLargestProbe;
+  if (is_last && lost_nothing_small(test.suspect)) report(test, true);
+  const Duration holds = is_last ? kPassHolds : kFailureHolds;
+  if (test.control.answered_full - test.step_began > kPrompt) return on_slow_control(test, holds);
+  if (is_last || !test.of_rate) return pass(test, holds);
   test.was_idle = test.was_idle || test.suspect.prompt_answers >= kPromptAnswers;
   if (test.was_idle) {
     if (now <= test.control.answered_full + kPrompt) return begin_step(test, test.bytes * kGrowth);
@@ -255,6 +257,23 @@ Time PathTests::grow(Test& test) {
   }
   if (now >= test.opened + kPassHolds) return kNever;
   return probe_again(test);
+}
+
+// Both ends are probed again: a control that had this rank's port to itself would seem faster.
+Time PathTests::on_slow_control(Test& test, Duration holds) {
+  const Member suspect = test.suspect.who;
+  const bool passes_any_control =
+      test.bytes == kLargestProbe && test.suspect.answered_full < test.step_began + kAllowance;
+  if (test.purpose != Purpose::kReturn || !context_.view->state(suspect.rank).bad_path ||
+      passes_any_control) {
+    return pass(test, holds);
+  }
+  test.slow_controls.push_back(test.control.who);
+  const std::optional<Member> next = control_for(suspect, test.slow_controls);
+  if (!next || test.slow_controls.size() == kMaxControls) return pass(test, holds);
+  test.control = {*next};
+  context_.send(*next, Probe{stamp_of(context_.now)});
+  return begin_step(test, test.bytes);
 }
 
 Time PathTests::probe_again(Test& test) {
@@ -379,8 +398,10 @@ Time PathTests::pass(const Test& test, Duration holds) {
 }
 
 // Without the control there is no measure.
-Time PathTests::abstain(const Test& test) {
-  if (test.suspect.answered_full != kNever) return pass(test, kFailureHolds);
+Time PathTests::abstain(Test& test) {
+  // A repeated step may only be waiting behind the probe of the control that it replaced.
+  if (test.suspect.answered_full != kNever || !test.slow_controls.empty())
+    return on_slow_control(test, kFailureHolds);
   if (!test.control.answered_small()) return kNever;
   if (test.purpose == Purpose::kFirstOpinion && test.control.round_trip <= kPrompt) {
     context_.count("own_port_doubted");

@@ -34,6 +34,9 @@ class CouncilClient;
 //   only a witness                  answers everything at once     Cut
 //
 // If the control answers only small probes, it is asked to test this rank.
+//
+// A slow control may have the suspect's fault. So a rank that was suspended for a bad path returns
+// on that measure only if other controls are slow too.
 class PathTests {
  public:
   PathTests(const Context& context, const Router& router, CouncilClient& council_client)
@@ -83,7 +86,8 @@ class PathTests {
     Time probe_at = kNever;  // The next small probe.
     std::optional<bool> works_for_control;          // The second opinion.
     std::vector<std::pair<Member, Member>> askers;  // For this second opinion, with their suspects.
-    Members returning;  // Suspended ranks of the suspect's node that wait for the result.
+    Members returning;      // Suspended ranks of the suspect's node that wait for the result.
+    Members slow_controls;  // Those that this test has replaced.
   };
   struct Result {
     Time holds_until;
@@ -100,12 +104,13 @@ class PathTests {
   };
 
   Test* start(Member suspect, Purpose purpose, bool of_rate);
-  [[nodiscard]] std::optional<Member> control_for(Member suspect) const;
+  [[nodiscard]] std::optional<Member> control_for(Member suspect, const Members& slow = {}) const;
   // Each returns when the test next needs attention, or kNever if it is over.
   Time advance(Test& test);
   Time begin_step(Test& test, size_t bytes);
   Time pass(const Test& test, Duration holds);
   Time grow(Test& test);
+  Time on_slow_control(Test& test, Duration holds);
   Time on_late(Test& test);
   [[nodiscard]] Time verdict_at(const Test& test) const;
   [[nodiscard]] bool lost_nothing_small(const End& end) const;
@@ -114,7 +119,7 @@ class PathTests {
   void complain(Member suspect, PathFault fault);
   void report(Test& test, bool works);
   Time probe_again(Test& test);
-  Time abstain(const Test& test);
+  Time abstain(Test& test);
   Time refuse_return(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);
