@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -13,9 +14,9 @@
 #include "snapshot/series.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
+#include "tools/launcher/work_watch.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
-#include "wire/codec.h"
 
 namespace holdfast::cli {
 namespace {
@@ -50,9 +51,20 @@ std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gat
   return record;
 }
 
+// The servers say so a moment after the job has closed.
+bool servers_confirm_save(const std::string& dir, uint64_t launch) {
+  const auto deadline = Clock::now() + kTimeToAgree;
+  while (!tools::JobNotes(dir).is_noted_saved(launch)) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(50ms);
+  }
+  return true;
+}
+
 // The job on `record` has closed or no longer answers, and `view` is the last that was seen, if
 // any.
-void check_last_snapshot(const core::JobRecord& record, const core::ViewPtr& view) {
+void check_last_snapshot(const std::string& dir, const core::JobRecord& record,
+                         const core::ViewPtr& view) {
   if (!view || view->plan().lineage.launch != record.launch().value) return;
   const core::SavePlan& plan = view->plan();
   if (!plan.series.saves_itself()) return;
@@ -66,6 +78,8 @@ void check_last_snapshot(const core::JobRecord& record, const core::ViewPtr& vie
   } else if (record.host != core::host_name()) {
     return;  // This host may lack that file system.
   }
+  // The series may have been moved since, or have another name here.
+  if (servers_confirm_save(dir, plan.lineage.launch)) return;
   throw std::runtime_error(fmt::format(
       "the job no longer answers, and its last snapshot is not in {:?}; see `holdfast events`",
       plan.series.directory));
@@ -73,22 +87,22 @@ void check_last_snapshot(const core::JobRecord& record, const core::ViewPtr& vie
 
 // So that the next job of a script finds that snapshot. A job in which other ranks still work saves
 // later, and one of them may be the caller.
-void await_last_snapshot(core::Endpoint& job, const core::JobRecord& record, core::ViewImage view) {
-  if (!view.plan.series.saves_itself()) return;
-  const auto is_done = [](const core::RankState& rank) { return rank.finished || rank.is_down(); };
-  const auto all_close_by = Clock::now() + kTimeToAgree;
-  for (auto answered = Clock::now(); !view.closing && Clock::now() < answered + kTimeToConfirm;) {
+void await_last_snapshot(const std::string& dir, core::Endpoint& job, const core::JobRecord& record,
+                         core::ViewPtr view) {
+  if (!view->plan().series.saves_itself()) return;
+  tools::WorkWatch work(record.secret);
+  for (auto answered = Clock::now();
+       !view->closing() && Clock::now() < answered + kTimeToConfirm;) {
     std::this_thread::sleep_for(100ms);
     const core::Outcome outcome = job.run({.op = core::Op::kView});
     if (outcome.status == core::Status::kClosed) break;
-    auto next = core::decode_value<core::ViewImage>(outcome.value);
+    core::ViewPtr next = tools::view_in(outcome);
     if (!next) continue;
-    view = *std::move(next);
+    view = std::move(next);
+    if (work.goes_on(*view)) return;
     answered = Clock::now();
-    if (answered > all_close_by && !view.closing && !std::ranges::all_of(view.ranks, is_done))
-      return;
   }
-  check_last_snapshot(record, core::View::from_image(std::move(view)));
+  check_last_snapshot(dir, record, view);
 }
 
 // The note reaches the ranks that share the directory, even without a council. The view reaches
@@ -108,7 +122,7 @@ int stop_servers(const std::string& dir) {
     }
     std::optional<core::JobRecord> record = files.read_job();
     if (record && record->has_finished(stopped->secret)) {
-      check_last_snapshot(*stopped, before);
+      check_last_snapshot(dir, *stopped, before);
       return 0;
     }
     if (was_gathering && record && record->secret != stopped->secret) {
@@ -124,9 +138,9 @@ int stop_servers(const std::string& dir) {
     record = files.read_job();
     if (!record || record->secret != stopped->secret) continue;  // It may have reached the next.
     job->run({.op = core::Op::kStop});
-    const auto view = core::decode_value<core::ViewImage>(job->run({.op = core::Op::kView}).value);
-    if (!view || (!view->servers_stop && !view->closing)) continue;
-    await_last_snapshot(*job, *stopped, *view);
+    const core::ViewPtr view = tools::view_in(job->run({.op = core::Op::kView}));
+    if (!view || (!view->servers_stop() && !view->closing())) continue;
+    await_last_snapshot(dir, *job, *stopped, view);
     return 0;
   }
   throw std::runtime_error(
@@ -195,6 +209,19 @@ int exit_code_of(const Result& closed) {
   return 0;
 }
 
+// For a `--stop` that has missed the closing view.
+void note_if_saved(core::Session& session, const std::string& dir) {
+  std::optional<uint64_t> launch;
+  dynamic_cast<core::LocalRank&>(session.endpoint()).inspect([&](const core::Peer& peer) {
+    const core::View& view = peer.view();
+    const core::LastSave& last = view.last_save();
+    if (view.closing() && last.stage == core::LastSave::Stage::kSettled && last.failure.empty()) {
+      launch = view.plan().lineage.launch;
+    }
+  });
+  if (launch) tools::JobNotes(dir).note_saved(*launch);
+}
+
 int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
@@ -209,6 +236,9 @@ int serve(const Arguments& arguments) {
   holdfast_store* opened = nullptr;
   Result(holdfast_open(&raw, &opened)).check();
   Store store(opened);
+  const absl::Cleanup report = [&, session = store.raw()->session] {
+    note_if_saved(*session, arguments.dir);
+  };
 
   const std::filesystem::path note = tools::JobNotes(arguments.dir).stop_note();
   for (Clock::time_point next_look; interrupts.take() == 0; std::this_thread::sleep_for(100ms)) {

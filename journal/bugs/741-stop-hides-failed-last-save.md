@@ -1,6 +1,6 @@
 # `serve --stop` exited with 0 though the job had closed without its last snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`, `cases.operator.stop_succeeds_without_last_snapshot`.
+Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`, `cases.operator.stop_succeeds_without_last_snapshot`, `cases.operator.stop_fails_though_last_snapshot_is_saved`.
 
 **Found by** a model testing the operator's tools, and reproduced by the one that fixed it.
 
@@ -12,4 +12,8 @@ Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`, `ca
 
 **What failed.** At first a series that could not be read said nothing on any host, which hid a file system that had gone. A tester's script showed that.
 
-**Cost.** The note comes one call later, or seconds later if no rank answers. Without a verdict, it still exits with 0 on a host that does not see the series and has not written the job's record, and for a job that had ended before.
+The search also failed a good stop, if the servers' script moved the series or they knew it by another path, as a model testing this fix found.
+So a server that sees the job close with its snapshot now notes that beside the stop's note, before it exits. `--stop` waits 3 s for that note before it blames the series.
+The verdict is not in the job's record, as a new field would make the records of earlier releases unreadable.
+
+**Cost.** A failure may be reported 3 s later. The note comes one call later, or seconds later if no rank answers. Without a verdict, it still exits with 0 on a host that does not see the series and has not written the job's record, and for a job that had ended before.

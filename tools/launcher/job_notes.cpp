@@ -22,6 +22,8 @@ constexpr std::string_view kMoved = "moved";
 constexpr std::string_view kRespawned = "respawned";
 constexpr std::string_view kUnsettled = "unsettled";
 constexpr std::string_view kStranded = "stranded";
+constexpr std::string_view kStop = "stop";
+constexpr std::string_view kSaved = "saved";
 
 struct DrainNote {
   fs::path path;
@@ -42,6 +44,13 @@ std::vector<DrainNote> notes_in(const fs::path& folder) {
   return notes;
 }
 
+// Opening the directory gets past an NFS client's memory of a name that was missing.
+bool exists_afresh(const fs::path& path) {
+  std::error_code ignored;
+  const fs::directory_iterator afresh(path.parent_path(), ignored);
+  return exists(path, ignored);
+}
+
 }  // namespace
 
 std::optional<core::JobRecord> JobNotes::own_job() const {
@@ -53,8 +62,11 @@ std::optional<core::JobRecord> JobNotes::own_job() const {
 // Empty if no job has started, or if another user has taken the name.
 fs::path JobNotes::note(std::string_view kind) const {
   const auto job = own_job();
-  if (!job) return {};
-  const fs::path path = directory_ / fmt::format("holdfast.{}.{:016x}", kind, job->launch().value);
+  return job ? note(kind, job->launch().value) : fs::path();
+}
+
+fs::path JobNotes::note(std::string_view kind, uint64_t launch) const {
+  const fs::path path = directory_ / fmt::format("holdfast.{}.{:016x}", kind, launch);
   const std::optional<uint32_t> owner = owner_of(path);
   return !owner || owner == owner_of(core::Directory(directory_).job_path()) ? path : fs::path();
 }
@@ -196,12 +208,19 @@ bool JobNotes::came_too_late(uint32_t rank) const {
   return job && job->finished && !has_opened(rank);
 }
 
-fs::path JobNotes::stop_note() const { return note("stop"); }
+fs::path JobNotes::stop_note() const { return note(kStop); }
 
 bool JobNotes::ask_servers_to_stop() const {
   const fs::path path = stop_note();
   if (!path.empty()) write_file(path, "");
   return !path.empty();
 }
+
+void JobNotes::note_saved(uint64_t launch) const {
+  if (!exists_afresh(note(kStop, launch))) return;
+  const std::ofstream file(note(kSaved, launch), std::ios::app);
+}
+
+bool JobNotes::is_noted_saved(uint64_t launch) const { return exists_afresh(note(kSaved, launch)); }
 
 }  // namespace holdfast::tools

@@ -53,10 +53,15 @@ class JobNotes {
   // False if no job has started.
   [[nodiscard]] bool ask_servers_to_stop() const;
   [[nodiscard]] std::filesystem::path stop_note() const;  // Empty if no job has started.
+  // A server has seen that launch close with its last snapshot. Noted only if a stop was asked for,
+  // and a failure to write is ignored.
+  void note_saved(uint64_t launch) const;
+  [[nodiscard]] bool is_noted_saved(uint64_t launch) const;
 
  private:
   [[nodiscard]] std::optional<core::JobRecord> own_job() const;
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
+  [[nodiscard]] std::filesystem::path note(std::string_view kind, uint64_t launch) const;
   [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
   void mark_rank(std::string_view kind, uint32_t rank) const;
   void unmark_rank(std::string_view kind, uint32_t rank) const;
