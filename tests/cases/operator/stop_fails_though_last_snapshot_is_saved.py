@@ -16,7 +16,8 @@ def scenario(place):
         command, final = ["sh", "-c", serve], place.saved
     elif "--container" in sys.argv:
         os.mkdir(final), os.mkdir(place.saved)
-        command = ["unshare", "--mount", "sh", "-c", f"mount --bind {final} {place.saved} && {serve}"]
+        script = f"mount --bind {final} {place.saved} && {serve}"
+        command = ["unshare", "--mount", "sh", "-c", script]
     else:
         command = ["sh", "-c", f"{serve} && mv {place.saved} {final}"]
     servers = place.start(command, **place.saving())
