@@ -17,7 +17,7 @@ namespace holdfast::core {
 namespace {
 
 // No job can use a longer name.
-constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxDomainBytes = 255;
 
 // Without blanks and punctuation.
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
@@ -92,7 +92,7 @@ const TopologyLine& line_of(const TopologyRow& row, std::span<const TopologyLine
 // What is left of a row's domain if a # in it begins a comment, for each such #.
 Cells before_comments(const TopologyRow& row, const TopologyLine& line) {
   Cells stems;
-  const std::string_view name = std::string_view(row.domain).substr(0, kMaxNameBytes);
+  const std::string_view name = std::string_view(row.domain).substr(0, kMaxDomainBytes);
   for (size_t mark = name.find('#'); mark != name.npos; mark = name.find('#', mark + 1)) {
     stems.push_back(name.substr(0, mark));
   }
