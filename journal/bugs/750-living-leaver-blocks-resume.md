@@ -13,5 +13,7 @@ Rank: 2. Status: open. Tests: `cases.operator.living_leaver_blocks_resume`.
 | End every first process that does not answer, once the others wait | It may be paused or cut off, and hold copies that `recover` could save |
 | Have `leave` write a mark, and end those that have one | It destroys work that needs no store. With no view, the launcher cannot tell whether there is a snapshot to resume from, so that might be for nothing |
 | Start the new store without it | Only ranks that have arrived may be absent at a start |
+| Start `holdfast serve` in its place | What it wrote after the snapshot is lost, and nobody writes it again. Ranks that have ended are run again for that reason, and this one cannot be while it runs |
 
-These were reasoned, not tried. The second could be made safe if the job's record named its series.
+The last was tried by hand in the case: the job resumed and exited with 0, and the rank that had left ran on. It was not built in, as a job that fails would then succeed without that rank's results.
+The others were reasoned, not tried. The second could be made safe if the job's record named its series.
