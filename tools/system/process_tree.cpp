@@ -27,6 +27,12 @@ Kin kin_in(const std::filesystem::path& folder) {
   return kin;
 }
 
+// The numbers of another namespace would name other processes.
+bool is_own_proc() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
 // Stops the children of `tree`, and adds them to it. Returns whether any was new.
 bool stop_children_of(std::set<pid_t>& tree) {
   const size_t known = tree.size();
@@ -49,13 +55,30 @@ void kill_tree(pid_t child) {
 std::vector<Kin> all_processes() {
   std::vector<Kin> all;
   std::error_code error;
-  // The numbers of another namespace would name other processes.
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return all;
+  if (!is_own_proc()) return all;
   for (std::filesystem::directory_iterator entry("/proc", error); !error && entry != end(entry);
        entry.increment(error)) {
     if (const Kin kin = kin_in(entry->path()); kin.parent != 0) all.push_back(kin);
   }
   return all;
+}
+
+std::vector<pid_t> ancestors() {
+  std::vector<pid_t> all;
+  if (!is_own_proc()) return all;
+  for (pid_t id = getppid(); id > 0; id = kin_in("/proc/" + std::to_string(id)).parent) {
+    all.push_back(id);
+  }
+  return all;
+}
+
+std::string variable_of(pid_t id, std::string_view name) {
+  const std::string start = std::string(name) + '=';
+  std::ifstream variables("/proc/" + std::to_string(id) + "/environ");
+  for (std::string entry; std::getline(variables, entry, '\0');) {
+    if (entry.starts_with(start)) return entry.substr(start.size());
+  }
+  return {};
 }
 
 bool has_thread(pid_t id, std::string_view name_prefix) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct Kin {
 };
 
 std::vector<Kin> all_processes();  // None if /proc cannot tell.
+std::vector<pid_t> ancestors();    // Of this process, nearest first. Likewise.
+// As the process was started with it. Empty if it had none, or /proc does not tell.
+std::string variable_of(pid_t id, std::string_view name);
 bool has_handler(pid_t id, int signal);
 bool has_thread(pid_t id, std::string_view name_prefix);  // Other than its first.
 
