@@ -16,9 +16,6 @@
 namespace holdfast::core {
 namespace {
 
-// No job can use a longer name.
-constexpr size_t kMaxDomainBytes = 255;
-
 // Without blanks and punctuation.
 constexpr auto kPlaceholders = std::to_array<std::string_view>(
     {"na",      "nan",    "inf",  "infinity", "null",    "none",     "blank",      "empty",

@@ -11,6 +11,8 @@
 
 namespace holdfast::core {
 
+inline constexpr size_t kMaxDomainBytes = 255;  // No job can use a longer name.
+
 struct TopologyRow {
   size_t line = 0;
   std::string hosts;   // A host list, not yet expanded.

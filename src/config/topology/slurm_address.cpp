@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "config/topology/rows.h"
+
 namespace holdfast::core {
 namespace {
-
-constexpr size_t kMaxDomainBytes = 255;
 
 size_t dots_in(std::string_view text) { return std::ranges::count(text, '.'); }
 
