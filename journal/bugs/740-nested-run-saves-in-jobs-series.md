@@ -1,6 +1,6 @@
 # A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.nested_run_saves_in_jobs_series`, `cases.snapshots.nested_run_takes_requeues_snapshot`, `cases.snapshots.nested_run_of_plain_rank_saves_in_jobs_series`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.nested_run_saves_in_jobs_series`, `cases.snapshots.nested_run_takes_requeues_snapshot`, `cases.snapshots.nested_run_of_plain_rank_saves_in_jobs_series`, `cases.snapshots.run_beside_a_rank_saves_in_jobs_series`.
 
 **Found by** a model reading `launch`, and reproduced by the one that fixed it.
 
@@ -15,6 +15,7 @@ Before and after that store, it may use the series, like any later `open`. If th
 **What failed.** The first fix knew the outer job and its series only from our own launchers' variables. A model testing it showed the bug under other launchers, and with a wrapper that sets the series.
 The series is now also taken from the outer store's view. Without our launchers, `run` looks for ancestors that have the library's threads, and asks the stores in their `HOLDFAST_DIR` and its own. A shell that has only exported the variables does not count, as it may be starting the next job.
 
-**Limit.** Under another launcher, a `run` that does not descend from a process with the store open, such as one beside it in a task's script, is a second job in the series.
+**Still open.** Under another launcher, a `run` that does not descend from a process with the store open, such as one beside it in a task's script, is a second job in the series.
+The rule that would end the whole kind has not been tried: a series names the directory of the store that saves in it, and `open` refuses it while that store answers.
 
 **Cost.** To read the running job's snapshots, such a job must name one of them, or pass `restore` to `open`. An outer store that does not answer within a second counts as ended.
